@@ -91,6 +91,7 @@ class JobStatus(TypedDict):
     id: str
     state: Literal["collecting", "running", "paused", "finished", "failed"]
     failure: str | None
+    is_cancelled: bool
     layer: int
     committed_layer: int
     committee: list[str]
@@ -98,6 +99,7 @@ class JobStatus(TypedDict):
     submitted_banks: list[str]
     stale_banks: list[str]
     stale_inputs: list[StaleInput]
+    absent_banks: list[str]
     lost_banks: list[str]
     plan_digest: str | None
     opened_at: str

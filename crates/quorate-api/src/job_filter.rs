@@ -30,10 +30,12 @@ pub enum StateFilter {
     /// Every job.
     #[default]
     Any,
-    /// The jobs that have a result.
+    /// The jobs of which the party has stored a result, or may have.
     Finished,
     /// The jobs that have a result or can still get one.
     NotFailed,
+    /// The jobs that accept inputs, or will when they open.
+    Collecting,
 }
 
 impl JobFilter {

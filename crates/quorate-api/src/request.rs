@@ -289,8 +289,19 @@ pub enum JobState {
     Running,
     /// It has no result.
     Failed,
-    /// Its result is available.
+    /// Its result is durable at 2t+1 parties.
     Finished,
+}
+
+/// How far a job has advanced on the disk of one party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StoredProgress {
+    /// The number of layers before the stored checkpoint, or 0 without one.
+    Layer(u32),
+    /// The result is stored.
+    Result,
+    /// The party has yet to read what it has stored.
+    Unknown,
 }
 
 /// What one party knows about a job.
@@ -308,6 +319,14 @@ pub struct JobView {
     pub layer: u32,
     /// The number of layers that are durable at 2t+1 parties.
     pub committed_layer: u32,
+    /// What this party has stored.
+    pub stored_progress: StoredProgress,
+    /// The number of the last amendment that the party knows. It is `None` for an archived job.
+    pub amendment_number: Option<u32>,
+    /// Whether the job is due only because the party's clock has passed the deadline.
+    pub is_due_by_clock: bool,
+    /// The banks that can submit. For an archived job, only those without an input.
+    pub submitters: PartySet,
     /// The parties that hold the live state.
     pub committee: PartySet,
     /// Per party, how often it took over the state from a checkpoint.

@@ -179,7 +179,7 @@ pub(crate) async fn read_instance<E: Environment>(
 }
 
 /// Gives `instance` the definition of its occurrence. That is final with `should_wait` or after the
-/// amendment deadline, and otherwise the latest that one party knows.
+/// amendment deadline, and otherwise has every amendment that has succeeded.
 pub(crate) async fn read_amendments<E: Environment>(
     client: &Client<E>,
     (party, instance): (PartyId, JobInstance),
@@ -189,9 +189,12 @@ pub(crate) async fn read_amendments<E: Environment>(
     let Some(amendment_deadline) = instance.get_amendment_deadline() else {
         return Ok((party, instance));
     };
+    if !should_wait && client.environment.get_wall_time() < amendment_deadline {
+        return read_latest_definition(client, &instance, deadline).await;
+    }
     let request = RequestBody::GetOccurrence {
         job: instance.get_id(),
-        requires_final: should_wait || client.environment.get_wall_time() >= amendment_deadline,
+        requires_final: true,
     };
     let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
     loop {
@@ -200,6 +203,26 @@ pub(crate) async fn read_amendments<E: Environment>(
             return Ok((party, instance));
         }
     }
+}
+
+/// Returns the occurrence `instance` under every amendment that has succeeded, and a party that has it.
+/// 2t+1 parties have confirmed each of those, so every quorum has one that knows the last.
+pub(crate) async fn read_latest_definition<E: Environment>(
+    client: &Client<E>,
+    instance: &JobInstance,
+    deadline: Timestamp,
+) -> Result<(PartyId, JobInstance), ClientError> {
+    let request = RequestBody::GetOccurrence {
+        job: instance.get_id(),
+        requires_final: false,
+    };
+    let mut exchange = Exchange::start_request(client, "reading the series", request, deadline);
+    let answers = exchange
+        .collect_quorum(|_, answer| accept_occurrence(client, instance, answer))
+        .await?;
+    (answers.into_iter().rev())
+        .max_by_key(|(_, instance)| instance.get_specification().get_amendment_number())
+        .ok_or_else(|| exchange.build_timeout_error())
 }
 
 /// Returns `instance` with the definition in `answer`, if the creator has signed that for the series.

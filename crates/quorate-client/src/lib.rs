@@ -15,6 +15,7 @@ mod environment;
 mod error;
 mod exchange;
 mod job;
+mod job_views;
 mod list_cache;
 mod listing;
 mod network;

@@ -17,6 +17,8 @@ pub struct ListOptions {
     /// Only jobs that opened before this UTC time.
     #[param(format = DateTime)]
     pub until: Option<String>,
+    /// Only jobs that are collecting inputs.
+    pub collecting: bool,
     /// The ID of the last job of the previous page.
     #[param(value_type = Option<String>)]
     pub after: Option<JobId>,

@@ -1,10 +1,9 @@
 //! Merges the parties' views of jobs.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use quorate_api::job_filter::JobFilter;
+use quorate_api::job_filter::{JobFilter, StateFilter};
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::{JobFailure, Participation};
@@ -18,12 +17,14 @@ use crate::client::{Client, get_bank_names};
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
+use crate::job_views::JobViews;
 use crate::stale_inputs::describe_stale_input;
 
 /// How long the client waits for a quorum after the first answer.
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// The same, if a party reports that it is in contact with a quorum.
 pub(crate) const RUNNING_GRACE_PERIOD: Duration = Duration::from_secs(5);
+const PAGE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The end of the year 9999, after which RFC 3339 has no representation.
 const LATEST_FORMATTED_TIME: Duration = Duration::from_secs(253_402_300_799);
 
@@ -38,6 +39,8 @@ pub struct JobStatus {
     pub state: JobState,
     /// Why it failed.
     pub failure: Option<String>,
+    /// Whether it failed because its creator cancelled it.
+    pub is_cancelled: bool,
     /// The number of layers that have been opened.
     pub layer: u32,
     /// The number of layers that are durable at 2t+1 parties.
@@ -52,6 +55,8 @@ pub struct JobStatus {
     pub stale_banks: Vec<String>,
     /// The age of each carried input.
     pub stale_inputs: Vec<StaleInput>,
+    /// The banks that can submit to the job, and have neither a saved nor a carried input.
+    pub absent_banks: Vec<String>,
     /// The banks whose saved inputs are lost. The job fails unless they replace them in time.
     pub lost_banks: Vec<String>,
     /// The digest of the decided plan, in hexadecimal.
@@ -72,7 +77,7 @@ pub struct JobStatus {
     #[serde(serialize_with = "serialize_time")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub finished_at: Option<Timestamp>,
-    /// Whether 2t+1 parties answered. If not, the other fields may be outdated.
+    /// Whether 2t+1 parties answered, and knew which layer is committed. If not, the other fields may be outdated.
     pub has_quorum: bool,
 }
 
@@ -93,27 +98,92 @@ fn to_system_time(time: Timestamp) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_micros(time.0).min(LATEST_FORMATTED_TIME)
 }
 
+/// Returns the status of the job `id`. For a series, that is the occurrence that most parties name.
+pub(crate) async fn read_status<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    deadline: Timestamp,
+) -> Result<JobStatus, ClientError> {
+    let mut id = id.clone();
+    loop {
+        let request = RequestBody::GetStatus(id.clone());
+        let mut exchange =
+            Exchange::start_request(client, "reading the job's status", request, deadline);
+        let views = JobViews::collect_answers(client, &mut exchange).await?;
+        let median_id = views.find_median_id().unwrap_or(&id);
+        if views.list_ids().len() == 1 || *median_id == id {
+            return merge_views(client, &views, median_id)
+                .ok_or_else(|| exchange.build_timeout_error());
+        }
+        id = median_id.clone();
+    }
+}
+
 pub(crate) async fn list_filtered_jobs<E: Environment>(
     client: &Client<E>,
     filter: JobFilter,
     deadline: Timestamp,
 ) -> Result<Vec<JobStatus>, ClientError> {
-    let max_count = filter.max_count.unwrap_or(MAX_LISTED_JOB_COUNT);
-    let request = RequestBody::ListJobs(filter);
-    let mut exchange = Exchange::start_request(client, "listing the jobs", request, deadline);
-    let accept = |answer| match answer {
-        ResponseBody::Jobs(views) => Some(views),
-        _ => None,
+    // An empty page has no status that could say that it lacks a quorum.
+    read_page(client, filter, "listing the jobs", deadline, |page| {
+        !page.is_empty()
+    })
+    .await
+}
+
+/// Returns the newest occurrence of the series `id` whose result can be fetched.
+pub(crate) async fn find_last_result<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    deadline: Timestamp,
+) -> Result<Option<JobId>, ClientError> {
+    let mut filter = JobFilter {
+        id: Some(id.clone()),
+        state: StateFilter::Finished,
+        max_count: Some(1),
+        ..JobFilter::default()
     };
-    let answers = exchange
-        .collect_available(client.get_quorum_size(), accept, |_| GRACE_PERIOD)
-        .await?;
-    let answer_count = answers.len();
-    let views = answers.into_iter().flat_map(|(_, views)| views);
-    let mut statuses = merge_jobs(client, views, answer_count);
-    // Beyond `max_count`, a job can be missing from the page of every party that knows it.
-    statuses.truncate(max_count);
-    Ok(statuses)
+    loop {
+        let activity = "finding the last result";
+        match (read_page(client, filter.clone(), activity, deadline, |_| false).await?).pop() {
+            Some(status) if status.state != JobState::Finished => {
+                filter.after = Some((status.opened_at, status.id));
+            }
+            status => return Ok(status.map(|status| status.id)),
+        }
+    }
+}
+
+/// Returns a page, newest first, once a quorum confirms all of it or `is_sufficient` accepts it.
+async fn read_page<E: Environment>(
+    client: &Client<E>,
+    filter: JobFilter,
+    activity: &'static str,
+    deadline: Timestamp,
+    is_sufficient: impl Fn(&[JobStatus]) -> bool,
+) -> Result<Vec<JobStatus>, ClientError> {
+    let request = RequestBody::ListJobs(filter.clone());
+    let mut exchange = Exchange::start_request(client, activity, request, deadline);
+    loop {
+        let views = JobViews::collect_answers(client, &mut exchange).await?;
+        // A party that lags still has jobs as collecting which the others omit.
+        let is_listed = |id: &&JobId| {
+            filter.state != StateFilter::Collecting
+                || 2 * views.list_views(id).len() > views.count_answers()
+        };
+        let ids = views.list_ids().into_iter().filter(is_listed);
+        let mut page = Vec::from_iter(ids.filter_map(|id| merge_views(client, &views, id)));
+        page.sort_by_key(|status| Reverse(status.opened_at));
+        // Beyond `max_count`, a job can be missing from the page of every party that knows it.
+        page.truncate(filter.max_count.unwrap_or(MAX_LISTED_JOB_COUNT));
+        let is_confirmed = views.has_quorum() && page.iter().all(|status| status.has_quorum);
+        if is_confirmed || is_sufficient(&page) {
+            return Ok(page);
+        }
+        for party in client.roster.get_parties().iter() {
+            exchange.repeat_request(party, PAGE_RETRY_DELAY);
+        }
+    }
 }
 
 /// Returns the newest occurrence that `filter` selects at any party of a quorum.
@@ -137,29 +207,17 @@ pub(crate) async fn find_last_occurrence<E: Environment>(
     Ok(views.map(|view| view.id).max())
 }
 
-/// Returns one status per job ID in `views`, newest first.
-pub(crate) fn merge_jobs<E: Environment>(
-    client: &Client<E>,
-    views: impl Iterator<Item = JobView>,
-    answer_count: usize,
-) -> Vec<JobStatus> {
-    let mut jobs: BTreeMap<JobId, Vec<JobView>> = BTreeMap::new();
-    for view in views {
-        jobs.entry(view.id.clone()).or_default().push(view);
-    }
-    let mut statuses: Vec<_> = jobs
-        .values()
-        .filter_map(|views| merge_views(client, views, answer_count))
-        .collect();
-    statuses.sort_by_key(|status| Reverse(status.opened_at));
-    statuses
-}
-
 fn merge_views<E: Environment>(
     client: &Client<E>,
-    views: &[JobView],
-    answer_count: usize,
+    answers: &JobViews,
+    id: &JobId,
 ) -> Option<JobStatus> {
+    let mut views = answers.list_views(id);
+    // A party that has missed an amendment describes another specification.
+    let amendment_number = (views.iter().filter_map(|view| view.amendment_number)).max();
+    views.retain(|view| {
+        view.amendment_number.is_none() || view.amendment_number == amendment_number
+    });
     // Up to t parties may fail alone, through a corrupted disk or memory.
     let failure_count = views.iter().filter(|view| view.failure.is_some()).count();
     let is_local_failure = |view: &&JobView| {
@@ -167,14 +225,18 @@ fn merge_views<E: Environment>(
             && failure_count <= client.roster.get_parameters().threshold
             && failure_count < views.len()
     };
-    let trusted = views.iter().filter(|view| !is_local_failure(view));
+    // One party's clock may be wrong, so a deadline has passed only if most parties say so.
+    let collecting_count = (views.iter())
+        .filter(|view| view.state == JobState::Collecting)
+        .count();
+    let is_outvoted = |view: &&JobView| view.is_due_by_clock && 2 * collecting_count >= views.len();
+    let trusted =
+        (views.iter().copied()).filter(|view| !is_local_failure(view) && !is_outvoted(view));
     let latest = trusted
         .clone()
         .max_by_key(|view| (view.state, view.layer))?;
     let state = match latest.state {
-        JobState::Running | JobState::Paused if answer_count < client.get_quorum_size() => {
-            JobState::Paused
-        }
+        JobState::Running | JobState::Paused if !answers.has_quorum() => JobState::Paused,
         state => state,
     };
     let committee = select_committee(trusted.clone(), client.get_quorum_size());
@@ -211,10 +273,18 @@ fn merge_views<E: Environment>(
             .filter_map(|view| view.handoff_counts.get(party))
             .max()
     };
+    let is_absent = |&bank: &usize| {
+        let has_input = |view: &&JobView| {
+            (view.participation.get(bank)).is_some_and(|&kind| kind != Participation::Absent)
+        };
+        latest.submitters.contains(PartyId(bank as u8)) && !views.iter().any(has_input)
+    };
+    let finished_at = trusted.filter_map(|view| view.finished_at).min();
     Some(JobStatus {
         id: latest.id.clone(),
         state,
         failure: latest.failure.as_ref().map(JobFailure::to_string),
+        is_cancelled: latest.failure == Some(JobFailure::Cancelled),
         layer: views.iter().map(|view| view.layer).max()?,
         committed_layer: views.iter().map(|view| view.committed_layer).max()?,
         committee: get_bank_names(&client.roster, committee.iter().map(PartyId::to_index)),
@@ -222,6 +292,7 @@ fn merge_views<E: Environment>(
         submitted_banks: find_banks(Participation::Fresh),
         stale_banks: find_banks(Participation::Stale),
         stale_inputs: banks.clone().filter_map(describe_input).collect(),
+        absent_banks: get_bank_names(&client.roster, banks.clone().filter(is_absent)),
         lost_banks: get_bank_names(&client.roster, banks.clone().filter(is_lost)),
         plan_digest: views
             .iter()
@@ -230,8 +301,8 @@ fn merge_views<E: Environment>(
         opened_at: latest.opened_at,
         deadline_at: latest.deadline_at,
         due_at: latest.due_at,
-        finished_at: trusted.filter_map(|view| view.finished_at).min(),
-        has_quorum: answer_count >= client.get_quorum_size(),
+        finished_at: finished_at.filter(|_| state >= JobState::Failed),
+        has_quorum: answers.is_conclusive(id),
     })
 }
 
@@ -246,6 +317,8 @@ fn select_committee<'a>(views: impl Iterator<Item = &'a JobView>, quorum_size: u
 
 #[cfg(test)]
 mod tests {
+    use quorate_api::request::StoredProgress;
+
     use super::*;
 
     fn build_view(layer: u32, member_count: u8) -> JobView {
@@ -257,6 +330,10 @@ mod tests {
             plan: None,
             layer,
             committed_layer: 0,
+            stored_progress: StoredProgress::Layer(0),
+            amendment_number: None,
+            is_due_by_clock: false,
+            submitters: PartySet::default(),
             committee: (0..member_count).map(PartyId).collect(),
             handoff_counts: Vec::new(),
             participation: Vec::new(),

@@ -6,9 +6,8 @@ use quorate_api::job_filter::{JobFilter, StateFilter};
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
+use quorate_api::request::RequestBody;
 use quorate_api::specification::JobInstance;
-use quorate_types::ids::PartyId;
 use quorate_types::time::Timestamp;
 
 use crate::amendment::{AmendmentOptions, ListSource};
@@ -19,15 +18,11 @@ use crate::creation::{
 };
 use crate::environment::Environment;
 use crate::error::ClientError;
-use crate::exchange::Exchange;
 use crate::job::{Job, build_as_of_error, download_job, read_amendments, read_schedule};
 use crate::listing::ListOptions;
 use crate::options::parse_time;
 use crate::restatement::RestatementOptions;
-use crate::status::{
-    GRACE_PERIOD, JobStatus, RUNNING_GRACE_PERIOD, find_last_occurrence, list_filtered_jobs,
-    merge_jobs,
-};
+use crate::status::{JobStatus, find_last_result, list_filtered_jobs, read_status};
 use crate::{amendment, cluster, restatement};
 
 impl<E: Environment> Client<E> {
@@ -137,6 +132,10 @@ impl<E: Environment> Client<E> {
             id: options.series.clone(),
             since: parse_time("since", options.since.as_deref())?,
             until: parse_time("until", options.until.as_deref())?,
+            state: match options.collecting {
+                true => StateFilter::Collecting,
+                false => StateFilter::Any,
+            },
             max_count: options.limit,
             ..JobFilter::default()
         };
@@ -164,39 +163,7 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<JobStatus, ClientError> {
-        let mut exchange = Exchange::start_request(
-            self,
-            "reading the job's status",
-            RequestBody::GetStatus(id.clone()),
-            deadline,
-        );
-        let accept = |answer| match answer {
-            ResponseBody::Status(view) => Some(*view),
-            _ => None,
-        };
-        let get_grace_period = |views: &[(PartyId, JobView)]| {
-            let is_running = views
-                .iter()
-                .any(|(_, view)| view.state == JobState::Running);
-            if is_running {
-                RUNNING_GRACE_PERIOD
-            } else {
-                GRACE_PERIOD
-            }
-        };
-        let answers = exchange
-            .collect_available(self.get_quorum_size(), accept, get_grace_period)
-            .await?;
-        let answer_count = answers.len();
-        let statuses = merge_jobs(
-            self,
-            answers.into_iter().map(|(_, view)| view),
-            answer_count,
-        );
-        statuses
-            .into_iter()
-            .next()
-            .ok_or_else(|| exchange.build_timeout_error())
+        read_status(self, id, deadline).await
     }
 
     /// Returns the most recently opened jobs, newest first.
@@ -210,12 +177,7 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<JobId, ClientError> {
-        let filter = JobFilter {
-            id: Some(id.clone()),
-            state: StateFilter::Finished,
-            ..JobFilter::default()
-        };
-        let last_id = find_last_occurrence(self, filter, deadline).await?;
+        let last_id = find_last_result(self, id, deadline).await?;
         Ok(last_id.unwrap_or_else(|| id.clone()))
     }
 

@@ -1,12 +1,17 @@
 //! A party's view of its jobs and of the cluster. It is served below quorum too.
 
+use std::cmp::Reverse;
+
 use quorate_api::job_filter::{JobFilter, StateFilter};
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::Participation;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{JobState, JobView, LinkStatus, PartyStatus, ResponseBody};
+use quorate_api::request::{
+    JobState, JobView, LinkStatus, PartyStatus, ResponseBody, StoredProgress,
+};
 use quorate_types::ids::{PartySet, PlanDigest};
+use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
@@ -50,18 +55,61 @@ pub(super) fn read_status(
             job => job,
         },
     };
-    let reports = job
-        .iter()
-        .flat_map(|job| directory.iter_reports(&job.get_id()));
-    if reports
-        .chain(job)
-        .filter(|job| !job.has_ended())
-        .filter_map(Job::get_plan)
-        .any(|plan| resources.engine.is_restoring(plan.digest))
-    {
+    if job.is_some_and(|job| is_restoring(resources, job)) {
         return Ok(Some(ResponseBody::Busy));
     }
     Ok(job.map(|job| ResponseBody::Status(Box::new(build_view(context, resources, runs, job)))))
+}
+
+/// Returns whether the party has yet to read a stored snapshot of `job` or of one of its reports.
+fn is_restoring(resources: &Resources, job: &Job) -> bool {
+    (resources.directory.iter_reports(&job.get_id()).chain([job]))
+        .filter(|job| !job.has_ended())
+        .filter_map(Job::get_plan)
+        .any(|plan| resources.engine.is_restoring(plan.digest))
+}
+
+/// Returns whether the party does not know yet what it has stored of `job`. It knows the reports of a
+/// set only after it has decoded the program.
+fn is_progress_unknown(resources: &Resources, job: &Job) -> bool {
+    let lacks_program = job.get_plan().is_some() && job.get_program().is_none();
+    !job.has_ended() && (lacks_program || is_restoring(resources, job))
+}
+
+/// Returns whether the party knows that each result of the ended `job` is durable at 2t+1 parties.
+fn has_committed_results(resources: &Resources, job: &Job) -> bool {
+    let directory = &resources.directory;
+    let mut reports = directory.iter_reports(&job.get_id()).peekable();
+    let single_job = reports.peek().is_none().then_some(job);
+    (reports.chain(single_job).filter_map(Job::get_plan))
+        .all(|plan| resources.engine.has_committed_result(plan.digest))
+}
+
+/// Returns the jobs of `filter` that collect inputs, in the order of a page.
+fn list_collecting_jobs(
+    context: &Context,
+    resources: &Resources,
+    runs: &Runs,
+    filter: &JobFilter,
+) -> Vec<JobView> {
+    let is_selected = |(id, job): &(&JobId, &Job)| {
+        let has_id = |selected: &JobId| selected == *id || *selected == id.with_occurrence(None);
+        id.get_report().is_none()
+            && filter.id.as_ref().is_none_or(has_id)
+            && filter.is_in_range(job.instance.get_opening_time(), id)
+            && has_opened(context, job)
+    };
+    let mut views: Vec<_> = (resources.directory.iter_open_jobs().filter(is_selected))
+        .map(|(_, job)| build_view(context, resources, runs, job))
+        .filter(|view| view.state == JobState::Collecting)
+        .collect();
+    views.sort_by_key(|view| Reverse(view.opened_at));
+    views
+}
+
+/// The first occurrence of a series is listed before it opens.
+fn has_opened(context: &Context, job: &Job) -> bool {
+    job.instance.occurrence <= Some(1) || job.instance.get_opening_time() <= context.get_wall_time()
 }
 
 pub(super) fn list_jobs(
@@ -71,12 +119,18 @@ pub(super) fn list_jobs(
     filter: &JobFilter,
 ) -> ResponseBody {
     let directory = &resources.directory;
-    let is_listed = |has_opened, has_failed: bool, has_ended| {
-        (has_ended && !has_failed)
+    let max_count = (filter.max_count.unwrap_or(usize::MAX)).min(MAX_LISTED_JOB_COUNT);
+    if filter.state == StateFilter::Collecting {
+        let mut views = list_collecting_jobs(context, resources, runs, filter);
+        views.truncate(max_count);
+        return ResponseBody::Jobs(views);
+    }
+    let is_listed = |has_opened, has_failed: bool, may_have_ended| {
+        (may_have_ended && !has_failed)
             || match filter.state {
                 StateFilter::Any => has_opened,
                 StateFilter::NotFailed => has_opened && !has_failed,
-                StateFilter::Finished => false,
+                StateFilter::Finished | StateFilter::Collecting => false,
             }
     };
     let views = directory.iter_page(filter).filter_map(|id| {
@@ -85,12 +139,14 @@ pub(super) fn list_jobs(
                 .then(|| build_archived_view(context, resources, id, entry));
         }
         let job = directory.get_job(id)?;
-        let has_opened = job.instance.occurrence <= Some(1)
-            || job.instance.get_opening_time() <= context.get_wall_time();
-        is_listed(has_opened, job.get_failure().is_some(), job.has_ended())
-            .then(|| build_view(context, resources, runs, job))
+        let may_have_ended = job.has_ended() || is_progress_unknown(resources, job);
+        is_listed(
+            has_opened(context, job),
+            job.get_failure().is_some(),
+            may_have_ended,
+        )
+        .then(|| build_view(context, resources, runs, job))
     });
-    let max_count = (filter.max_count.unwrap_or(usize::MAX)).min(MAX_LISTED_JOB_COUNT);
     ResponseBody::Jobs(views.take(max_count).collect())
 }
 
@@ -141,7 +197,7 @@ fn select_run(
 ) -> Option<RunStatus> {
     (plans.into_iter())
         .filter_map(|plan| resources.engine.get_stored_status(context, plan))
-        .min_by_key(|run| (run.finished_at.map(std::cmp::Reverse), run.committed_layer))
+        .min_by_key(|run| (run.finished_at.map(Reverse), run.committed_layer))
 }
 
 fn build_archived_view(
@@ -163,6 +219,10 @@ fn build_archived_view(
         plan: Some(plan),
         layer: run.as_ref().map_or(0, |run| run.layer),
         committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),
+        stored_progress: StoredProgress::Result,
+        amendment_number: None,
+        is_due_by_clock: false,
+        submitters: summary.absent_banks,
         committee: run.as_ref().map(|run| run.committee).unwrap_or_default(),
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
         participation: summary.list_participation(),
@@ -183,17 +243,23 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         .iter_reports(&job.get_id())
         .filter_map(|report| runs.get_started_plan(&report.get_id()));
     let plans = report_plans.chain(started_plan).map(|plan| plan.digest);
-    let run = select_run(context, resources, plans);
+    let plans = Vec::from_iter(plans);
+    let run = select_run(context, resources, plans.iter().copied());
+    let stored_progress = if job.has_ended() {
+        StoredProgress::Result
+    } else if is_progress_unknown(resources, job) {
+        StoredProgress::Unknown
+    } else {
+        // Like its committed layer, that of a set is the lowest of its reports.
+        let layers = (plans.iter()).map(|&plan| resources.engine.get_stored_layer(plan));
+        StoredProgress::Layer(layers.min().flatten().unwrap_or(0))
+    };
+    let is_open_at =
+        |time| job.is_collecting() && !directory.get_input_owner(job).should_close(time);
     let state = match run.as_ref().map(|run| &run.state) {
         _ if job.get_failure().is_some() => JobState::Failed,
-        _ if job.has_ended() => JobState::Finished,
-        _ if job.is_collecting()
-            && !directory
-                .get_input_owner(job)
-                .should_close(context.get_wall_time()) =>
-        {
-            JobState::Collecting
-        }
+        _ if job.has_ended() && has_committed_results(resources, job) => JobState::Finished,
+        _ if is_open_at(context.get_wall_time()) => JobState::Collecting,
         Some(RunState::Paused) => JobState::Paused,
         _ if directory.has_quorum(context) => JobState::Running,
         _ => JobState::Paused,
@@ -211,6 +277,10 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         plan: job.get_plan().map(|plan| plan.digest),
         layer: run.as_ref().map_or(0, |run| run.layer),
         committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),
+        stored_progress,
+        amendment_number: Some(job.instance.get_specification().get_amendment_number()),
+        is_due_by_clock: state != JobState::Collecting && is_open_at(Timestamp::default()),
+        submitters: job.instance.get_specification().get_submitters(),
         committee: run
             .as_ref()
             .map_or(PartySet::default(), |run| run.committee),

@@ -144,6 +144,7 @@ impl ListCommand {
                 until: self.until,
                 after: self.after,
                 limit: Some(self.limit),
+                ..ListOptions::default()
             };
             let statuses = client.list_job_page(&options, deadline).await?;
             statuses.iter().take(1).for_each(report_missing_quorum);

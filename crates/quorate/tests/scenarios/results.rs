@@ -1,5 +1,6 @@
 //! Deadlines, status, recipients and certificates.
 
+mod quorum_views;
 mod status;
 
 use std::sync::Arc;
