@@ -1,14 +1,19 @@
 """The fixtures that all tests share."""
 
 import os
+import re
+import shutil
 from pathlib import Path
 
 import pytest
 from local_cluster import RISK_DESK, TIMEOUT_SECONDS, run_occurrence, start_cluster
+from playwright.sync_api import expect, sync_playwright
 
 import quorate
 
 DEFAULT_EXECUTABLE = Path(__file__).parents[2] / "target" / "debug" / "quorate"
+
+expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
 
 
 @pytest.fixture(scope="session")
@@ -47,3 +52,26 @@ def ended_series(clients, request):
     ]
     desk.cancel_job(series)
     return job_ids
+
+
+@pytest.fixture(scope="module")
+def browser():
+    path = shutil.which(os.environ.get("QUORATE_BROWSER", "chromium"))
+    assert path, "install chromium, or name a Chromium-based browser in QUORATE_BROWSER"
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=path, args=["--disable-quic"])
+
+
+@pytest.fixture
+def page(browser):
+    """A page that fails the test on a script error, a policy violation or a foreign request."""
+    page = browser.new_page(viewport={"width": 1280, "height": 900})
+    page.set_default_timeout(TIMEOUT_SECONDS * 1000)
+    errors, urls = [], []
+    page.on("pageerror", lambda error: errors.append(error.message))
+    page.on("console", lambda message: errors.append(message.text))
+    page.on("request", lambda request: urls.append(request.url))
+    yield page
+    page.close()
+    assert [text for text in errors if not text.startswith("Failed to load resource")] == []
+    assert [url for url in urls if not re.match(r"(blob:)?http://127\.0\.0\.1:", url)] == []

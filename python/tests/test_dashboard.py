@@ -2,52 +2,19 @@
 
 import csv
 import json
-import os
 import re
-import shutil
 import signal
 import urllib.parse
 import urllib.request
 from datetime import UTC, datetime
 
 import openapi_spec_validator
-import pytest
-from local_cluster import RISK_DESK, TIMEOUT_SECONDS, run_occurrence, start_cluster
-from playwright.sync_api import expect, sync_playwright
+from dashboard_page import sign_in
+from local_cluster import RISK_DESK, run_occurrence, start_cluster
+from playwright.sync_api import expect
 
 HTML_NAME = '<img src="icon.svg" onerror="document.title=1"><b>Acme</b>'
 FORMULA_NAME = "=SUM(1,2)"
-
-expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    path = shutil.which(os.environ.get("QUORATE_BROWSER", "chromium"))
-    assert path, "install chromium, or name a Chromium-based browser in QUORATE_BROWSER"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path, args=["--disable-quic"])
-
-
-@pytest.fixture
-def page(browser):
-    """A page that fails the test on a script error, a policy violation or a foreign request."""
-    page = browser.new_page(viewport={"width": 1280, "height": 900})
-    page.set_default_timeout(TIMEOUT_SECONDS * 1000)
-    errors, urls = [], []
-    page.on("pageerror", lambda error: errors.append(error.message))
-    page.on("console", lambda message: errors.append(message.text))
-    page.on("request", lambda request: urls.append(request.url))
-    yield page
-    page.close()
-    assert [text for text in errors if not text.startswith("Failed to load resource")] == []
-    assert [url for url in urls if not re.match(r"(blob:)?http://127\.0\.0\.1:", url)] == []
-
-
-def sign_in(page, server):
-    page.goto(server.url)
-    page.fill("#token", server.token)
-    page.get_by_role("button", name="Sign in").click()
 
 
 def write_csv(path, rows):

@@ -6,12 +6,14 @@ const RESPONSE_MARGIN_SECONDS = 2;
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 export const saveToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
-export const deleteToken = () => sessionStorage.removeItem(TOKEN_KEY);
+export const deleteToken = () => sessionStorage.clear();
 
-/** Returns the response, or throws an error with the server's `message` and `code`. */
-export async function fetchResponse(path, timeoutSeconds = 8) {
+/** Returns the response, or throws an error with the server's `message` and `code`.
+ * `abortSignal` ends the request early, which frees one of the browser's six connections. */
+export async function fetchResponse(path, timeoutSeconds = 8, abortSignal = null) {
   const headers = new Headers({ Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` });
-  const signal = AbortSignal.timeout(1000 * (timeoutSeconds + RESPONSE_MARGIN_SECONDS));
+  const timeout = AbortSignal.timeout(1000 * (timeoutSeconds + RESPONSE_MARGIN_SECONDS));
+  const signal = abortSignal ? AbortSignal.any([timeout, abortSignal]) : timeout;
   const url = `v1/${path}${path.includes("?") ? "&" : "?"}timeout=${timeoutSeconds}s`;
   const response = await fetch(url, { headers, signal }).catch(() => {
     throw new Error("the server does not respond");
@@ -23,8 +25,8 @@ export async function fetchResponse(path, timeoutSeconds = 8) {
   return response;
 }
 
-export async function fetchJson(path, timeoutSeconds) {
-  return (await fetchResponse(path, timeoutSeconds)).json();
+export async function fetchJson(path, timeoutSeconds, abortSignal) {
+  return (await fetchResponse(path, timeoutSeconds, abortSignal)).json();
 }
 
 export function buildJobPath(id, ...segments) {

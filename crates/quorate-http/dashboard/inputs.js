@@ -1,6 +1,7 @@
 // A bank's own inputs: whether each is saved, and its deadline.
 
 import { createBadge, createElement, createJobLink, createTable, formatTime, replaceContent } from "./dom.js";
+import { isAwaitingOpening } from "./jobs.js";
 import { getSeriesName } from "./selection.js";
 
 /** Returns the jobs that collect inputs, and the newest occurrence of each series. */
@@ -11,7 +12,12 @@ function listCurrentJobs(jobs) {
 }
 
 function createInputBadge(job, bank) {
+  if (job.is_cancelled) return createBadge("neutral", "cancelled");
+  if (job.lost_banks.includes(bank)) {
+    return createBadge("bad", job.state === "collecting" ? "lost; submit it again with --replace" : "lost");
+  }
   if (job.submitted_banks.includes(bank)) return createBadge("good", "saved");
+  if (isAwaitingOpening(job)) return createBadge("neutral", "not open yet");
   if (job.has_quorum === false) return createBadge("warning", "unknown: no quorum");
   if (job.stale_banks.includes(bank)) return createBadge("warning", "missed; an earlier input was carried forward");
   return createBadge("bad", job.state === "collecting" ? "not saved yet" : "missed");
@@ -21,7 +27,8 @@ function createInputBadge(job, bank) {
 export function renderOwnInputs(jobs, { name, is_bank: isBank }) {
   document.getElementById("own-inputs-panel").hidden = !isBank;
   if (!isBank) return;
-  const rows = listCurrentJobs(jobs ?? []).map((job) =>
+  const hasOwnInput = (job) => [job.submitted_banks, job.stale_banks, job.absent_banks].flat().includes(name);
+  const rows = listCurrentJobs(jobs ?? []).filter(hasOwnInput).map((job) =>
     createElement(
       "tr",
       { key: job.id },

@@ -6,6 +6,8 @@ const STATE_TONES = { collecting: "neutral", running: "active", paused: "warning
 /** With more banks, a set is shown as a count only. */
 const MAX_DOT_COUNT = 16;
 
+export const isAwaitingOpening = (job) => job.state === "collecting" && Date.parse(job.opened_at) > Date.now();
+
 export function createStateBadge(job) {
   return createBadge(STATE_TONES[job.state], job.state);
 }

@@ -9,6 +9,7 @@ import { renderSelectedJob, renderUnknownJob } from "./report.js";
 import { JobSelection } from "./selection.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
+const JOB_PAGE_SIZE = 1000;
 const MAX_STATUS_AGE_MILLISECONDS = 7000;
 
 function signOut() {
@@ -17,7 +18,7 @@ function signOut() {
 }
 
 /** Calls `render` with each answer, and with null after a failure or once the answer is too old. */
-async function pollResource(path, errorId, render) {
+async function pollResource(fetchResource, errorId, render) {
   let expiresAt = Infinity;
   const clearStatus = (cause) => {
     expiresAt = Infinity;
@@ -30,7 +31,7 @@ async function pollResource(path, errorId, render) {
   for (;;) {
     if (!document.hidden) {
       try {
-        render(await fetchJson(path));
+        render(await fetchResource());
         expiresAt = Date.now() + MAX_STATUS_AGE_MILLISECONDS;
         setText(errorId, "");
       } catch (error) {
@@ -43,11 +44,19 @@ async function pollResource(path, errorId, render) {
 }
 
 function pollCluster(organization) {
-  pollResource("cluster", "cluster-error", (status) => {
+  pollResource(() => fetchJson("cluster"), "cluster-error", (status) => {
     renderCluster(status, organization);
     const message = "There is no quorum. Jobs are paused, inputs cannot be saved and reports cannot be loaded.";
     setText("quorum-error", status?.slack < 0 ? message : "");
   });
+}
+
+/** Returns the newest page of jobs, followed by the older jobs that still collect inputs. */
+async function fetchJobs() {
+  const jobs = await fetchJson("jobs");
+  if (jobs.length < JOB_PAGE_SIZE) return jobs;
+  const query = new URLSearchParams({ collecting: true, after: jobs.at(-1).id });
+  return jobs.concat(await fetchJson(`jobs?${query}`));
 }
 
 function pollJobs(organization) {
@@ -84,7 +93,7 @@ function pollJobs(organization) {
     showJobs();
   });
   document.getElementById("job-search").addEventListener("input", () => renderJobs(jobs, selection.id, organization));
-  pollResource("jobs", "jobs-error", (statuses) => {
+  pollResource(fetchJobs, "jobs-error", (statuses) => {
     jobs = statuses;
     showJobs();
   });

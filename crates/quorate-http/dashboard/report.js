@@ -2,7 +2,7 @@
 
 import { buildJobPath, fetchJson, fetchResponse } from "./api.js";
 import { createBadge, createElement, createJobLink, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
-import { createStateBadge } from "./jobs.js";
+import { createStateBadge, isAwaitingOpening } from "./jobs.js";
 
 const CHART_ROW_COUNT = 12;
 const TABLE_ROW_COUNT = 1000;
@@ -10,10 +10,11 @@ const DOWNLOAD_TIMEOUT_SECONDS = 60;
 const CHANGE_TONES = { entry: "warning", exit: "neutral", move: "active" };
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
-/** The selected job's ID and what has been loaded for it. Both documents are immutable. */
+/** Stores the report of a set that was chosen last. Another occurrence, or a reload, opens with the same one. */
+const REPORT_NAME_KEY = "quorate-report-name";
+
+/** The selected job's ID, what has been loaded for it, and the `controller` that aborts its requests. */
 let selection = {};
-/** The report of a set that was chosen last. Another occurrence opens with the same one. */
-let chosenReportName;
 
 /** Groups the digits of an exact decimal without converting it to floating point. */
 function formatAmount(amount) {
@@ -24,18 +25,22 @@ function createNote(text, className = "note") {
   return createElement(`p.${className}`, {}, text);
 }
 
-function renderDetails({ job, newerJob, specification }, { banks }) {
+function renderDetails({ job, newerJob, specification }) {
   if (!job) return;
   const summary = specification?.job;
-  const isIncluded = (bank) => job.submitted_banks.includes(bank) || job.stale_banks.includes(bank);
+  const bankFields = [
+    ["Carried forward", job.stale_banks.join(", ")],
+    ["Lost inputs", job.lost_banks.join(", ")],
+    [job.state === "collecting" ? "Waiting for" : "Absent", job.absent_banks.join(", ")],
+  ];
   const fields = [
     ["Creator", summary?.creator],
     ["Recipients", summary?.recipients.join(", ")],
     ["Currency", summary?.currency],
     ["As of (UTC)", summary?.as_of && formatTime(summary.as_of)],
+    ["Opens (UTC)", isAwaitingOpening(job) && formatTime(job.opened_at)],
     ["Deadline (UTC)", formatTime(job.deadline_at)],
-    ["Carried forward", job.stale_banks.join(", ")],
-    [job.state === "collecting" ? "Waiting for" : "Absent", banks.filter((bank) => !isIncluded(bank)).join(", ")],
+    ...(job.is_cancelled || isAwaitingOpening(job) ? [] : bankFields),
     ["Plan", job.plan_digest?.slice(0, 16)],
     ["Failure", job.failure],
     ["Status", job.has_quorum === false && "may be outdated: no quorum answered"],
@@ -126,13 +131,13 @@ function createChangeTable({ previous_job_id: previousId, rows, ...banks }) {
 }
 
 /** Returns an area that loads the changes of the occurrence `id`, or of its `report`. */
-function createChanges(id, report) {
+function createChanges(id, report, signal) {
   const area = createElement("div", { id: "changes" });
   const showChanges = async () => {
     area.replaceChildren(createNote("Loading the changes…"));
     try {
       const path = buildJobPath(id, report ? `changes?${new URLSearchParams({ report })}` : "changes");
-      area.replaceChildren(...createChangeTable(await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS)));
+      area.replaceChildren(...createChangeTable(await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS, signal)));
     } catch (error) {
       const retry = createElement("button", { type: "button", onclick: showChanges }, "Retry");
       area.replaceChildren(createNote(`The changes cannot be loaded: ${error.message}.`, "error"), retry);
@@ -142,7 +147,7 @@ function createChanges(id, report) {
   return area;
 }
 
-function createReport(id, result, options) {
+function createReport(id, result, options, signal) {
   const { rows } = result;
   const createRow = (row) =>
     createElement(
@@ -183,35 +188,52 @@ function createReport(id, result, options) {
     : createChart(rows.slice(0, CHART_ROW_COUNT));
   const qualifiers = listQualifiers(result, options).join(" ");
   const note = createElement("p.note", { id: "qualifiers", hidden: !qualifiers }, qualifiers);
-  const changes = id.includes("@") ? [createChanges(id, result.report)] : [];
+  const changes = id.includes("@") ? [createChanges(id, result.report, signal)] : [];
   return [heading, error, note, createElement("div.columns", {}, table, chart), ...changes];
 }
 
-/** Returns a menu of the `reports` of a set, and an area that shows the chosen one. */
-function createReportChoice(id, reports, options) {
+/** Returns a menu of the `reports` of the set that `current` selects, and an area that shows the chosen one. */
+function createReportChoice(current, reports, options) {
   const area = createElement("div");
+  let controller;
   const showChoice = async () => {
     const report = reports[menu.selectedIndex];
-    chosenReportName = report.name;
+    controller?.abort();
+    controller = new AbortController();
+    const signal = AbortSignal.any([controller.signal, current.controller.signal]);
+    const stateAtRequest = describeState(current.job);
+    current.retryReport = null;
     area.replaceChildren(createNote("Loading…"));
-    let content;
     try {
-      const path = buildJobPath(id, `result?${new URLSearchParams({ report: report.name, wait: true })}`);
-      content = createReport(id, await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS), { ...options, ...report });
+      const path = buildJobPath(current.id, `result?${new URLSearchParams({ report: report.name, wait: true })}`);
+      const result = await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS, signal);
+      if (!signal.aborted) area.replaceChildren(...createReport(current.id, result, { ...options, ...report }, signal));
     } catch (error) {
+      if (signal.aborted) return;
+      current.retryReport = () => describeState(current.job) !== stateAtRequest && showChoice();
       const retry = createElement("button", { type: "button", onclick: showChoice }, "Retry");
-      content = [createNote(`The report cannot be loaded: ${error.message}.`, "error"), retry];
+      area.replaceChildren(createNote(`The report cannot be loaded: ${error.message}.`, "error"), retry);
     }
-    if (menu.value === report.name) area.replaceChildren(...content);
   };
-  const items = reports.map(({ name }) => createElement("option", { selected: name === chosenReportName }, name));
-  const menu = createElement("select", { id: "report-name", onchange: showChoice }, items);
+  const onchange = () => {
+    sessionStorage.setItem(REPORT_NAME_KEY, menu.value);
+    showChoice();
+  };
+  const chosenName = sessionStorage.getItem(REPORT_NAME_KEY);
+  const items = reports.map(({ name }) => createElement("option", { selected: name === chosenName }, name));
+  const menu = createElement("select", { id: "report-name", onchange }, items);
   showChoice();
   return [createElement("p.note", {}, createElement("label", {}, "Report ", menu)), area];
 }
 
+/** Returns a text that changes whenever a failed request for the job's report may get another answer. */
+function describeState(job) {
+  return `${job?.state} ${job?.has_quorum}`;
+}
+
 /** Returns the content of the report area. */
-async function loadReport(job, specification, organization) {
+async function loadReport(current, organization) {
+  const { id, specification, controller } = current;
   if (!specification.job.recipients.includes(organization.name)) {
     return [createNote(`${organization.name} is not a recipient of this job's result.`)];
   }
@@ -219,9 +241,9 @@ async function loadReport(job, specification, organization) {
     return [createNote("This job runs a user program. Fetch its outputs with “quorate job result” or the API.")];
   }
   const reports = specification.report.reports?.filter(({ recipients }) => recipients.includes(organization.name));
-  if (reports) return createReportChoice(job.id, reports, specification.report);
-  const result = await fetchJson(buildJobPath(job.id, "result"), DOWNLOAD_TIMEOUT_SECONDS);
-  return createReport(job.id, result, specification.report);
+  if (reports) return createReportChoice(current, reports, specification.report);
+  const result = await fetchJson(buildJobPath(id, "result"), DOWNLOAD_TIMEOUT_SECONDS, controller.signal);
+  return createReport(id, result, specification.report, controller.signal);
 }
 
 function showReport(...content) {
@@ -230,7 +252,8 @@ function showReport(...content) {
 
 function selectJob(id, ...initialContent) {
   if (selection.id !== id) {
-    selection = { id };
+    selection.controller?.abort();
+    selection = { id, controller: new AbortController() };
     showReport(...initialContent);
   }
   document.getElementById("job").hidden = false;
@@ -246,16 +269,22 @@ export function renderUnknownJob(id, cause) {
 /** Shows `job`, with a link to `newerJob`. Each poll calls it, which also retries a failed download. */
 export async function renderSelectedJob(job, newerJob, organization) {
   const current = Object.assign(selectJob(job.id, createNote("Loading…")), { job, newerJob });
-  renderDetails(current, organization);
+  renderDetails(current);
+  current.retryReport?.();
   if (current.isLoading || current.hasReport) return;
   current.isLoading = true;
   let content = [];
   try {
-    current.specification ??= await fetchJson(buildJobPath(job.id, "specification"), DOWNLOAD_TIMEOUT_SECONDS);
+    // An amendment can replace the specification of an occurrence that is collecting.
+    if (!current.isSpecificationFinal) {
+      const path = buildJobPath(job.id, "specification");
+      current.specification = await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS, current.controller.signal);
+      current.isSpecificationFinal = !job.id.includes("@") || job.state !== "collecting";
+    }
     if (job.state === "finished" && job.has_quorum === false) {
       content = [createNote("The report cannot be loaded until a quorum is back.", "error")];
     } else if (job.state === "finished" || (current.specification.report?.reports && job.state !== "collecting")) {
-      content = await loadReport(job, current.specification, organization);
+      content = await loadReport(current, organization);
       current.hasReport = true;
     }
   } catch (error) {
@@ -263,7 +292,7 @@ export async function renderSelectedJob(job, newerJob, organization) {
   }
   current.isLoading = false;
   if (current === selection) {
-    renderDetails(current, organization);
+    renderDetails(current);
     showReport(...content);
   }
 }
