@@ -10,7 +10,7 @@ use crate::action::{AllComponents, Delivery, Envelopes};
 use crate::directory::{Announcement, ComparedLists, DecodedProgram};
 use crate::inputs::{InputOutput, RepairMessage};
 use crate::peers::LinkReport;
-use crate::runs::LostInputs;
+use crate::runs::{HolderMessage, LostInputs};
 use crate::service::{RelayMessage, ServiceOutput};
 use crate::{content, engine, key_setup, preparation, register};
 
@@ -51,6 +51,8 @@ pub enum DirectoryMessage {
     LostInputs(LostInputs),
     /// Who holds which dealers' bundles.
     Preparation(preparation::Message),
+    /// Who holds which archived results.
+    ResultHolders(HolderMessage),
 }
 
 /// The output of a task, by the module that started it.
@@ -96,6 +98,7 @@ implement_from!(Message {
     RepairMessage => |message| Self::Directory(DirectoryMessage::Repair(message)),
     LostInputs => |message| Self::Directory(DirectoryMessage::LostInputs(message)),
     preparation::Message => |message| Self::Directory(DirectoryMessage::Preparation(message)),
+    HolderMessage => |message| Self::Directory(DirectoryMessage::ResultHolders(message)),
     engine::Message => Self::Engine,
     register::Message => Self::Register,
 });

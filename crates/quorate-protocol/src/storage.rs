@@ -38,6 +38,17 @@ pub struct StoredState {
     pub blobs: BTreeSet<BlobName>,
 }
 
+/// The key of the empty record that exists until every file of a restored disk has been read.
+pub(crate) const UNCHECKED_FILES_KEY: [u8; 2] = [b'u', 1];
+
+impl StoredState {
+    /// Returns whether a file may be incomplete, or older than the records that describe it.
+    pub(crate) fn has_unchecked_files(&self) -> bool {
+        self.records.contains_key(&UNCHECKED_FILES_KEY[..])
+            || (self.condition == DiskCondition::Damaged && !self.blobs.is_empty())
+    }
+}
+
 /// Whether the disk holds every record that the party ever acknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiskCondition {

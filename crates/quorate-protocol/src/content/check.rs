@@ -6,7 +6,7 @@ use quorate_types::ids::Digest;
 
 use super::Content;
 use crate::context::Context;
-use crate::storage::{DiskCondition, StoredState};
+use crate::storage::StoredState;
 
 /// Bounds the delay that the check adds to other reads.
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
@@ -20,7 +20,7 @@ pub(super) struct FileCheck {
 
 impl FileCheck {
     pub(super) fn new(stored: &StoredState, digests: impl Iterator<Item = Digest>) -> Self {
-        let is_restored = stored.condition == DiskCondition::Damaged;
+        let is_restored = stored.has_unchecked_files();
         Self {
             queue: digests.filter(|_| is_restored).collect(),
             reads: BTreeSet::new(),

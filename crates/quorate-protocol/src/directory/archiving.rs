@@ -156,10 +156,6 @@ impl Directory {
         self.loads.iter_jobs()
     }
 
-    pub(crate) fn is_job_loaded(&self, id: &JobId) -> bool {
-        self.loads.contains_job(id)
-    }
-
     /// Removes an archived job from memory.
     pub(crate) fn unload_job(&mut self, id: JobId) {
         self.superseded_jobs.insert(id);

@@ -1,15 +1,48 @@
-//! The jobs that the engine knows only by their stored snapshots.
+//! The jobs that the engine knows only by their stored snapshots, and which results this party has.
 
 use std::collections::BTreeMap;
 
 use quorate_types::ids::PlanDigest;
 
 use super::job::{JobState, Summary, get_summary_key};
-use super::{RunState, RunStatus, list_snapshot_names};
+use super::{Engine, RunState, RunStatus, list_snapshot_names};
 use crate::storage::{BlobName, StoredState};
 
 /// The names of the snapshots whose jobs are not started, each with the summary of a committed result.
-pub(super) struct StoredJobs(BTreeMap<PlanDigest, Option<Summary>>);
+pub(super) struct StoredJobs(BTreeMap<PlanDigest, StoredJob>);
+
+struct StoredJob {
+    summary: Option<Summary>,
+    /// Whether the snapshot is a result, or `None` if it has neither a summary nor been read.
+    has_result: Option<bool>,
+}
+
+impl Engine {
+    /// Returns whether this party has a result of `plan`, or `None` until it has read its snapshots.
+    pub(crate) fn has_result(&self, plan: PlanDigest) -> Option<bool> {
+        let mut names = list_snapshot_names(plan).into_iter();
+        match self.scheduler.get_job(plan) {
+            Some(job) => job.state.commit.has_result(),
+            None => (names.find_map(|name| self.stored_jobs.0.get(&name)))
+                .map_or(Some(false), |job| job.has_result),
+        }
+    }
+
+    /// Returns whether the snapshots of `plan` are being read.
+    pub(crate) fn is_reading(&self, plan: PlanDigest) -> bool {
+        (self.scheduler.get_job(plan)).is_some_and(|job| job.state.commit.is_reading())
+    }
+
+    /// Returns the started plans of which this party has stored no result, and that have not failed.
+    pub(crate) fn iter_unfinished_plans(&self) -> impl Iterator<Item = PlanDigest> {
+        let is_unfinished = |job: &JobState| {
+            !job.commit.get_stored().is_some_and(|own| own.is_result)
+                && job.outcome.get_failure().is_none()
+        };
+        (self.scheduler.iter_active_jobs())
+            .filter_map(move |(plan, job)| is_unfinished(&job.state).then_some(plan))
+    }
+}
 
 impl StoredJobs {
     pub(super) fn new(stored: &StoredState) -> Self {
@@ -19,8 +52,16 @@ impl StoredJobs {
             };
             let mut names = list_snapshot_names(plan).into_iter();
             let record = names.find_map(|name| stored.records.get(&get_summary_key(name)));
-            let summary = record.and_then(|record| postcard::from_bytes(record).ok());
-            Some((plan, summary))
+            let summary: Option<Summary> =
+                record.and_then(|record| postcard::from_bytes(record).ok());
+            let has_result = summary.is_some().then_some(true);
+            Some((
+                plan,
+                StoredJob {
+                    summary,
+                    has_result,
+                },
+            ))
         });
         Self(snapshots.collect())
     }
@@ -37,13 +78,20 @@ impl StoredJobs {
                 committee: job.committee.get_serving_members(),
                 handoff_counts: job.committee.get_handoff_counts(),
             });
-            self.0.insert(job.assignment.plan, summary);
+            let has_result = commit.has_result();
+            self.0.insert(
+                job.assignment.plan,
+                StoredJob {
+                    summary,
+                    has_result,
+                },
+            );
         }
     }
 
     /// Returns `None` if no snapshot has `name`, and otherwise its summary, if it has one.
     pub(super) fn remove_snapshot(&mut self, name: PlanDigest) -> Option<Option<Summary>> {
-        self.0.remove(&name)
+        Some(self.0.remove(&name)?.summary)
     }
 
     pub(super) fn contains_job(&self, plan: PlanDigest) -> bool {
@@ -51,7 +99,7 @@ impl StoredJobs {
     }
 
     pub(super) fn get_summary(&self, plan: PlanDigest) -> Option<&Summary> {
-        (list_snapshot_names(plan).iter()).find_map(|name| self.0.get(name)?.as_ref())
+        (list_snapshot_names(plan).iter()).find_map(|name| self.0.get(name)?.summary.as_ref())
     }
 
     /// Returns the status of `plan`, if its result is committed.
@@ -73,12 +121,15 @@ mod tests {
     use quorate_types::time::Timestamp;
 
     use super::*;
+    use crate::action::Action;
     use crate::engine::progress::Position;
+    use crate::engine::tests::components::run_test;
+    use crate::engine::tests::tentative_plan::Mode;
+    use crate::peers::timeouts::COMMIT_RETRY_DELAY;
+    use crate::storage::WriteError;
 
-    #[test]
-    fn snapshot_in_either_slot_is_finished_only_with_a_summary() {
-        let plan = PlanDigest(Digest([1; 32]));
-        let summary = Summary {
+    fn build_summary() -> Summary {
+        Summary {
             position: Position {
                 attempt: Attempt(0),
                 layer: 4,
@@ -87,7 +138,35 @@ mod tests {
             finished_at: Timestamp(9),
             committee: PartySet::with_all(3),
             handoff_counts: Vec::new(),
-        };
+        }
+    }
+
+    #[test]
+    fn failed_write_of_a_summary_is_repeated() {
+        run_test(Mode::Prss, |job, context| {
+            let (summary, key) = (build_summary(), get_summary_key(job.state.assignment.plan));
+            job.restore_summary(&summary);
+            let (view, _, commit, committee) = job.state.borrow_components(context);
+            commit.set_stored(context, &view, committee, summary.position);
+            for outcome in [Err(WriteError::DiskFull), Ok(())] {
+                assert!(!job.is_idle(context));
+                let mut actions = std::iter::from_fn(|| context.outbox.poll_action());
+                let write = actions.find_map(|action| match action {
+                    Action::WriteRecords { id, records } if records[0].0 == key => Some(id),
+                    _ => None,
+                });
+                job.handle_written(context, write.unwrap(), &outcome);
+                context.now = context.now + COMMIT_RETRY_DELAY;
+                job.advance_state(context);
+            }
+            assert!(job.is_idle(context));
+        });
+    }
+
+    #[test]
+    fn snapshot_in_either_slot_is_finished_only_with_a_summary() {
+        let plan = PlanDigest(Digest([1; 32]));
+        let summary = build_summary();
         for name in list_snapshot_names(plan) {
             let mut stored = StoredState::default();
             stored.blobs.extend([BlobName::Checkpoint(name)]);

@@ -104,10 +104,8 @@ impl Components {
             preparations,
             engine: Engine::new(config.engine, mode.properties, roster(), identity(), stored),
         };
-        let mut runs = Runs::new(parameters.party_count, mode.randomness);
-        for id in resources.directory.get_archive().iter_jobs() {
-            runs.repair_results(&resources, id);
-        }
+        let mut runs = Runs::new(parameters, mode.randomness);
+        runs.restore_results(context, &resources, stored);
         Self {
             resources,
             archiver: Archiver::new(config.directory.archive_delay),
@@ -155,6 +153,9 @@ impl Components {
             }
             Relay(message) => service.handle_relay_message(context, peer, message),
             Repair(message) => (resources.inputs).handle_message(context, content, peer, message),
+            ResultHolders(message) => {
+                (self.runs).handle_holder_message(context, &resources.engine, peer, message)
+            }
             LostInputs(message) => self.runs.handle_lost_inputs(message),
             Retention(Announcement::Expired(groups)) => {
                 (self.retention).record_announcement(context.now, peer, groups)
@@ -192,7 +193,7 @@ impl Components {
         resources.directory.handle_tick(context);
         resources.directory.detect_lost_blobs(&resources.content);
         self.runs.advance_archive(context, resources);
-        let has_result = |plan| resources.engine.has_committed_result(plan);
+        let has_result = |plan| self.runs.has_checked_result(&resources.engine, plan);
         (self.archiver).handle_tick(
             context,
             &mut resources.directory,
@@ -224,6 +225,9 @@ impl Components {
         result: &Result<(), WriteError>,
     ) {
         let resources = &mut self.resources;
+        if result.is_err() {
+            self.runs.handle_failed_write(context, write);
+        }
         if resources.engine.handle_written(context, write, result) {
             return;
         }

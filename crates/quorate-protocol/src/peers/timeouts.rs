@@ -114,8 +114,12 @@ pub(crate) const BACKLOG_FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const ARCHIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Any other job does for this long, in which a slow link can deliver its result.
 pub(crate) const ARCHIVE_FETCH_TIMEOUT: Duration = Duration::from_secs(600);
-/// The time until a result that no reporting peer has is requested again.
-pub(crate) const LOSS_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// An archived result with too few responsive holders yields to the others after this time.
+pub(crate) const RESULT_HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
+/// The interval at which the peers are asked again about the results that are lost.
+pub(crate) const LOSS_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// After a longer freeze, peers may have dropped decisions that were meant for this party.
+pub(crate) const REGISTER_LAG_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a party announces a loss before it abandons the job, so that all know the cause.
 pub(crate) const LOSS_ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
 

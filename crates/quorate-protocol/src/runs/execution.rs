@@ -80,6 +80,7 @@ impl Runs {
                 self.started_plans.insert(id.clone(), plan.clone());
                 self.jobs_by_plan.insert(plan.digest, id.clone());
                 engine.start_job(context, assignment);
+                self.result_check.add_plan(plan.digest);
                 pass_decisions(context, directory, engine, job);
                 if directory.get_archive().contains_job(id) {
                     engine.handle_outcome(context, plan.digest, &encode_value(&Outcome::Finished));
@@ -109,6 +110,7 @@ impl Runs {
         if let Some(plan) = self.started_plans.remove(id) {
             self.jobs_by_plan.remove(&plan.digest);
             resources.inputs.cancel_requests(plan.digest);
+            self.result_check.remove_plan(plan.digest);
             match resources
                 .directory
                 .get_archive()

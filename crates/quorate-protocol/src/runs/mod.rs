@@ -6,8 +6,11 @@ mod execution;
 mod lost_programs;
 mod preparation;
 mod randomness;
+mod register_lag;
 mod repair;
 mod resources;
+mod result_check;
+mod result_holders;
 #[cfg(test)]
 mod tests;
 
@@ -15,17 +18,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
-use quorate_types::ids::PlanDigest;
+use quorate_math::SharingParameters;
+use quorate_types::ids::{PartyId, PlanDigest};
 
-use self::archive::{ArchiveRepair, update_loaded_jobs};
+use self::archive::ArchiveRepair;
 use self::backlog::Backlog;
 pub(crate) use self::randomness::Randomness;
+use self::register_lag::RegisterLag;
 pub(crate) use self::repair::LostInputs;
 use self::repair::RepairOrder;
 pub(crate) use self::resources::Resources;
+use self::result_check::ResultCheck;
+pub(crate) use self::result_holders::HolderMessage;
 use crate::context::Context;
 use crate::decided_plan::{DecidedPlan, HashedPlan};
 use crate::directory::{Directory, Job};
+use crate::engine::Engine;
+use crate::storage::{StoredState, WriteId};
 
 /// A job that became due within this time probably still runs, and never enters the backlog.
 const RECENT_DURATION: Duration = Duration::from_secs(10);
@@ -42,18 +51,35 @@ pub(crate) struct Runs {
     randomness: Randomness,
     repair_order: RepairOrder,
     archive_repair: ArchiveRepair,
+    result_check: ResultCheck,
+    register_lag: RegisterLag,
 }
 
 impl Runs {
-    pub(crate) fn new(party_count: usize, randomness: Randomness) -> Self {
+    pub(crate) fn new(parameters: SharingParameters, randomness: Randomness) -> Self {
         Self {
             started_plans: BTreeMap::new(),
             jobs_by_plan: BTreeMap::new(),
             active_jobs: BTreeSet::new(),
-            backlog: Backlog::new(party_count),
+            backlog: Backlog::new(parameters.party_count),
             randomness,
             repair_order: RepairOrder::default(),
-            archive_repair: ArchiveRepair::default(),
+            archive_repair: ArchiveRepair::new(parameters),
+            result_check: ResultCheck::default(),
+            register_lag: RegisterLag::default(),
+        }
+    }
+
+    /// Queues the archived results that `stored` lacks, and the check of all that a restored disk has.
+    pub(crate) fn restore_results(
+        &mut self,
+        context: &mut Context,
+        resources: &Resources,
+        stored: &StoredState,
+    ) {
+        self.result_check = ResultCheck::new(context, stored);
+        for id in resources.directory.get_archive().iter_jobs() {
+            self.repair_results(resources, id);
         }
     }
 
@@ -170,23 +196,72 @@ impl Runs {
     }
 
     pub(crate) fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {
+        (self.register_lag).handle_tick(context, &mut resources.directory);
         (self.repair_order).handle_tick(context, resources, &self.backlog);
     }
 
     /// Fetches the results that this party lacks of the archived job `id`.
     pub(crate) fn repair_results(&mut self, resources: &Resources, id: &JobId) {
-        self.archive_repair.add_job(resources, id);
+        (self.archive_repair).add_job(resources, &self.result_check, id);
     }
 
     pub(crate) fn advance_archive(&mut self, context: &mut Context, resources: &mut Resources) {
-        self.archive_repair.handle_tick(context, resources);
-        update_loaded_jobs(context, resources);
+        self.result_check
+            .handle_tick(context, &mut resources.engine);
+        let ids = self
+            .iter_discarded_results(resources)
+            .map(|(_, id)| id.with_report(None));
+        for id in BTreeSet::from_iter(ids) {
+            self.repair_results(resources, &id);
+        }
+        (self.archive_repair).handle_tick(context, resources, &self.result_check);
+        if self.result_check.has_marker()
+            && self.archive_repair.count_jobs() == 0
+            && self.count_missing_blobs(context, resources) == 0
+        {
+            self.result_check.delete_marker(context);
+        }
+    }
+
+    /// Returns the finished jobs whose results are not on this party's disk, as after a corruption.
+    fn iter_discarded_results<'a>(
+        &'a self,
+        resources: &'a Resources,
+    ) -> impl Iterator<Item = (PlanDigest, &'a JobId)> {
+        let has_finished = |job: &Job| job.has_ended() && job.get_failure().is_none();
+        (resources.engine.iter_unfinished_plans())
+            .filter_map(|plan| Some((plan, self.get_job_id(plan)?)))
+            .filter(move |(_, id)| resources.directory.get_job(id).is_some_and(has_finished))
+    }
+
+    /// Returns whether this party has the committed result of `plan`, and has read it if its disk was restored.
+    pub(crate) fn has_checked_result(&self, engine: &Engine, plan: PlanDigest) -> bool {
+        self.result_check.has_checked_result(engine, plan)
+    }
+
+    /// Returns whether this party lacks the archived result of `plan`, and too few others hold it.
+    pub(crate) fn is_result_lost(&self, engine: &Engine, plan: PlanDigest) -> bool {
+        self.archive_repair.is_lost(plan) && engine.has_result(plan) == Some(false)
+    }
+
+    pub(crate) fn handle_holder_message(
+        &mut self,
+        context: &mut Context,
+        engine: &Engine,
+        peer: PartyId,
+        message: HolderMessage,
+    ) {
+        (self.archive_repair.holders).handle_message(context, engine, peer, message);
+    }
+
+    pub(crate) fn handle_failed_write(&mut self, context: &Context, write: WriteId) {
+        self.result_check.handle_failed_write(context.now, write);
     }
 
     pub(crate) fn handle_lost_programs(
         &mut self,
         context: &Context,
-        peer: quorate_types::ids::PartyId,
+        peer: PartyId,
         ids: BTreeSet<JobId>,
     ) {
         (self.repair_order.lost_programs).record_jobs(context.now, peer, ids);
@@ -196,15 +271,34 @@ impl Runs {
         self.repair_order.handle_message(message);
     }
 
-    /// Returns the number of blobs, input shares and results that the party lacks and can still get.
+    /// Returns the number of blobs, input shares and results that the party must keep, and has neither
+    /// verified nor proven lost. Registers that may lag count as one, since they can name any number.
     pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
+        let discarded_results = self
+            .iter_discarded_results(resources)
+            .filter(|&(plan, id)| {
+                !resources.directory.get_archive().contains_job(id)
+                    && resources.engine.may_lack_result(context, plan)
+            });
         (self.repair_order).count_missing_blobs(context, resources)
+            + discarded_results.count()
             + self.archive_repair.count_jobs()
+            + self.result_check.count_plans()
+            + usize::from(!(self.register_lag).has_caught_up(context, &resources.directory))
     }
 
-    /// Lets a deferred `plan` that a client waits for start next.
-    pub(crate) fn prioritize_plan(&mut self, plan: PlanDigest) {
+    /// Lets a deferred or missing result of `plan` that a client waits for go first.
+    pub(crate) fn prioritize_plan(
+        &mut self,
+        context: &Context,
+        resources: &Resources,
+        plan: PlanDigest,
+    ) {
         self.backlog.prioritize_job(plan);
+        if let Some(id) = resources.directory.get_archive().find_result_owner(plan) {
+            let check = &self.result_check;
+            (self.archive_repair).start_repair(context.now, resources, check, id.clone());
+        }
     }
 
     pub(crate) fn get_started_plan(&self, id: &JobId) -> Option<&HashedPlan> {

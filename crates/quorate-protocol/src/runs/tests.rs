@@ -9,7 +9,10 @@ fn a_job_is_active_until_its_decided_plan_fails() {
     let (mut outbox, id) = (Outbox::default(), get_job_id());
     let context = &mut create_context(&mut outbox);
     let resources = &mut create_resources(context);
-    let mut runs = Runs::new(3, Randomness::Prss);
+    let mut runs = Runs::new(
+        resources.directory.get_roster().get_parameters(),
+        Randomness::Prss,
+    );
     runs.advance_job(context, resources, &id, false);
     assert_eq!(runs.count_active_jobs(&resources.directory), 1);
 
@@ -30,7 +33,10 @@ fn an_active_job_that_only_the_directory_removed_violates_an_invariant() {
     let (mut outbox, id) = (Outbox::default(), get_job_id());
     let context = &mut create_context(&mut outbox);
     let resources = &mut create_resources(context);
-    let mut runs = Runs::new(3, Randomness::Prss);
+    let mut runs = Runs::new(
+        resources.directory.get_roster().get_parameters(),
+        Randomness::Prss,
+    );
     runs.advance_job(context, resources, &id, false);
     (resources.directory).remove_job(context, &mut resources.content, id.clone());
     assert!(runs.check_invariants(&resources.directory).is_err());

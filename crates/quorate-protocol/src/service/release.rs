@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
 use quorate_api::statement::{PlanFinished, sign_statement};
@@ -74,7 +75,11 @@ impl Releases {
             return Ok(Some(ResponseBody::Failed(failure.clone())));
         }
         if let Some(plan) = job.get_plan() {
-            runs.prioritize_plan(plan.digest);
+            runs.prioritize_plan(context, resources, plan.digest);
+            if runs.is_result_lost(&resources.engine, plan.digest) {
+                let cause = "its result is lost: too few parties still hold it".to_owned();
+                return Ok(Some(ResponseBody::Failed(JobFailure::Execution(cause))));
+            }
         }
         if let Some(plan) = runs.get_started_decision(id)
             && !has_share

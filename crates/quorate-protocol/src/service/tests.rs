@@ -28,7 +28,10 @@ fn a_result_request_of_a_recipient_waits_until_the_job_ends_or_its_connection_cl
     let (mut outbox, id) = (Outbox::default(), get_job_id());
     let context = &mut create_context(&mut outbox);
     let resources = &mut create_resources(context);
-    let runs = &mut Runs::new(3, Randomness::Prss);
+    let runs = &mut Runs::new(
+        resources.directory.get_roster().get_parameters(),
+        Randomness::Prss,
+    );
     let roster = Arc::new(resources.directory.get_roster().clone());
     let identity = Arc::new(Identity::from_secret_bytes(&[1; 32]));
     let mut service = Service::new(

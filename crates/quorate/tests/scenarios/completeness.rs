@@ -1,12 +1,20 @@
 //! A party repairs whatever it must keep, and counts it as missing until it has it.
 
-use quorate_client::{PartyHealth, Policy};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_client::{Job, PartyHealth, Policy};
 use quorate_protocol::directory::DirectoryConfig;
+use quorate_protocol::engine::Body;
+use quorate_protocol::message::Message;
+use quorate_protocol::storage::{BlobName, DiskCondition};
 
 use crate::amendments::{
     choose_parameters, create_series, format_rows, restate_occurrence, submit_input, submit_inputs,
 };
-use crate::cluster::{Cluster, sleep_seconds};
+use crate::cluster::{Cluster, build_parameters, sleep_seconds};
+use crate::world::LATENCY;
 
 /// Waits until every running party is ready and reports no missing blob.
 pub async fn wait_until_complete(cluster: &Cluster) {
@@ -53,12 +61,186 @@ async fn approved_wipes_keep_the_dealt_inputs_of_a_restatable_occurrence() {
     wipe_each_disk(&cluster).await;
     for (index, initial) in initial_blobs.iter().enumerate() {
         let blobs = list_blobs(index);
-        let mut contents = (initial.keys())
-            .filter(|name| matches!(name, quorate_protocol::storage::BlobName::Content(_)));
+        let mut contents = (initial.keys()).filter(|name| matches!(name, BlobName::Content(_)));
         assert!(contents.all(|name| blobs.contains_key(name)), "{index}");
     }
     let job = restate_occurrence(&cluster, "hourly@1", "fix").await;
     let job = job.unwrap().with_restatement_consent(true);
     submit_input(&cluster, &job, 0, 1).await.unwrap();
     assert_eq!(format_rows(&cluster, "fix", None).await, expected);
+}
+
+async fn start_archiving_cluster(is_dealt: bool, archive_delay_seconds: u64) -> Cluster {
+    let config = DirectoryConfig {
+        archive_delay: Duration::from_secs(archive_delay_seconds),
+        ..DirectoryConfig::default()
+    };
+    Cluster::start_with_parameters(choose_parameters(is_dealt), config).await
+}
+
+/// Runs a job whose total is 4.
+async fn run_job(cluster: &Cluster, name: &str) -> Job {
+    let job = cluster.create_job(&build_parameters(name)).await.unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+    job
+}
+
+fn list_snapshots(cluster: &Cluster, index: usize) -> BTreeMap<BlobName, Bytes> {
+    let mut blobs = cluster.lock_world().nodes[index].blobs.clone();
+    blobs.retain(|name, _| matches!(name, BlobName::Checkpoint(_)));
+    blobs
+}
+
+fn delete_snapshots(cluster: &Cluster, index: usize) {
+    (cluster.lock_world().nodes[index].blobs)
+        .retain(|name, _| matches!(name, BlobName::Content(_)));
+}
+
+async fn get_missing_count(cluster: &Cluster, index: usize) -> usize {
+    let status = cluster.desk.get_cluster_status(cluster.get_deadline());
+    (status.await.unwrap().parties[index].missing_blob_count).unwrap()
+}
+
+fn is_snapshot(message: &Message) -> bool {
+    use quorate_protocol::engine::Message::Job;
+    matches!(
+        message,
+        Message::Engine(Job {
+            body: Body::Snapshot,
+            ..
+        })
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_party_is_complete_only_after_it_has_read_every_file() {
+    for (is_dealt, archive_delay_seconds) in [(true, 1), (true, 3600), (false, 1)] {
+        let cluster = &start_archiving_cluster(is_dealt, archive_delay_seconds).await;
+        for index in 0..4 {
+            run_job(cluster, &format!("job-{index}")).await;
+        }
+        sleep_seconds(8).await;
+        let expected = cluster.lock_world().nodes[0].blobs.clone();
+
+        // The records and file names are complete, and no result is what its summary describes.
+        cluster.stop_parties([0]);
+        {
+            let node = &mut cluster.lock_world().nodes[0];
+            node.stored.condition = DiskCondition::Damaged;
+            let results =
+                (node.blobs.iter_mut()).filter(|(name, _)| matches!(name, BlobName::Checkpoint(_)));
+            results.for_each(|(_, data)| data.clear());
+        }
+        // A restart follows as soon as the registers have recovered.
+        cluster.start_parties([0]);
+        while cluster.lock_world().nodes[0].stored.condition == DiskCondition::Damaged {
+            tokio::time::sleep(LATENCY).await;
+        }
+        cluster.start_parties([0]);
+        wait_until_complete(cluster).await;
+        let results = list_snapshots(cluster, 0);
+        assert_eq!(results.values().filter(|data| !data.is_empty()).count(), 4);
+
+        // The check is not repeated.
+        sleep_seconds(1).await;
+        cluster.lock_world().nodes[0].blob_read_count = 0;
+        cluster.start_parties([0]);
+        wait_until_complete(cluster).await;
+        assert!(cluster.lock_world().nodes[0].blob_read_count < expected.len());
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_discarded_result_counts_as_missing_until_it_is_replaced() {
+    for (is_dealt, archive_delay_seconds) in [(false, 1), (false, 3600), (true, 1), (true, 3600)] {
+        let cluster = &start_archiving_cluster(is_dealt, archive_delay_seconds).await;
+        let job = run_job(cluster, "daily").await;
+        sleep_seconds(8).await;
+        delete_snapshots(cluster, 0);
+        let observe_party = async {
+            assert_eq!(cluster.wait_for_total(&job).await, 4);
+            sleep_seconds(1).await;
+            assert_eq!(get_missing_count(cluster, 0).await, 1);
+        };
+        let is_dropped = |_, receiver, message: &Message| receiver == 0 && is_snapshot(message);
+        cluster.run_with_drops(is_dropped, observe_party).await;
+        wait_until_complete(cluster).await;
+        assert_eq!(list_snapshots(cluster, 0).len(), 1);
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archived_result_counts_as_missing_while_its_holders_are_silent() {
+    let cluster = &start_archiving_cluster(false, 1).await;
+    run_job(cluster, "daily").await;
+    sleep_seconds(8).await;
+    cluster.stop_parties(0..4);
+    (0..3).for_each(|index| delete_snapshots(cluster, index));
+    cluster.start_parties(0..3);
+    sleep_seconds(700).await;
+    assert_eq!(get_missing_count(cluster, 0).await, 1);
+    cluster.start_parties([3]);
+    wait_until_complete(cluster).await;
+    assert!((0..4).all(|index| list_snapshots(cluster, index).len() == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_result_gives_an_error_and_occupies_no_party_until_a_backup_restores_it() {
+    for is_dealt in [false, true] {
+        let cluster = &start_archiving_cluster(is_dealt, 1).await;
+        let job = run_job(cluster, "old").await;
+        sleep_seconds(8).await;
+        let backup = list_snapshots(cluster, 3);
+        cluster.stop_parties(0..4);
+        // One share of a dealt result restores nothing.
+        (usize::from(is_dealt)..4).for_each(|index| delete_snapshots(cluster, index));
+        cluster.start_parties(0..4);
+        wait_until_complete(cluster).await;
+        let error = cluster.wait_for_result(&job).await.unwrap_err().to_string();
+        assert!(error.contains("its result is lost"), "{error}");
+        run_job(cluster, "new").await;
+
+        cluster.lock_world().nodes[3].blobs.extend(backup);
+        cluster.start_parties([3]);
+        sleep_seconds(70).await;
+        assert_eq!(cluster.wait_for_total(&job).await, 4);
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_party_that_returns_from_a_partition_is_incomplete_until_its_registers_have_caught_up() {
+    let cluster = &Cluster::start_default().await;
+    let job = cluster
+        .create_job(&build_parameters("daily"))
+        .await
+        .unwrap();
+    wait_until_complete(cluster).await;
+    cluster.lock_world().nodes[3].ignores_clients = true;
+    let is_cut = |sender, receiver, _: &Message| sender == 3 || receiver == 3;
+    let submit_input = async {
+        sleep_seconds(3).await;
+        cluster.submit_input(&job, 0, 1).await.unwrap();
+    };
+    cluster.run_with_drops(is_cut, submit_input).await;
+    cluster.lock_world().nodes[3].ignores_clients = false;
+    let is_register =
+        |_, receiver, message: &Message| receiver == 3 && matches!(message, Message::Register(_));
+    let observe_status = async {
+        sleep_seconds(3).await;
+        let status = cluster
+            .desk
+            .get_cluster_status(cluster.get_deadline())
+            .await
+            .unwrap();
+        assert!(
+            status.parties[3].is_ready && !status.parties[0].is_safe_to_stop,
+            "{status:?}"
+        );
+    };
+    cluster.run_with_drops(is_register, observe_status).await;
+    wait_until_complete(cluster).await;
 }

@@ -28,10 +28,6 @@ impl ArchiveLoads {
         self.jobs.insert(id, (record, now));
     }
 
-    pub(crate) fn contains_job(&self, id: &JobId) -> bool {
-        self.jobs.contains_key(id)
-    }
-
     pub(crate) fn is_awaited(&self, record: Digest) -> bool {
         self.awaited_records.contains_key(&record)
     }

@@ -154,6 +154,9 @@ impl Job {
             return (self.state.outcome).handle_written(context.now, outcome.is_ok());
         }
         let (job, _, commit, committee) = self.state.borrow_components(context);
+        if commit.finish_summary_write(context.now, id, outcome.is_ok()) {
+            return;
+        }
         if let Err(error) = outcome {
             tracing::warn!(plan = ?job.channel.plan, %error, "checkpoint not written");
         }

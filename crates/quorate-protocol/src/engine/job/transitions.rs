@@ -210,7 +210,9 @@ impl Job {
         // A quorum already serves a committed result, so a fetched copy leaves memory once it is stored.
         let is_spare_copy = is_from_peer
             && (job.reports.iter_progress(context.peers)).any(|(_, peer)| peer.is_result_committed);
-        commit.set_cache(certified, (!is_spare_copy).then_some(context.now));
+        let is_only_verified = commit.is_result_committed() && !commit.is_requested();
+        let is_used = !is_spare_copy && !is_only_verified;
+        commit.set_cache(certified, is_used.then_some(context.now));
         if matches!(source, SnapshotSource::Disk(_))
             && !commit.has_pending_write()
             && commit.get_stored() < Some(position)

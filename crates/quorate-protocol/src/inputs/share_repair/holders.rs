@@ -1,6 +1,5 @@
-//! Which peers hold their shares of one input part.
+//! Which peers hold their shares of one input part, or their copies of one result.
 
-use quorate_math::SharingParameters;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
@@ -10,57 +9,62 @@ use crate::peers::timeouts::HOLDER_QUERY_INTERVALS;
 use crate::retry::Backoff;
 
 #[derive(Default)]
-pub(super) struct Holders {
+pub(crate) struct Holders {
     holders: PartySet,
     /// The peers that have said since the last query that they have no share.
     lacking: PartySet,
-    /// The number of consecutive queries after which at most t parties could have a share.
+    /// The number of consecutive queries after which too few parties could be holders.
     lacking_round_count: u8,
     backoff: Backoff,
     next_query_at: Timestamp,
 }
 
 impl Holders {
-    pub(super) fn get_holders(&self) -> PartySet {
+    pub(crate) fn get_holders(&self) -> PartySet {
         self.holders
     }
 
-    pub(super) fn is_lost(&self) -> bool {
+    pub(crate) fn is_lost(&self) -> bool {
         self.lacking_round_count >= LOSS_ROUND_COUNT
     }
 
-    pub(super) fn record_offer(&mut self, peer: PartyId) {
+    pub(crate) fn record_offer(&mut self, peer: PartyId) {
         self.holders.insert(peer);
         self.lacking = self.lacking.without_party(peer);
     }
 
     /// Records that `peer` cannot help. With `is_lacking`, it has no share.
-    pub(super) fn record_refusal(&mut self, peer: PartyId, is_lacking: bool) {
+    pub(crate) fn record_refusal(&mut self, peer: PartyId, is_lacking: bool) {
         self.holders = self.holders.without_party(peer);
         if is_lacking {
             self.lacking.insert(peer);
         }
     }
 
-    /// Returns whether a query is due, and if so starts the next round.
-    pub(super) fn poll_query(&mut self, context: &Context, parameters: SharingParameters) -> bool {
+    /// Returns whether more than `threshold` holders are responsive.
+    pub(crate) fn has_helpers(&self, context: &Context, threshold: usize) -> bool {
+        (self.holders & context.responsive_peers).len() > threshold
+    }
+
+    /// Returns whether a query is due, and if so starts the next round. A repair needs more than
+    /// `threshold` holders.
+    pub(crate) fn poll_query(&mut self, context: &Context, threshold: usize) -> bool {
         if context.now < self.next_query_at {
             return false;
         }
         let possible_holders = context.peers - std::mem::take(&mut self.lacking);
-        self.lacking_round_count = match possible_holders.len() <= parameters.threshold {
+        self.lacking_round_count = match possible_holders.len() <= threshold {
             true => self.lacking_round_count.saturating_add(1),
             false => 0,
         };
         let interval = self.backoff.record_failure(HOLDER_QUERY_INTERVALS);
         // Further holders then only serve as substitutes for slow or faulty ones.
-        let has_helpers = (self.holders & context.responsive_peers).len() > parameters.threshold;
         self.next_query_at = context.now
-            + if has_helpers {
+            + if self.has_helpers(context, threshold) {
                 *HOLDER_QUERY_INTERVALS.end()
             } else {
                 interval
             };
-        !(context.responsive_peers - self.holders).is_empty()
+        true
     }
 }

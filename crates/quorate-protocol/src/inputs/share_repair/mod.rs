@@ -15,7 +15,7 @@ use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::{Timestamp, scale_timeout};
 use serde::{Deserialize, Serialize};
 
-use self::holders::Holders;
+pub(crate) use self::holders::Holders;
 use super::InputOutput;
 use super::dealt::PartId;
 use crate::action::Delivery;
@@ -318,7 +318,10 @@ impl ShareRepair {
         for id in &self.queue {
             if let Some(missing) = self.missing_parts.get_mut(id)
                 && queried_parts.len() < MAX_QUERIED_PART_COUNTS[missing.urgency.get_lane_index()]
-                && missing.holders.poll_query(context, self.keys.parameters)
+                && missing
+                    .holders
+                    .poll_query(context, self.keys.parameters.threshold)
+                && !(context.responsive_peers - missing.holders.get_holders()).is_empty()
             {
                 queried_parts.push((*id, missing.holders.get_holders()));
             }

@@ -19,6 +19,14 @@ use crate::storage::WriteId;
 /// After this many failures of one read, the job continues as if the snapshot were missing.
 const MAX_FAILED_READ_COUNT: u32 = 5;
 
+/// The state of a [`Summary`] that is not durable yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SummaryWrite {
+    Pending(WriteId),
+    /// It is repeated at this time.
+    Failed(Timestamp),
+}
+
 /// The certified snapshot of a job, in memory and on disk.
 pub(crate) struct Commit {
     /// `None` with a stored result means that the result is read on demand.
@@ -27,6 +35,7 @@ pub(crate) struct Commit {
     stored: Option<Position>,
     write: Option<(WriteId, Position, Timestamp)>,
     next_write_at: Timestamp,
+    summary_write: Option<SummaryWrite>,
     is_reading: bool,
     /// For each slot, how often its current read has failed. The party repeats it.
     failed_read_counts: [u32; 2],
@@ -49,6 +58,7 @@ impl Commit {
             stored: None,
             write: None,
             next_write_at: Timestamp::default(),
+            summary_write: None,
             is_reading: false,
             failed_read_counts: [0; 2],
             committed: None,
@@ -125,9 +135,25 @@ impl Commit {
         self.stored.is_some_and(|position| position.is_result) && is_committed
     }
 
+    /// Returns whether this party has a result, or `None` until its disk has been read and written.
+    pub(crate) fn has_result(&self) -> Option<bool> {
+        let mut positions = [self.get_certified(), self.stored, self.get_retained()].into_iter();
+        let has_result = positions.any(|own| own.is_some_and(|position| position.is_result));
+        let is_known = !(self.is_reading || self.has_unreadable_snapshot() || self.write.is_some());
+        (has_result || is_known).then_some(has_result)
+    }
+
+    /// Returns whether a peer or a recipient waits for the snapshot.
+    pub(crate) fn is_requested(&self) -> bool {
+        !self.waiting_peers.is_empty() || !self.waiting_releases.is_empty()
+    }
+
     /// Returns whether the result is committed and no longer in use.
     pub(crate) fn is_settled(&self) -> bool {
-        self.is_result_committed() && self.cache.is_none() && !self.is_reading
+        self.is_result_committed()
+            && self.cache.is_none()
+            && !self.is_reading
+            && self.summary_write.is_none()
     }
 
     /// Drops the snapshot of an attempt that has stopped.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorate_types::ids::{PartyId, encode_value};
 use quorate_types::time::Timestamp;
 
-use super::{Commit, Summary, get_summary_key};
+use super::{Commit, Summary, SummaryWrite, get_summary_key};
 use crate::engine::EngineEvent;
 use crate::engine::job::committee::Committee;
 use crate::engine::job::state::JobView;
@@ -43,6 +43,22 @@ impl Commit {
 
     pub(crate) fn is_writing(&self, id: WriteId) -> bool {
         self.write.is_some_and(|(own_id, ..)| own_id == id)
+            || self.summary_write == Some(SummaryWrite::Pending(id))
+    }
+
+    /// Ends the write of the summary, and returns whether `id` is that write.
+    pub(crate) fn finish_summary_write(
+        &mut self,
+        now: Timestamp,
+        id: WriteId,
+        is_durable: bool,
+    ) -> bool {
+        let is_summary = self.summary_write == Some(SummaryWrite::Pending(id));
+        if is_summary {
+            self.summary_write =
+                (!is_durable).then_some(SummaryWrite::Failed(now + COMMIT_RETRY_DELAY));
+        }
+        is_summary
     }
 
     pub(crate) fn is_disk_slow(&self, now: Timestamp) -> bool {
@@ -69,9 +85,12 @@ impl Commit {
         members: &Committee,
     ) {
         let (now, plan) = (context.now, job.channel.plan);
+        let is_due = |write: &mut _| matches!(*write, SummaryWrite::Failed(time) if now >= time);
+        if self.summary_write.take_if(is_due).is_some() {
+            self.write_summary(context, job, members);
+        }
         let Some(certified) = self.cache.clone() else {
-            let is_requested = !self.waiting_peers.is_empty() || !self.waiting_releases.is_empty();
-            if is_requested && self.get_certified().is_some() {
+            if self.is_requested() && self.get_certified().is_some() {
                 self.start_read(context, plan);
             }
             return;
@@ -161,7 +180,7 @@ impl Commit {
         }
     }
 
-    fn write_summary(&self, context: &mut JobContext, job: &JobView, members: &Committee) {
+    fn write_summary(&mut self, context: &mut JobContext, job: &JobView, members: &Committee) {
         if let Some((position, finished_at)) = self.stored.zip(self.finished_at)
             && self.is_result_committed()
         {
@@ -172,7 +191,8 @@ impl Commit {
                 handoff_counts: members.get_handoff_counts(),
             });
             let key = get_summary_key(job.channel.plan);
-            (context.outbox).write_records(vec![(key, Some(record.into()))]);
+            let id = (context.outbox).write_records(vec![(key, Some(record.into()))]);
+            self.summary_write = Some(SummaryWrite::Pending(id));
         }
     }
 }
