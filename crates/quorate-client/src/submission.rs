@@ -36,6 +36,8 @@ use crate::upload::Upload;
 
 /// How long the parties that lack an input have to get it, while a quorum of signatures needs them.
 const MISSING_INPUT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A party that has objected to the time of an input may still have to sign that another one saved it.
+const WRONG_TIME_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// An input that is ready for [`Client::commit_input`].
 #[derive(Clone, Debug)]
@@ -63,6 +65,8 @@ enum ProposalOutcome {
     Superseded,
     /// Fewer than 2t+1 responsive parties hold the input.
     InputMissing,
+    /// The time of the input does not fit that of t+1 parties.
+    WrongTime,
 }
 
 #[derive(Clone, Debug)]
@@ -130,8 +134,8 @@ pub(crate) async fn upload_input<'a, E: Environment>(
     let seed = (client.upload_seeds).get_or_insert(job.instance.compute_digest(), bank, seed);
     let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
     let build_bundle = client.environment.run_blocking(build);
-    let ((payloads, bundle, fingerprint), status) =
-        tokio::try_join!(build_bundle, read_slot(client, &id, true, deadline))?;
+    let read_status = client.read_with_clock(read_slot(client, &id, true, deadline), deadline);
+    let ((payloads, bundle, fingerprint), status) = tokio::try_join!(build_bundle, read_status)?;
     let terms = job.instance.occurrence.map(|_| {
         let terms = InputTerms::new(
             &job.instance,
@@ -202,6 +206,7 @@ pub(crate) async fn commit_input<E: Environment>(
         match propose_input(client, &input, proposal, deadline).await? {
             ProposalOutcome::Saved(receipt) => return Ok(*receipt),
             ProposalOutcome::Superseded => {}
+            ProposalOutcome::WrongTime => client.compare_clocks(deadline).await?,
             ProposalOutcome::InputMissing if input.proposes_own_bundle() => {
                 let receipts = (start_upload(client, &input).collect_receipts(deadline)).await?;
                 input.upload = UploadState::Stored(receipts);
@@ -228,7 +233,7 @@ fn build_proposal<E: Environment>(
     let record = InputRecord {
         bundle: input.bundle.clone(),
         amounts_tag: input.amounts_tag,
-        committed_at: client.environment.get_wall_time(),
+        committed_at: client.get_wall_time(),
         occurrence: input.job.occurrence,
         terms: input.terms.clone(),
     };
@@ -288,6 +293,7 @@ async fn propose_input<E: Environment>(
     // A closed slot takes no other bundle, so its input can only be repaired.
     let can_upload = !input.status.is_closed || input.proposes_own_bundle();
     let (mut responders, mut upload_at) = (PartySet::default(), None);
+    let mut objectors = PartySet::default();
     loop {
         if can_upload && responders.len() >= client.get_quorum_size() {
             upload_at.get_or_insert_with(|| client.compute_scaled_deadline(MISSING_INPUT_TIMEOUT));
@@ -304,6 +310,14 @@ async fn propose_input<E: Environment>(
             Some((_, ResponseBody::Superseded)) => return Ok(ProposalOutcome::Superseded),
             Some((party, ResponseBody::InputMissing)) => {
                 responders.insert(party);
+                continue;
+            }
+            Some((party, ResponseBody::WrongTime)) => {
+                objectors.insert(party);
+                if objectors.len() > client.roster.get_parameters().threshold {
+                    return Ok(ProposalOutcome::WrongTime);
+                }
+                exchange.repeat_request(party, WRONG_TIME_RETRY_DELAY);
                 continue;
             }
             Some(_) => continue,

@@ -1,6 +1,7 @@
 //! The state that all operations of one organization share. The submodules have the public operations,
 //! and the modules of the crate have their steps.
 
+mod clock;
 mod inputs;
 mod jobs;
 mod results;
@@ -18,6 +19,7 @@ use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
 use quorate_types::time::{Timestamp, scale_timeout};
 
+use self::clock::ClockOffset;
 use crate::environment::{Channel, Environment};
 use crate::error::ClientError;
 use crate::job::Job;
@@ -37,6 +39,7 @@ pub struct Client<E> {
     pub(crate) list_cache: ListCache,
     pub(crate) upload_seeds: UploadSeeds,
     pub(crate) progress: Progress,
+    clock_offset: ClockOffset,
 }
 
 impl<E: Environment> Client<E> {
@@ -57,6 +60,7 @@ impl<E: Environment> Client<E> {
             list_cache: ListCache::default(),
             upload_seeds: UploadSeeds::default(),
             progress: Progress::default(),
+            clock_offset: ClockOffset::default(),
         })
     }
 
@@ -78,11 +82,6 @@ impl<E: Environment> Client<E> {
     pub fn with_upload_observer(mut self, observer: impl Fn(f64) + Send + Sync + 'static) -> Self {
         self.progress.set_observer(Arc::new(observer));
         self
-    }
-
-    /// Returns the time since the Unix epoch, which the schedules of jobs use.
-    pub fn get_wall_time(&self) -> Timestamp {
-        self.environment.get_wall_time()
     }
 
     /// Returns the monotonic time that is `timeout` from now. Several operations can share it.

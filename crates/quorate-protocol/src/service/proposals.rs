@@ -1,5 +1,7 @@
 //! The client requests that propose a register value: creation, input and cancellation.
 
+use std::time::Duration;
+
 use quorate_api::job_id::JobId;
 use quorate_api::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_SUBMISSION_COUNT};
 use quorate_api::plan::{Closing, JobFailure, SlotValue};
@@ -12,17 +14,22 @@ use quorate_types::identity::Identity;
 use quorate_types::ids::{MemberId, PartyId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
+use quorate_types::time::Timestamp;
 
 use super::corrections::{check_restatement, reserve_restatement};
 use super::held_inputs::{AwaitedInputs, Holding};
 use super::reads::{Outcome, get_bank, read_definition};
 use crate::context::Context;
 use crate::decided_plan::{Certainty, ProposalState};
-use crate::directory::{Job, JobRegister, JobRegisters};
+use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 use crate::runs::{Resources, Runs};
 
 /// The average number of storage receipts that a party verifies per relayed input.
 const RECEIPT_CHECK_COUNT: usize = 11;
+/// How far the time of an input may be ahead of this party's. The parties' own times differ by less.
+const MAX_INPUT_TIME_LEAD: Duration = Duration::from_secs(5);
+/// How far it may be behind. It includes the queues of a slow link and of a busy party.
+const MAX_COMMIT_DELAY: Duration = Duration::from_secs(30);
 
 pub(super) fn create_job(
     context: &mut Context,
@@ -140,12 +147,10 @@ pub(super) fn commit_input(
         ProposalState::Undecided => {}
     }
     // A closing party still supports an input that a peer has proposed, through the register.
-    if !job.is_collecting()
-        || job.should_close(context.get_wall_time())
-        || std::mem::replace(is_started, true)
-    {
+    if !job.is_collecting() || job.should_close(context.get_wall_time()) {
         return Ok(None);
     }
+    let was_started = std::mem::replace(is_started, true);
     let register = JobRegister::Slot {
         bank: bank.to_index(),
         position,
@@ -155,6 +160,17 @@ pub(super) fn commit_input(
         .get_registers()
         .get_probable(&id.to_register_key(register));
     if probable.is_some_and(|probable| *probable == encode_value(&value)) {
+        return Ok(None);
+    }
+    if let InputProposal::Input(record, _) = proposal {
+        if context.wall_clock.is_unconfirmed {
+            return Ok(Some(ResponseBody::Busy));
+        }
+        if !is_time_plausible(directory, job, record.committed_at, context.get_wall_time()) {
+            return Ok(Some(ResponseBody::WrongTime));
+        }
+    }
+    if was_started {
         return Ok(None);
     }
     check_proposal(directory.get_roster(), job, bank, position, proposal)
@@ -167,6 +183,25 @@ pub(super) fn commit_input(
     }
     resources.propose_value(context, (id, register), &value);
     Ok(None)
+}
+
+/// Returns whether an input to `job` that arrives at the wall time `now` may have the time `committed_at`.
+fn is_time_plausible(
+    directory: &Directory,
+    job: &Job,
+    committed_at: Timestamp,
+    now: Timestamp,
+) -> bool {
+    // A correction is late by its own time, so that must not precede a window that has elapsed.
+    let source = (job.instance.get_specification().get_restatement())
+        .and_then(|restatement| directory.get_job(&restatement.source)?.get_plan());
+    let precedes_elapsed_window = source.is_some_and(|plan| {
+        plan.value.find_closed_windows(committed_at).len()
+            < plan.value.find_closed_windows(now).len()
+    });
+    committed_at - now <= MAX_INPUT_TIME_LEAD
+        && now - committed_at <= MAX_COMMIT_DELAY
+        && !precedes_elapsed_window
 }
 
 fn check_proposal(

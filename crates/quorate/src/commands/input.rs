@@ -126,7 +126,7 @@ impl SubmitCommand {
             async |client, job, file, deadline| {
                 let job = self.approval.apply_to(job);
                 let (values, summary) = read_values(client, &job, file)?;
-                let started_at = client.get_wall_time();
+                let started_at = Instant::now();
                 let receipt = client
                     .submit_input(&job, values, self.replace, deadline)
                     .await?;
@@ -137,14 +137,17 @@ impl SubmitCommand {
                     }
                 };
                 let (job, saved_at) = (describe_job(&job), receipt.record.committed_at);
-                print_progress(if saved_at < started_at {
-                    let saved_at = format_time(saved_at);
-                    format!(
-                        "These {content} were already saved at {saved_at} for {job}; nothing changed"
-                    )
-                } else {
-                    format!("Saved {content} for {job}")
-                });
+                // The submission may have corrected the client's wall time.
+                print_progress(
+                    if client.get_wall_time() - saved_at > started_at.elapsed() {
+                        let saved_at = format_time(saved_at);
+                        format!(
+                            "These {content} were already saved at {saved_at} for {job}; nothing changed"
+                        )
+                    } else {
+                        format!("Saved {content} for {job}")
+                    },
+                );
                 receipt_file.map_or(Ok(()), |file| {
                     file.save_document(&AuditDocument::from_receipt(client.get_roster(), &receipt))
                 })

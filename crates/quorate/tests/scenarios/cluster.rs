@@ -124,13 +124,16 @@ impl Cluster {
         cluster
     }
 
-    pub fn set_policy(&mut self, bank: usize, policy: Policy) {
-        let environment = TestEnvironment {
+    pub fn build_environment(&self, member: usize) -> TestEnvironment {
+        TestEnvironment {
             world: self.world.clone(),
-            member: MemberId(bank as u16),
-        };
+            member: MemberId(member as u16),
+        }
+    }
+
+    pub fn set_policy(&mut self, bank: usize, policy: Policy) {
         self.banks[bank] = Client::new(
-            environment,
+            self.build_environment(bank),
             self.roster.clone(),
             self.identities[bank].clone(),
             policy,

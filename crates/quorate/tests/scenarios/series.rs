@@ -1,5 +1,7 @@
 //! Recurring jobs: opening on time, carrying inputs forward, and ending.
 
+mod clocks;
+
 use std::time::Duration;
 
 use quorate_api::plan::{Closing, JobFailure};

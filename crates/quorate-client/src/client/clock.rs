@@ -1,0 +1,82 @@
+//! The wall time that a client acts on: that of its host, unless t+1 parties contradict it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_types::time::Timestamp;
+
+use crate::client::Client;
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::exchange::Exchange;
+
+/// The host's clock is used while it is within this of a party's time.
+const AGREEMENT_TOLERANCE: Duration = Duration::from_secs(1);
+/// How long the parties' time is awaited after the read that it accompanies.
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// A party that has just started does not know the time yet, and is asked again after this delay.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The parties' time minus the host's, in microseconds. The clones of a client share it.
+#[derive(Clone, Default)]
+pub(crate) struct ClockOffset(Arc<AtomicI64>);
+
+impl<E: Environment> Client<E> {
+    /// Returns the time since the Unix epoch, which the schedules of jobs use. It includes the
+    /// correction that the last comparison with the parties' clocks has found.
+    pub fn get_wall_time(&self) -> Timestamp {
+        let offset_us = self.clock_offset.0.load(Ordering::Relaxed);
+        Timestamp((self.environment.get_wall_time().0).saturating_add_signed(offset_us))
+    }
+
+    /// Compares the host's clock with the parties' during `read`.
+    pub(crate) async fn read_with_clock<T>(
+        &self,
+        read: impl Future<Output = Result<T, ClientError>>,
+        deadline: Timestamp,
+    ) -> Result<T, ClientError> {
+        let (mut read, mut comparison) = (pin!(read), pin!(self.compare_clocks(deadline)));
+        let value = tokio::select! {
+            biased;
+            _ = &mut comparison => return read.await,
+            value = &mut read => value?,
+        };
+        tokio::select! {
+            biased;
+            _ = comparison => {}
+            () = self.sleep_until(self.compute_scaled_deadline(GRACE_PERIOD)) => {}
+        }
+        Ok(value)
+    }
+
+    /// Sets the offset, once one party agrees with the host's clock or t+1 do not.
+    pub(crate) async fn compare_clocks(&self, deadline: Timestamp) -> Result<(), ClientError> {
+        let sent_at = self.environment.get_wall_time();
+        let activity = "reading the parties' time";
+        let mut exchange = Exchange::start_request(self, activity, RequestBody::GetTime, deadline);
+        let mut offsets_us = Vec::new();
+        while offsets_us.len() <= self.roster.get_parameters().threshold {
+            let (party, answer) = exchange.receive_answer().await?;
+            let received_at = self.environment.get_wall_time();
+            match answer {
+                ResponseBody::Time(Some(time))
+                    if (sent_at - time).max(time - received_at) <= AGREEMENT_TOLERANCE =>
+                {
+                    offsets_us = vec![0];
+                    break;
+                }
+                ResponseBody::Time(Some(time)) => {
+                    offsets_us.push(time.0.wrapping_sub(received_at.0) as i64);
+                }
+                _ => exchange.repeat_request(party, RETRY_DELAY),
+            }
+            exchange.relay_to_undialed_parties();
+        }
+        offsets_us.sort_unstable();
+        (self.clock_offset.0).store(offsets_us[offsets_us.len() / 2], Ordering::Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,165 @@
+//! The parties' clocks date inputs and select occurrences, whatever a client's clock reads.
+
+use std::time::Duration;
+
+use quorate_api::plan::JobFailure;
+use quorate_client::{Client, ClientError, Environment, Policy};
+use quorate_types::ids::PartySet;
+use quorate_types::time::Timestamp;
+
+use super::{PERIOD, create_series};
+use crate::amendments::restate_occurrence;
+use crate::cluster::{Cluster, build_parameters, build_values, sleep_seconds};
+use crate::world::{TestChannel, TestEnvironment};
+
+const WINDOW_SECONDS: u32 = 20;
+
+/// An environment whose wall clock is ahead by the given number of seconds.
+#[derive(Clone)]
+struct SkewedEnvironment(TestEnvironment, i64);
+
+impl Environment for SkewedEnvironment {
+    type Channel = TestChannel;
+
+    fn open_channel(&self) -> TestChannel {
+        self.0.open_channel()
+    }
+
+    fn get_connected_parties(&self) -> PartySet {
+        self.0.get_connected_parties()
+    }
+
+    fn get_time(&self) -> Timestamp {
+        self.0.get_time()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        Timestamp(self.get_time().0.saturating_add_signed(self.1 * 1_000_000))
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        self.0.generate_seed()
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        compute()
+    }
+}
+
+fn build_policy() -> Policy {
+    Policy {
+        restatement_window_seconds: WINDOW_SECONDS,
+        ..Policy::new_for_local_cluster()
+    }
+}
+
+fn build_client(cluster: &Cluster, member: usize, skew_seconds: i64) -> Client<SkewedEnvironment> {
+    let environment = SkewedEnvironment(cluster.build_environment(member), skew_seconds);
+    let identity = cluster.identities[member].clone();
+    Client::new(
+        environment,
+        cluster.roster.clone(),
+        identity,
+        build_policy(),
+    )
+    .unwrap()
+}
+
+/// Returns a cluster whose `hourly@1` has finished, with a restatement window at every bank.
+async fn start_with_restatable_occurrence() -> Cluster {
+    let mut cluster = Cluster::start_default().await;
+    (0..4).for_each(|bank| cluster.set_policy(bank, build_policy()));
+    let series = create_series(&cluster, PERIOD).await;
+    cluster.submit_inputs(&series, 0..4, 1).await;
+    cluster.wait_for_total(&series).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_input_has_the_time_of_the_parties() {
+    let cluster = &Cluster::start_default().await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    for (bank, skew_seconds) in [3600, -3600, 3, -3].into_iter().enumerate() {
+        let (client, started_at) = (
+            build_client(cluster, bank, skew_seconds),
+            cluster.lock_world().now,
+        );
+        let receipt = client.submit_input(&job, build_values(1), false, cluster.get_deadline());
+        let saved_at = receipt.await.unwrap().record.committed_at;
+        assert!(
+            (started_at..cluster.lock_world().now).contains(&saved_at),
+            "{skew_seconds}"
+        );
+    }
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_input_whose_commit_is_delayed_is_dated_again() {
+    let cluster = &Cluster::start_default().await;
+    let mut parameters = build_parameters("job");
+    parameters.deadline = Duration::from_secs(600);
+    let job = cluster.create_job(&parameters).await.unwrap();
+    let (bank, deadline) = (
+        &cluster.banks[0],
+        cluster.desk.compute_deadline(parameters.deadline),
+    );
+    let input = bank
+        .store_input(&job, build_values(1), false, deadline)
+        .await
+        .unwrap();
+    let set_links = |is_cut| {
+        (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.ignores_clients = is_cut)
+    };
+    set_links(true);
+    let restore_links = async {
+        sleep_seconds(100).await;
+        set_links(false);
+        cluster.lock_world().now
+    };
+    let (receipt, restored_at) = tokio::join!(bank.commit_input(input, deadline), restore_links);
+    assert!(receipt.unwrap().record.committed_at >= restored_at);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_clock_does_not_get_a_correction_into_elapsed_windows() {
+    // The second error is too small for the client to detect.
+    for (skew_seconds, lateness) in [(-60, Duration::from_secs(6)), (-1, Duration::ZERO)] {
+        let cluster = &start_with_restatable_occurrence().await;
+        let first_input_at = cluster
+            .desk
+            .get_result_by_id(&"hourly@1".parse().unwrap(), true, cluster.get_deadline())
+            .await
+            .unwrap()
+            .certificate
+            .plan
+            .inputs[1]
+            .as_ref()
+            .unwrap()
+            .committed_at;
+        let job = restate_occurrence(cluster, "hourly@1", "fix")
+            .await
+            .unwrap();
+        let job = job.with_restatement_consent(true);
+        super::sleep_until(
+            cluster,
+            first_input_at + Duration::from_secs(WINDOW_SECONDS.into()) + lateness,
+        )
+        .await;
+        let client = build_client(cluster, 0, skew_seconds);
+        let receipt = client.submit_input(&job, build_values(9), false, cluster.get_deadline());
+        receipt.await.unwrap();
+        let error = cluster.wait_for_result(&job).await.err();
+        assert!(
+            matches!(
+                error,
+                Some(ClientError::JobFailed(_, JobFailure::RestatementWindow(_)))
+            ),
+            "{skew_seconds}: {error:?}"
+        );
+        cluster.stop_parties(0..4);
+    }
+}
