@@ -9,6 +9,7 @@ use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_DURATION;
 use crate::list_change::{InputRows, ListChange};
 use crate::plan::{InputRecord, Plan};
 use crate::policy::{FloorRule, Policy, PolicyViolation};
@@ -121,6 +122,26 @@ impl InputRecord {
         let has_groups = change.is_some_and(|change| change.has_groups);
         policy.check_job(roster, job, program, has_groups)?;
         change.map_or(Ok(()), |change| policy.check_list_change(change))
+    }
+
+    /// Returns whether an amendment of the maximum input age can carry this input into the successor of `job`.
+    pub fn allows_higher_age(&self, job: &JobInstance) -> bool {
+        let find_age = || {
+            let period_count = job
+                .occurrence?
+                .checked_add(1)?
+                .checked_sub(self.occurrence?)?;
+            job.get_specification()
+                .series?
+                .period
+                .checked_mul(period_count)
+        };
+        self.get_terms()
+            .zip(find_age())
+            .is_some_and(|(terms, age)| {
+                let limit_seconds = terms.policy.max_input_age_seconds;
+                age <= MAX_DURATION && limit_seconds.is_none_or(|limit| age.as_secs() <= limit)
+            })
     }
 
     /// Returns the end of the input's restatement window, if it has one.

@@ -76,6 +76,9 @@ pub enum SlotValue {
         /// Identifies the request.
         nonce: u64,
     },
+    /// Only at position 0: the bank is absent, because this last input exceeds the maximum age. The
+    /// parties keep it for a later occurrence with a higher one.
+    Expired(InputRecord),
 }
 
 impl SlotValue {
@@ -83,7 +86,15 @@ impl SlotValue {
     pub fn get_record(&self) -> Option<&InputRecord> {
         match self {
             Self::Fresh(record) | Self::Carried(record) => Some(record),
-            Self::Closed | Self::Confirmed { .. } => None,
+            Self::Closed | Self::Confirmed { .. } | Self::Expired(_) => None,
+        }
+    }
+
+    /// Returns the input that the value keeps without using it.
+    pub fn get_expired_record(&self) -> Option<&InputRecord> {
+        match self {
+            Self::Expired(record) => Some(record),
+            _ => None,
         }
     }
 }

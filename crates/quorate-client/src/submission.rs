@@ -208,8 +208,15 @@ pub(crate) async fn commit_input<E: Environment>(
             ProposalOutcome::Superseded => {}
             ProposalOutcome::WrongTime => client.compare_clocks(deadline).await?,
             ProposalOutcome::InputMissing if input.proposes_own_bundle() => {
-                let receipts = (start_upload(client, &input).collect_receipts(deadline)).await?;
-                input.upload = UploadState::Stored(receipts);
+                match start_upload(client, &input)
+                    .collect_receipts(deadline)
+                    .await
+                {
+                    Ok(receipts) => input.upload = UploadState::Stored(receipts),
+                    // The proposal may have won its register, so the refusal is not that of the submission.
+                    Err(ClientError::Refused(_)) => {}
+                    Err(error) => return Err(error),
+                }
             }
             ProposalOutcome::InputMissing => input.missing_tag = input.status.amounts_tag,
         }

@@ -102,6 +102,11 @@ impl Slot {
         (candidate.is_decided || certainty == Certainty::Probable).then_some(&candidate.value)
     }
 
+    /// Returns the input that the slot of an absent bank has decided to keep.
+    pub(crate) fn get_expired_record(&self) -> Option<&InputRecord> {
+        self.get_value(0, Certainty::Decided)?.get_expired_record()
+    }
+
     pub(crate) fn find_end(&self, certainty: Certainty) -> ChainEnd<'_> {
         self.find_end_before(u32::MAX, certainty)
     }
@@ -119,7 +124,10 @@ impl Slot {
             && let Some(value) = self.get_value(end.position, certainty)
         {
             end.record = value.get_record().or(end.record);
-            if matches!(value, SlotValue::Carried(_) | SlotValue::Closed) {
+            if matches!(
+                value,
+                SlotValue::Carried(_) | SlotValue::Expired(_) | SlotValue::Closed
+            ) {
                 end.is_closed = true;
             } else {
                 end.fresh_count += u32::from(matches!(value, SlotValue::Fresh(_)));

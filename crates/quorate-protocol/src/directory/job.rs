@@ -298,7 +298,7 @@ impl Job {
             }
             JobRegister::Slot { bank, position } if self.get_plan().is_none() => {
                 let value: SlotValue = postcard::from_bytes(value)?;
-                if let Some(record) = value.get_record() {
+                if let Some(record) = value.get_record().or(value.get_expired_record()) {
                     self.reference_blobs(now, content, record.bundle.iter_content());
                 }
                 if let Some(slot) = self.slots.get_mut(bank) {
@@ -322,13 +322,11 @@ impl Job {
         if let Some(plan) = self.build_plan(Certainty::Decided) {
             // No job takes an input from the last occurrence of a series.
             let inputs = (plan.value.inputs.iter().flatten())
+                .chain(self.slots.iter().filter_map(Slot::get_expired_record))
                 .filter(|_| !plan.value.closing.is_end_of_series());
             let planned_blobs = inputs.flat_map(|record| record.bundle.iter_content());
-            self.release_inputs_except(
-                context,
-                content,
-                &planned_blobs.map(|id| id.digest).collect(),
-            );
+            let digests = planned_blobs.map(|id| id.digest).collect();
+            self.release_inputs_except(context, content, &digests);
             self.phase = JobPhase::Running(plan);
         } else if let Some(defaults) = self.get_defaults() {
             defaults.has_refusal = false;

@@ -80,6 +80,9 @@ impl Directory {
                 .add_blobs(context.now, content, id, iter_carried_lists(&plan));
             if !is_archived {
                 tracing::info!(job = %id, "the plan is decided");
+                let expired_lists = (job.get_slots().iter())
+                    .filter_map(|slot| Some(slot.get_expired_record()?.get_terms()?.rows?.list));
+                (self.retained_blobs).add_blobs(context.now, content, id, expired_lists);
             }
             self.open_jobs.remove(id);
         } else if job.is_closing() && id.get_report().is_none() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use quorate_api::job_filter::JobFilter;
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{Closing, JobFailure, SlotValue};
+use quorate_api::plan::{Closing, InputRecord, JobFailure, SlotValue};
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::{Definition, JobInstance};
 use quorate_math::PrssKeys;
@@ -210,7 +210,7 @@ impl Directory {
     }
 
     /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input to an
-    /// occurrence that was not cancelled, or else absence. Returns `None` until that is decided.
+    /// occurrence that was not cancelled, carried or expired, or else absence. Returns `None` until that is decided.
     pub(crate) fn find_carried_value(
         &self,
         instance: &JobInstance,
@@ -235,16 +235,25 @@ impl Directory {
         let id = instance.get_id();
         let predecessors = std::iter::successors(id.get_predecessor(), JobId::get_predecessor);
         for predecessor in predecessors.map_while(|id| self.jobs.get(&id)) {
-            let Some(Some(record)) = predecessor.get_plan()?.value.inputs.get(bank) else {
-                break;
+            let plan = &predecessor.get_plan()?.value;
+            let record = (plan.inputs.get(bank)?.as_ref())
+                .or(predecessor.get_slots().get(bank)?.get_expired_record());
+            // Release 0.1.0 carried the inputs of cancelled occurrences. Once used, such an input stays.
+            let is_discarded = |record: &InputRecord| {
+                let closing = self.find_closing(&id.with_occurrence(record.occurrence));
+                matches!(closing, Some(Closing::Cancelled { .. }))
             };
-            if !instance.can_carry_from(record.occurrence) {
-                break;
+            if matches!(plan.closing, Closing::Cancelled { .. }) && record.is_none_or(is_discarded)
+            {
+                continue;
             }
-            let closing = self.find_closing(&id.with_occurrence(record.occurrence));
-            if !matches!(closing, Some(Closing::Cancelled { .. })) {
-                return Some(SlotValue::Carried(record.clone()));
-            }
+            return Some(match record.cloned() {
+                Some(record) if instance.can_carry_from(record.occurrence) => {
+                    SlotValue::Carried(record)
+                }
+                Some(record) if record.allows_higher_age(instance) => SlotValue::Expired(record),
+                _ => SlotValue::Closed,
+            });
         }
         Some(SlotValue::Closed)
     }

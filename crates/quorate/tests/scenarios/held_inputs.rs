@@ -81,3 +81,26 @@ async fn a_repeated_submission_to_a_closed_job_fails_without_a_quorum_of_holders
         Refusal::JobClosed(job.get_id())
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_that_its_slot_has_decided_outlasts_a_refused_second_upload() {
+    let (cluster, job) = start_job(false).await;
+    let (bank, initial_blobs) = (
+        &cluster.banks[0],
+        cluster.lock_world().nodes[0].blobs.clone(),
+    );
+    let input = bank.store_input(&job, build_values(100), false, cluster.get_deadline());
+    let input = input.await.unwrap();
+    sleep_seconds(1).await;
+    cluster.stop_parties(1..4);
+    for node in &mut cluster.lock_world().nodes[1..] {
+        (node.blobs, node.is_disk_full) = (initial_blobs.clone(), true);
+    }
+    cluster.start_parties(1..4);
+    let free_disks = async {
+        sleep_seconds(10).await;
+        (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.is_disk_full = false);
+    };
+    let (receipt, ()) = tokio::join!(bank.commit_input(input, cluster.get_deadline()), free_disks);
+    assert_eq!(receipt.unwrap().revision, 0);
+}

@@ -1,5 +1,6 @@
 //! Recurring jobs: opening on time, carrying inputs forward, and ending.
 
+mod carry;
 mod clocks;
 
 use std::time::Duration;
