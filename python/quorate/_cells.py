@@ -2,6 +2,7 @@
 
 import numbers
 import operator
+import re
 from collections.abc import Iterator
 from datetime import date, time
 from decimal import Decimal
@@ -16,6 +17,7 @@ Cell: TypeAlias = tuple[str, int]
 TEXT, NUMBER, UNSUPPORTED = range(3)
 
 _MISSING_CELL = ("", TEXT)
+_SURROGATE = re.compile(r"[\ud800-\udfff]")
 # The library that owns a column converts this many values at once, and holds the GIL meanwhile.
 _BATCH_SIZE = 10_000
 # The parser refuses longer numbers, so their digits need not be written out.
@@ -50,7 +52,12 @@ def iter_values(column: Any) -> Iterator[Any]:
 def convert_cell(value: object) -> Cell:
     """Returns the cell of `value`. A float stands for its shortest decimal and is never rounded."""
     if isinstance(value, str):
-        return str.__str__(value), TEXT
+        is_valid = value.isascii() or not _SURROGATE.search(value)
+        return (
+            (str.__str__(value), TEXT)
+            if is_valid
+            else ("str with an undecodable byte", UNSUPPORTED)
+        )
     if isinstance(value, bool | np.bool_):
         return str(bool(value)), TEXT
     if isinstance(value, float):
@@ -79,8 +86,10 @@ def convert_cell(value: object) -> Cell:
 
 def convert_id(value: object) -> Cell:
     """Returns the cell of an ID that is not in a data frame."""
-    if isinstance(value, str) or (_is_integer(value) and not isinstance(value, bool)):
-        return convert_cell(value)
+    cell = convert_cell(value)
+    is_id = isinstance(value, str) or (_is_integer(value) and not isinstance(value, bool))
+    if is_id and cell[1] != UNSUPPORTED:
+        return cell
     raise InvalidInputError(f"an ID must be a string or an integer, not {value!r}")
 
 

@@ -70,12 +70,14 @@ def _convert_array(name: str, values: Any) -> npt.NDArray[Any]:
     if hasattr(values, "columns") and len(values.columns) > 0:
         return _convert_array(name, [values[label] for label in values.columns]).T
     if isinstance(values, Sequence) and not isinstance(values, str | bytes):
-        return np.asarray(
-            [
-                item if type(item) in (int, float, Decimal) else _convert_array(name, item)[()]
-                for item in values
-            ]
-        )
+        items = [
+            item if type(item) in (int, float, Decimal) else _convert_array(name, item)[()]
+            for item in values
+        ]
+        try:
+            return np.asarray(items)
+        except ValueError:
+            raise InvalidInputError(f"the rows of {name} have different shapes") from None
     if np.ma.is_masked(values):
         raise InvalidInputError(f"an element of {name} is masked")
     array = np.asarray(values)

@@ -12,6 +12,7 @@ from quorate.errors import InvalidInputError
 
 # The headings of a column that labels the rows, as `groupby(..., as_index=False)` leaves one.
 _KEY_HEADING = re.compile(r"(?i:counterparty\W?(id)?|lei|isin|name|key|label|(.*[\W_])?id)|.*I[dD]")
+_NOTE_HEADING = re.compile(r"(?i:(note|comment|remark)s?)")
 
 
 def get_axes(values: object) -> list[Any]:
@@ -39,14 +40,18 @@ def require_positional_rows(frame: Any, other_columns: list[Any]) -> None:
     if get_axes(frame):
         require_positional("the data frame", frame.index.to_series())
     for heading in other_columns:
-        is_index = str(heading).lower() == "index"
-        if _KEY_HEADING.fullmatch(str(heading)) or (
-            is_index and not _is_position_range(frame[heading])
-        ):
+        if _may_label_rows(str(heading), frame[heading]):
             raise InvalidInputError(
                 f"the column {heading!r} has labels, but the rows would be taken by position; put "
                 "them in the order of the program and drop that column"
             )
+
+
+def _may_label_rows(heading: str, column: Any) -> bool:
+    if heading.lower() == "index":
+        return not _is_position_range(column)
+    is_measurement = np.asarray(column).dtype.kind == "f" and not _KEY_HEADING.fullmatch(heading)
+    return not is_measurement and not _NOTE_HEADING.fullmatch(heading)
 
 
 def _is_position_range(labels: Any) -> bool:

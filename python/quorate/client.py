@@ -5,7 +5,7 @@ import operator
 import os
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Self, Unpack, cast
@@ -356,9 +356,11 @@ def _format_duration(duration: Duration) -> str:
     return f"{seconds * 1e6:.0f}us"
 
 
-def _format_time(name: str, time: datetime | str | None) -> str | None:
-    if not isinstance(time, datetime):
+def _format_time(name: str, time: date | str | None) -> str | None:
+    if time is None or isinstance(time, str):
         return time
+    if not isinstance(time, datetime):
+        raise InvalidInputError(f"{name} is a {type(time).__name__}, expected a datetime or a str")
     if time.utcoffset() is None:
         raise InvalidInputError(f"{name} needs a time zone")
     return time.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
@@ -393,7 +395,7 @@ def _encode_options(options: Mapping[str, object]) -> str:
         elif name in ("round_to", "expect_total"):
             text, kind = convert_amount(value, name)
             encoded[name] = format(Decimal(text), "f") if kind == NUMBER else text
-        elif isinstance(value, datetime):
+        elif isinstance(value, date):
             encoded[name] = _format_time(name, value)
     present = {name: value for name, value in encoded.items() if value is not None}
     return json.dumps(present, default=operator.index)

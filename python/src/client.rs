@@ -261,7 +261,7 @@ impl Client {
                     return Err(RefusedError::new_err(message));
                 }
                 let values = table
-                    .compute_values(&client, &program, options)
+                    .compute_values(&client, &job, options)
                     .map_err(convert_client_error)?;
                 Ok((
                     values,

@@ -6,7 +6,6 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use quorate_api::refusal::Refusal;
-use quorate_circuit::custom::CustomProgram;
 use quorate_client::{ClientError, Job, JobOptions, ListSource, NetworkClient};
 use quorate_files::{
     Exposures, FileError, InputFile, InputOptions, ListFile, MemoryCell, MemoryColumn, TableSource,
@@ -168,11 +167,11 @@ impl ParsedExposures {
 }
 
 impl ArrayTable {
-    /// Returns the values that the bank of `client` submits to `program`.
+    /// Returns the values that the bank of `client` submits to the program of `job`.
     pub(crate) fn compute_values(
         self,
         client: &NetworkClient,
-        program: &CustomProgram,
+        job: &Job,
         options: InputOptions,
     ) -> Result<Vec<i64>, ClientError> {
         let file = match self {
@@ -181,13 +180,14 @@ impl ArrayTable {
             }
             Self::File(path) => InputFile::read_file(&path, options)?,
             Self::Arrays(arrays) => {
+                let program = job.require_custom_program()?;
                 let bank = program
                     .find_bank(client.get_name())
                     .ok_or(Refusal::NotBank)?;
                 return Ok(program.flatten_input(bank, &decode_input(&arrays))?);
             }
         };
-        Ok(client.read_program_values(program, &file)?.0)
+        Ok(client.read_program_values(job, &file)?.0)
     }
 }
 

@@ -2,6 +2,7 @@
 
 import io
 import sys
+from datetime import date
 from decimal import Decimal
 
 import numpy as np
@@ -46,6 +47,7 @@ def evaluate_expression(expression, values, shape, **options):
         (np.ma.masked_equal([1, 2], 2), "line 2"),
         (build_written_buffer(), "BytesIO is not a table"),
         (bytearray(), "bytearray is not a table"),
+        ({"A\udce9": 1}, "an ID must be"),
         (None, "NoneType is not a table"),
         (iter([]), "the iterator has no rows"),
     ],
@@ -93,6 +95,33 @@ def test_a_program_never_takes_a_masked_or_rounded_value():
         evaluate_expression(lambda x: x + rows, 0, ())
     with pytest.raises(InvalidInputError, match="more than 2 decimal places"):
         evaluate_expression(lambda x: x, [np.nextafter(np.longdouble(1), 2)], 1, decimal_places=2)
+
+
+def test_a_ragged_list_and_a_date_are_invalid_inputs(clients):
+    with pytest.raises(InvalidInputError, match="different shapes"):
+        evaluate_expression(lambda x: x, [[1, 2], [3]], (2, 2))
+    with pytest.raises(InvalidInputError, match="as_of is a date"):
+        clients[1].submit_exposures("types", {"A": 1}, as_of=date(2027, 1, 6))
+    with pytest.raises(InvalidInputError, match="as_of is a date"):
+        clients[0].create_report("date", ["A"], as_of=date(2027, 1, 6))
+
+
+def test_the_file_of_a_program_must_match_the_currency_and_time_of_its_job(clients):
+    desk, bank = clients[:2]
+    builder = quorate.ProgramBuilder(desk.banks)
+    builder.declare_output("y", builder.declare_input("x", 2, minimum=0, maximum=9), RISK_DESK)
+    program = builder.build_program()
+    desk.create_program_job("euros", program, currency="EUR", as_of="2027-01-06T17:00:00Z")
+    desk.create_program_job("any-currency", program)
+    mixed = b"input,value,currency\nx,1,EUR\nx,2,JPY\n"
+    for content, cause in [
+        (mixed, "differs from"),
+        (b"input,value,as_of,cob_date\nx,1,2027-01-06,2027-01-05\nx,2,,\n", "does not match"),
+    ]:
+        with pytest.raises(InvalidInputError, match=cause):
+            bank.submit_arrays("euros", content, approved_program=program)
+    bank.submit_arrays("euros", mixed, approved_program=program, column={"currency": ""})
+    bank.submit_arrays("any-currency", mixed, approved_program=program)
 
 
 def test_numpy_integers_do_not_wrap_around():

@@ -24,6 +24,8 @@ def start_program(banks, shape):
     [
         (GROUPS, 2),
         (GROUPS.reset_index(), 2),
+        (pd.DataFrame({"Obligor": ["B", "A"], "exposure": [1, 2]}), 2),
+        (pd.DataFrame({"cpty": [1002, 1001], "exposure": [1, 2]}), 2),
         ({"exposure": GROUPS["exposure"]}, 2),
         ({"exposure": BOOK.sort_values("name")["exposure"]}, 2),
         (pd.DataFrame({"index": [1, 0], "exposure": [1, 2]}), 2),

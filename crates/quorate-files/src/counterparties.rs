@@ -16,6 +16,7 @@ use crate::group_ids::{check_exported_id, check_group_ids};
 use crate::list_footer::{find_footer, has_sum_footer};
 use crate::options::InputOptions;
 use crate::output::{escape_formula, write_csv};
+use crate::table::cell::trim_padding;
 use crate::table::{
     Column, ColumnType, MAX_FILE_BYTES, TableSource, TableSummary, parse_file, read_table,
 };
@@ -73,15 +74,18 @@ impl CounterpartyList {
         cell_ends: Vec::new(),
     };
 
-    /// Validates `counterparties`. The line of an error is the index plus one.
+    /// Trims and validates `counterparties` like the rows of a file. The line of an error is the index plus one.
     pub fn new(counterparties: Vec<Counterparty>) -> Result<Self, FileError> {
         let mut list = Self::EMPTY;
         (counterparties.iter().zip(1..))
             .try_for_each(|(Counterparty { id, name, group_id }, line)| {
                 let row = Counterparty {
-                    id: id.as_str(),
-                    name,
-                    group_id: group_id.as_deref(),
+                    id: trim_padding(id),
+                    name: trim_padding(name),
+                    group_id: group_id
+                        .as_deref()
+                        .map(trim_padding)
+                        .filter(|text| !text.is_empty()),
                 };
                 list.push_row(&row).map_err(|kind| kind.attach_line(line))
             })
@@ -254,7 +258,7 @@ impl CounterpartyList {
         let rows = self.iter_counterparties().enumerate();
         let groups = rows
             .clone()
-            .map(|(index, row)| (index, trim_id(row.group_id.unwrap_or_default())));
+            .map(|(index, row)| (index, row.group_id.unwrap_or_default()));
         (rows.clone())
             .try_for_each(|(index, row)| {
                 check_exported_id(ID_COLUMN.name, row.id).map_err(|kind| (index, kind))

@@ -80,6 +80,7 @@ impl Exposures {
                 (builder.qualifiers).read_further_columns(
                     source,
                     &COLUMNS,
+                    options.parse_headings(&COLUMNS)?,
                     options,
                     ignored_columns,
                 )?;
@@ -174,7 +175,6 @@ impl Exposures {
         currency: Option<&str>,
         as_of: Option<SystemTime>,
     ) -> Result<(), FileError> {
-        let as_of = as_of.map(|time| time.try_into().unwrap_or(jiff::Timestamp::MAX));
         self.qualifiers
             .check_job(currency, as_of)
             .map_err(|error| error.attach_file(&self.file_name))

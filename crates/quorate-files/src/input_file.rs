@@ -1,6 +1,7 @@
 //! A bank's input file, whose header says whether it is for a report or for a user's program.
 
 use std::path::Path;
+use std::time::SystemTime;
 
 use quorate_circuit::custom::{BankInput, CustomProgram};
 use zeroize::Zeroizing;
@@ -8,7 +9,7 @@ use zeroize::Zeroizing;
 use crate::error::{FileError, FileErrorKind};
 use crate::exposures::Exposures;
 use crate::options::InputOptions;
-use crate::program_input::{has_program_header, parse_program_table};
+use crate::program_input::{check_program_qualifiers, has_program_header, parse_program_table};
 use crate::table::{TableLayout, TableSource, read_file_bytes};
 
 /// An input file that is validated as far as that is possible without its job.
@@ -55,6 +56,16 @@ impl InputFile {
     /// Returns the input to a report.
     pub fn into_exposures(self) -> Result<Exposures, FileError> {
         self.exposures
+    }
+
+    /// Refuses the input to a program if it contradicts the `currency` or the `as_of` time of its job.
+    pub fn check_program_qualifiers(
+        &self,
+        currency: Option<&str>,
+        as_of: Option<SystemTime>,
+    ) -> Result<(), FileError> {
+        check_program_qualifiers(&self.bytes, &self.options, currency, as_of)
+            .map_err(|error| error.attach_file(&self.file_name))
     }
 
     /// Returns the arrays that the zero-based `bank` supplies to `program`, and where they were found.

@@ -1,4 +1,4 @@
-//! Finds the rows of a counterparty list that are a footer, a subtotal or a repeated header.
+//! Finds the rows of a counterparty list that are a footer, a subtotal, a rule or a repeated header.
 //!
 //! `Total` can be a real ID, so a word alone decides nothing. The row must also differ from the
 //! rows above it: by an empty line, by the lack of a name, by the form of its ID, or as their sum.
@@ -50,6 +50,7 @@ pub(crate) fn find_footer(
         // Most IDs have a digit, and no label has.
         !has_digit(row.id)
             && (matches_column(row.id, ID_COLUMN.name)
+                || row.id.len() >= 3 && row.id.chars().all(|character| "-=_*`".contains(character))
                 || !has_letter(row.name) && is_subtotal_label(row.id))
     });
     inner_index

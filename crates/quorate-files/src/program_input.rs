@@ -1,25 +1,93 @@
 //! A bank's input to a user's program: one row per element, with the columns `input` and `value`.
 
+use std::time::SystemTime;
+
 use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
 use crate::amount::{AmountError, DecimalParser, Rounding, format_decimal};
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::options::InputOptions;
-use crate::table::{Cell, Column, ColumnType, TableLayout, TableSource, read_table};
+use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
+use crate::table::{
+    Cell, Column, ColumnType, Row, TableLayout, TableSource, TableSummary, read_table_with_headings,
+};
 
-const COLUMNS: [Column; 3] = [
-    Column::new_required("input", ColumnType::Text),
-    Column::new_optional("index", ColumnType::Text),
-    Column::new_required("value", ColumnType::Number),
+const INPUT_COLUMN: Column = Column::new_required("input", ColumnType::Text);
+const INDEX_COLUMN: Column = Column::new_optional("index", ColumnType::Text);
+const VALUE_COLUMN: Column = Column::new_required("value", ColumnType::Number);
+
+const COLUMNS: [Column; 5] = [
+    INPUT_COLUMN,
+    INDEX_COLUMN,
+    VALUE_COLUMN,
+    CURRENCY_COLUMN,
+    AS_OF_COLUMN,
 ];
 
 /// Marks an element that no row has set. It is outside the range of every input.
 const UNSET: i64 = i64::MIN;
 
+fn read_elements(
+    bytes: &[u8],
+    options: &InputOptions,
+    visit_row: impl FnMut(&Row<'_, 3>) -> Result<(), FileErrorKind>,
+) -> Result<TableSummary<3>, LineError> {
+    let [headings @ .., _, _] = options.parse_headings(&COLUMNS)?;
+    let columns = [INPUT_COLUMN, INDEX_COLUMN, VALUE_COLUMN];
+    read_table_with_headings(
+        TableSource::Bytes(bytes),
+        &columns,
+        headings,
+        options,
+        visit_row,
+    )
+}
+
+/// Refuses a file that contradicts the `currency` or the `as_of` time of its job. If the job has
+/// none, the rows may differ, as in a program over exchange rates.
+pub(crate) fn check_program_qualifiers(
+    bytes: &[u8],
+    options: &InputOptions,
+    currency: Option<&str>,
+    as_of: Option<SystemTime>,
+) -> Result<(), LineError> {
+    if currency.is_none() && as_of.is_none() {
+        return Ok(());
+    }
+    let [
+        input_heading,
+        _,
+        value_heading,
+        currency_heading,
+        as_of_heading,
+    ] = options.parse_headings(&COLUMNS)?;
+    let headings = [
+        input_heading,
+        value_heading,
+        currency.map_or(Some(String::new()), |_| currency_heading),
+        as_of.map_or(Some(String::new()), |_| as_of_heading),
+    ];
+    let columns = [INPUT_COLUMN, VALUE_COLUMN, CURRENCY_COLUMN, AS_OF_COLUMN];
+    let (source, mut qualifiers) = (TableSource::Bytes(bytes), Qualifiers::default());
+    let mut summary =
+        read_table_with_headings(source, &columns, headings.clone(), options, |row| {
+            qualifiers.add_row(row.line, row.cells[2].text, row.cells[3].text)
+        })?;
+    qualifiers.set_as_of_heading(&summary.headings[3]);
+    qualifiers.read_further_columns(
+        source,
+        &columns,
+        headings,
+        options,
+        &mut summary.layout.ignored_columns,
+    )?;
+    qualifiers.check_job(currency, as_of)
+}
+
 /// Returns whether `bytes` is a table with the columns of a program's input.
 pub(crate) fn has_program_header(bytes: &[u8], options: &InputOptions) -> bool {
     let mut has_row = false;
-    let outcome = read_table(TableSource::Bytes(bytes), &COLUMNS, options, |_| {
+    let outcome = read_elements(bytes, options, |_| {
         has_row = true;
         Ok(())
     });
@@ -44,10 +112,8 @@ pub fn parse_program_table(
             parser,
             ambiguity: None,
         };
-        read_table(TableSource::Bytes(bytes), &COLUMNS, options, |row| {
-            reader.read_row(row.line, row.cells)
-        })
-        .map(|summary| (reader, summary.layout))
+        read_elements(bytes, options, |row| reader.read_row(row.line, row.cells))
+            .map(|summary| (reader, summary.layout))
     };
     let read_file = || {
         options.refuse_control_totals()?;

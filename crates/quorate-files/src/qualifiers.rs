@@ -1,5 +1,7 @@
 //! The currency and the as-of time that the rows of a bank's file state.
 
+use std::time::SystemTime;
+
 use jiff::Timestamp;
 use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::Offset;
@@ -94,16 +96,15 @@ impl Qualifiers {
     }
 
     /// Reads the `ignored_columns` of `source` that have a further heading of a qualifier, and
-    /// removes them from there. A qualifier that the option `column` names has no further headings.
+    /// removes them from there. A qualifier with an assigned heading has no further headings.
     pub(crate) fn read_further_columns(
         &mut self,
         source: TableSource<'_>,
         columns: &[Column; 4],
+        [id_heading, amount_heading, assigned_headings @ ..]: [Option<String>; 4],
         options: &InputOptions,
         ignored_columns: &mut Vec<String>,
     ) -> Result<(), LineError> {
-        let [id_heading, amount_heading, assigned_headings @ ..] =
-            options.parse_headings(columns)?;
         let aliases = (QUALIFIER_COLUMNS.iter().zip(assigned_headings))
             .filter(|(_, heading)| heading.is_none())
             .flat_map(|(column, _)| column.aliases)
@@ -137,8 +138,9 @@ impl Qualifiers {
     pub(crate) fn check_job(
         &self,
         currency: Option<&str>,
-        as_of: Option<Timestamp>,
+        as_of: Option<SystemTime>,
     ) -> Result<(), LineError> {
+        let as_of = as_of.map(|time| time.try_into().unwrap_or(Timestamp::MAX));
         for qualifier in &self.0 {
             let Some((line, text)) = &qualifier.first_value else {
                 continue;

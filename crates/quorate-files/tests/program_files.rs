@@ -136,3 +136,25 @@ fn a_bad_file_is_refused_with_its_line_and_cause() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn a_last_line_is_compared_only_with_the_rows_of_its_own_input() -> TestResult {
+    let mut builder = ProgramBuilder::new(["bank-01"]);
+    let rates = Input::new("rate", [4], 0..=2000).with_notation(Notation::Decimal(2));
+    builder.declare_input(rates.with_bank("bank-01"))?;
+    let array = builder.declare_input(Input::new("count", [], 0..=9).with_bank("bank-01"))?;
+    builder.push_output(Output {
+        name: "count".into(),
+        array,
+        recipients: vec!["risk-desk".into()],
+        notation: Notation::Decimal(0),
+    })?;
+    let (program, rates) = (builder.build_program()?, "rate,1.25\n".repeat(3));
+    let parse_text = |text: String| {
+        parse_program_table("in.csv", text.as_bytes(), &Default::default(), &program, 0)
+    };
+    parse_text(format!("input,value\n{rates}rate,1.25\ncount,7"))?;
+    let error = parse_text(format!("input,value\ncount,7\n{rates}rate,1.2")).unwrap_err();
+    assert!(error.to_string().contains("may be truncated"), "{error}");
+    Ok(())
+}

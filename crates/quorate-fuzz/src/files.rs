@@ -35,7 +35,7 @@ const WORKBOOK_PARTS: [(&str, &str); 6] = [
     ),
     (
         "xl/worksheets/sheet1.xml",
-        r#"<worksheet><dimension ref="A1:B3"/><sheetData><row r="1"><c r="A1" t="s"><v>0</v></c><c r="B1" t="s"><v>1</v></c></row><row r="2"><c r="A2" t="inlineStr"><is><t>C1</t></is></c><c r="B2" s="0"><f>1+1</f><v>2.5E1</v></c></row><row><c t="str"><v>C2</v></c><c><v>-3</v></c></row></sheetData></worksheet>"#,
+        r#"<worksheet><dimension ref="A1:B3"/><sheetData><row r="1"><c r="A1" t="s"><v>0</v></c><c r="B1" t="s"><v>1</v></c></row><row r="2"><c r="A2" t="inlineStr"><is><t>C1</t></is></c><c r="B2" s="0"><f>5*MAX(5,S!C2:D3)</f><v>2.5E1</v></c></row><row><c t="str"><v>C2</v></c><c><v>-3</v></c></row></sheetData></worksheet>"#,
     ),
 ];
 

@@ -1,8 +1,9 @@
 //! The operations of a bank that supplies an input.
 
+use std::time::UNIX_EPOCH;
+
 use quorate_api::refusal::Refusal;
 use quorate_api::statement::InputReceipt;
-use quorate_circuit::custom::CustomProgram;
 use quorate_files::{Exposures, InputFile, TableLayout};
 use quorate_types::time::Timestamp;
 
@@ -14,10 +15,12 @@ use crate::submission::{StoredInput, upload_input};
 use crate::{report, submission};
 
 impl<E: Environment> Client<E> {
-    /// Returns the values that this bank submits to `program`, and where its input `file` has them.
+    /// Returns the values that this bank submits to the program of `job`, and where its input `file` has them.
+    ///
+    /// Refuses a file that states another currency or as-of time.
     pub fn read_program_values(
         &self,
-        program: &CustomProgram,
+        job: &Job,
         file: &InputFile,
     ) -> Result<(Vec<i64>, TableLayout), ClientError> {
         let bank = self
@@ -25,7 +28,11 @@ impl<E: Environment> Client<E> {
             .get_party(self.member)
             .ok_or(Refusal::NotBank)?
             .to_index();
+        let program = job.require_custom_program()?;
         let (arrays, layout) = file.parse_arrays(program, bank)?;
+        let as_of =
+            (job.instance.get_as_of_time()).map(|time| UNIX_EPOCH + (time - Timestamp::default()));
+        file.check_program_qualifiers(job.instance.get_specification().currency.as_deref(), as_of)?;
         Ok((program.flatten_input(bank, &arrays)?, layout))
     }
 

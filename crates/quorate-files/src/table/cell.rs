@@ -77,7 +77,7 @@ impl<'a> Cell<'a> {
 }
 
 #[inline]
-pub(super) fn trim_padding(text: &str) -> &str {
+pub(crate) fn trim_padding(text: &str) -> &str {
     let is_visible = |byte: Option<&u8>| byte.is_none_or(u8::is_ascii_graphic);
     if is_visible(text.as_bytes().first()) && is_visible(text.as_bytes().last()) {
         return text;

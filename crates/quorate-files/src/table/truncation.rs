@@ -3,6 +3,7 @@
 //! Many complete files lack the last line break, so that alone shows nothing. The line must also be
 //! shorter in a way in which all earlier rows agree.
 
+use super::ColumnType;
 use super::header::{Header, Schema};
 use super::records::Record;
 use crate::error::{FileErrorKind, LineError};
@@ -13,6 +14,9 @@ const MIN_UNIFORM_ROW_COUNT: usize = 3;
 pub(super) struct TruncationCheck {
     /// The index of the column of numbers.
     number_index: Option<usize>,
+    /// The index of the column that names a program's input, and the last name. Each input has its
+    /// own decimal places.
+    input: Option<(usize, String)>,
     row_count: usize,
     min_cell_count: usize,
     /// The number of decimal places that all rows have, if they agree.
@@ -24,6 +28,9 @@ impl TruncationCheck {
         Self {
             number_index: (schema.find_number_column())
                 .and_then(|position| header.indices[position]),
+            input: (header.indices[0])
+                .filter(|_| schema.columns[0].column_type == ColumnType::Text)
+                .map(|index| (index, String::new())),
             row_count: 0,
             min_cell_count: header.named_count,
             place_count: None,
@@ -33,6 +40,12 @@ impl TruncationCheck {
     /// Checks a data row with content.
     #[inline]
     pub(super) fn check_record(&mut self, record: &Record<'_>) -> Result<(), LineError> {
+        if let Some((index, name)) = &mut self.input
+            && name != record.get_text(*index)
+        {
+            record.get_text(*index).clone_into(name);
+            self.row_count = 0;
+        }
         let cell_count = record.get_cell_count();
         let place_count =
             (self.number_index).map(|index| count_decimal_places(record.get_text(index)));

@@ -123,3 +123,17 @@ fn changes_ignore_the_letter_case_of_ids() {
         []
     );
 }
+
+#[test]
+fn rows_in_memory_are_trimmed_like_those_of_a_file() {
+    let rows =
+        [("A", "G"), ("B", "G\u{200b}"), ("\u{feff}C", "")].map(|(id, group_id)| Counterparty {
+            id: id.to_owned(),
+            name: String::new(),
+            group_id: Some(group_id.to_owned()),
+        });
+    assert_eq!(
+        CounterpartyList::new(rows.into()).unwrap().get_groups().ids,
+        ["G", "C"]
+    );
+}

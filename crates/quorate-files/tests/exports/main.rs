@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod amounts;
+mod formulas;
 mod ids;
 mod lines;
 mod qualifiers;

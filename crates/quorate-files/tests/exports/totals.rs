@@ -123,6 +123,7 @@ fn the_footer_of_a_list_is_refused() {
         (",name\nA,Acme\nCounterparty ID,name\nB,Beta\n", refusal),
         ("\nA\nB\n\nTotal\n", refusal),
         ("\nA\nB\nGrand Total\n", refusal),
+        (",name\n------,----\nA,Acme\n", refusal),
         ("\nA\nB\n(2 rows affected)\n", refusal),
         ("\nC1\nC2\nEnd of report\n", refusal),
         ("\nC1\nC2\nTotal: 2\n", refusal),

@@ -99,9 +99,9 @@ async fn submit_arrays(
     let (upload, job) = tokio::try_join!(state.uploads.read_upload(request, timeout), read_job)?;
     let owned_client = client.clone();
     let parse_values = move || {
-        let program = job.require_custom_program()?;
+        job.require_custom_program()?;
         let (values, _) =
-            owned_client.read_program_values(program, &upload.parse_input_file(options)?)?;
+            owned_client.read_program_values(&job, &upload.parse_input_file(options)?)?;
         Ok((values, job, upload.into_permit()))
     };
     let (values, job, _permit) = state.run_blocking(parse_values).await?;

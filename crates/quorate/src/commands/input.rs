@@ -243,8 +243,8 @@ fn read_values(
     job: &Job,
     (file, _turn): ParsedFile,
 ) -> anyhow::Result<(Vec<i64>, FileSummary)> {
-    if let Some(program) = job.get_custom_program() {
-        let (values, layout) = client.read_program_values(program, &file)?;
+    if job.get_custom_program().is_some() {
+        let (values, layout) = client.read_program_values(job, &file)?;
         let element_count = values.len();
         return Ok((
             values,

@@ -1,5 +1,7 @@
 //! Finds the formulas that read other cells of their own column, as a subtotal does.
 
+use super::tokens::iter_tokens;
+
 /// How a formula depends on its own column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Aggregation {
@@ -46,6 +48,18 @@ pub(super) fn find_column_dependency(
         && let Some(dependency) = classify_call(function, arguments, column_index)
     {
         return Some(dependency);
+    }
+    // These functions compute a reference, which is in this sheet unless the formula names another.
+    let is_computed = |token: &str| {
+        ["OFFSET", "INDIRECT"]
+            .iter()
+            .any(|name| name.eq_ignore_ascii_case(token))
+    };
+    if !formula.contains('!') && iter_tokens(formula).any(is_computed) {
+        return Some(ColumnDependency {
+            aggregation: Aggregation::Other,
+            last_line: usize::MAX,
+        });
     }
     // Quotes enclose text and the names of sheets, and brackets the names of a table's columns.
     let mut closing_delimiter = None;

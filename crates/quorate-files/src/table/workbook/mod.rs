@@ -1,16 +1,21 @@
 //! Rows of an xlsx workbook, from the selected sheet or the one sheet that has the header.
 
+mod arithmetic;
 mod formula;
+mod functions;
 mod number_format;
 mod package;
 mod references;
 mod rows;
+mod saved_values;
 mod sheet;
 mod surplus;
+mod tokens;
 mod xml;
 
 use self::package::{Package, SheetEntry, Workbook};
 use self::rows::SheetTable;
+use self::saved_values::check_saved_values;
 use self::sheet::{Origin, SheetReader};
 use self::surplus::SurplusCheck;
 use super::header::{Header, HeaderSearch, RowLocation, Schema};
@@ -37,10 +42,10 @@ pub(super) fn read_sheets<const N: usize>(
     let (mut found, mut outside_rows, mut skipped_total_count) =
         (None::<(&SheetEntry, _)>, Vec::new(), 0);
     let is_readable = |sheet: &SheetEntry| !sheet.is_hidden || sheet_name.is_some();
-    let mut search = HeaderSearch::default();
+    let (mut search, mut formula_positions) = (HeaderSearch::default(), Vec::new());
     for sheet in select_sheets(workbook, sheet_name)? {
         let sheet_text = &package.read_part(&sheet.path)?;
-        let mut reader = SheetReader::new(sheet_text, sheet, workbook)?;
+        let mut reader = SheetReader::new(sheet_text, workbook)?;
         let Some(header) = find_header(&mut reader, &mut search, workbook, schema)? else {
             for mut row in search
                 .take_rows()
@@ -62,12 +67,14 @@ pub(super) fn read_sheets<const N: usize>(
         if is_readable(sheet) {
             let table = SheetTable {
                 workbook,
+                sheet,
                 sheet_text,
                 schema,
                 header: &header,
             };
             let mut surplus = SurplusCheck::new(schema, &header);
-            skipped_total_count = table.read_rows(reader, &mut surplus, &mut visit_row)?;
+            skipped_total_count =
+                table.read_rows(reader, &mut surplus, &mut formula_positions, &mut visit_row)?;
             for row in surplus.finish_rows()? {
                 row.reserve_memory(&mut search.size_bytes)?;
                 outside_rows.push(row);
@@ -80,6 +87,7 @@ pub(super) fn read_sheets<const N: usize>(
     if !is_readable(sheet) {
         return Err(FileErrorKind::HiddenSheet(sheet.name.clone()).into());
     }
+    check_saved_values(&mut package, workbook, sheet, formula_positions)?;
     let mut summary = header.into_summary(outside_rows);
     let names = workbook.sheets.iter().map(|sheet| sheet.name.clone());
     summary.layout.ignored_sheets = names.filter(|name| *name != sheet.name).collect();

@@ -8,7 +8,7 @@ use zip::ZipArchive;
 
 use super::build_workbook_error;
 use super::number_format::Styles;
-use super::references::NamedTable;
+use super::references::{NamedTable, has_absolute_references};
 use super::xml::XmlReader;
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
 use crate::table::cell::trim_padding;
@@ -34,6 +34,16 @@ pub(super) struct SheetEntry {
     pub(super) name: String,
     pub(super) path: String,
     pub(super) is_hidden: bool,
+    /// The index among all sheets, including charts.
+    index: usize,
+    /// The whole name in lower case. `name` may be truncated.
+    lower_case_name: String,
+}
+
+impl SheetEntry {
+    pub(super) fn has_name(&self, name: &str) -> bool {
+        self.lower_case_name == name.to_lowercase()
+    }
 }
 
 /// What a workbook says about the saved values of its formulas.
@@ -55,7 +65,24 @@ pub(super) struct Workbook {
     pub(super) strings: SharedStrings,
     pub(super) styles: Styles,
     pub(super) calculation: Calculation,
+    /// Whether values are rounded as displayed or found by iteration, so that no formula gives them alone.
+    pub(super) has_inexact_formulas: bool,
     pub(super) has_1904_epoch: bool,
+    /// The formula of each defined name, by lower-case name and by the index of the sheet that is its scope.
+    names: HashMap<(String, Option<usize>), String>,
+}
+
+impl Workbook {
+    /// Returns the formula that `name` stands for in `sheet`.
+    pub(super) fn find_name(&self, name: &str, sheet: &SheetEntry) -> Option<&str> {
+        if self.names.is_empty()
+            || !name.starts_with(|first: char| first.is_alphabetic() || first == '_')
+        {
+            return None;
+        }
+        let mut scopes = [Some(sheet.index), None].into_iter();
+        scopes.find_map(|scope| Some(self.names.get(&(name.to_lowercase(), scope))?.as_str()))
+    }
 }
 
 /// The trimmed strings that cells refer to by index.
@@ -63,6 +90,7 @@ pub(super) struct Workbook {
 pub(super) struct SharedStrings {
     text: Zeroizing<String>,
     end_offsets: Vec<u32>,
+    has_padding: Vec<bool>,
 }
 
 struct Relationship {
@@ -110,6 +138,11 @@ impl<'a> Package<'a> {
         String::from_utf8(bytes).map_err(build_workbook_error)
     }
 
+    /// Allows each part to be read once more.
+    pub(super) fn reset_budget(&mut self) {
+        self.inflated_bytes = 0;
+    }
+
     pub(super) fn read_workbook(&mut self) -> Result<Workbook, FileErrorKind> {
         let mut roots = self.read_relationships("")?.into_iter();
         let root = roots
@@ -136,7 +169,24 @@ impl<'a> Package<'a> {
                 "workbookPr" => {
                     workbook.has_1904_epoch |= element.parse_flag("date1904")? == Some(true)
                 }
+                "definedName" => {
+                    let name = element
+                        .get_attribute("name")?
+                        .unwrap_or_default()
+                        .to_lowercase();
+                    let mut formula = reader.read_text()?.into_owned();
+                    if !has_absolute_references(&formula) {
+                        // Such a name moves with the cell that uses it.
+                        formula = format!("OFFSET({formula})");
+                    }
+                    workbook
+                        .names
+                        .insert((name, element.parse_attribute("localSheetId")?), formula);
+                }
                 "calcPr" => {
+                    workbook.has_inexact_formulas = element.parse_flag("fullPrecision")?
+                        == Some(false)
+                        || element.parse_flag("iterate")? == Some(true);
                     let is_manual = element.get_attribute("calcMode")?.as_deref() == Some("manual");
                     if is_manual && element.parse_flag("calcOnSave")? == Some(false)
                         || element.parse_flag("calcCompleted")? == Some(false)
@@ -156,8 +206,11 @@ impl<'a> Package<'a> {
                         return Err(build_workbook_error("a sheet has no part"));
                     }
                     if let Some(part) = part.filter(|part| part.kind == "worksheet") {
+                        let name: String = element.require_attribute("name")?;
                         workbook.sheets.push(SheetEntry {
-                            name: truncate_cell(&element.require_attribute::<String>("name")?),
+                            name: truncate_cell(&name),
+                            index: sheet_count - 1,
+                            lower_case_name: name.to_lowercase(),
                             path: part.path.clone(),
                             is_hidden: element
                                 .get_attribute("state")?
@@ -248,19 +301,25 @@ impl SharedStrings {
     fn parse_part(text: &str) -> Result<Self, FileErrorKind> {
         let (mut strings, mut reader) = (Self::default(), XmlReader::new(text));
         while reader.find_element("si")?.is_some() {
+            let string = reader.read_rich_text()?;
+            strings.text.push_str(trim_padding(&string));
             strings
-                .text
-                .push_str(trim_padding(&reader.read_rich_text()?));
+                .has_padding
+                .push(trim_padding(&string).len() < string.len());
             strings.end_offsets.push(strings.text.len() as u32);
         }
         Ok(strings)
     }
 
-    pub(super) fn get_string(&self, index: usize) -> Option<&str> {
+    /// Returns a string, and whether it was saved with padding.
+    pub(super) fn get_string(&self, index: usize) -> Option<(&str, bool)> {
         let end = *self.end_offsets.get(index)?;
         let start = index
             .checked_sub(1)
             .map_or(0, |previous| self.end_offsets[previous]);
-        Some(&self.text[start as usize..end as usize])
+        Some((
+            &self.text[start as usize..end as usize],
+            self.has_padding[index],
+        ))
     }
 }

@@ -1,22 +1,38 @@
-//! Rewrites the references of a formula that name a sheet or a table as ranges of cells.
+//! Rewrites a formula so that it refers to cells directly: without shared formulas, defined names,
+//! tables or the name of its own sheet.
 
-use std::borrow::Cow;
+use std::rc::Rc;
 
 use foldhash::HashMap;
 
 use super::formula::parse_reference;
 use super::package::{SheetEntry, Workbook};
+use super::tokens::{iter_tokens, unquote_sheet_name};
 use super::xml::XmlReader;
-use crate::error::FileErrorKind;
+use crate::error::{FileErrorKind, check_limit};
 
-/// Spreadsheets allow 8,192 characters.
-const MAX_FORMULA_BYTES: usize = 32 << 10;
+/// The text of all formulas that are resolved for one sheet. Many cells can share a long one.
+const MAX_RESOLVED_BYTES: usize = 512 << 20;
+
+/// Names can refer to other names, up to this depth.
+const MAX_NAME_DEPTH: usize = 4;
+
+/// The column index and the line of a cell.
+pub(super) type Position = (usize, usize);
+
+/// The text of a formula, which other cells may share.
+#[derive(Clone)]
+pub(super) struct Formula {
+    pub(super) text: Rc<str>,
+    /// The cell that the relative references of `text` are written for.
+    pub(super) anchor: Position,
+}
 
 /// A range that formulas name, as in `Loans[ead]`.
 pub(super) struct NamedTable {
     sheet_name: String,
     /// The column index and the line of the first cell below the header.
-    first_cell: (usize, usize),
+    first_cell: Position,
     /// The last line above the table's own totals.
     last_line: usize,
     /// The position of each column, by lower-case name.
@@ -57,62 +73,149 @@ impl NamedTable {
         Ok(Some((name.to_lowercase(), table)))
     }
 
-    /// Returns the cells of the column `name` as a formula in `sheet` would write them.
-    fn format_range(&self, name: &str, sheet: &SheetEntry) -> Option<String> {
-        // An apostrophe escapes the next character.
-        let name = name
-            .replace("''", "\0")
-            .replace('\'', "")
-            .replace('\0', "'")
-            .to_lowercase();
-        let position = self.column_positions.get(&name);
-        let prefix = match self.sheet_name == sheet.name {
-            true => String::new(),
-            false => format!("'{}'!", self.sheet_name.replace('\'', "''")),
+    /// Returns the cells that `selector`, such as `[ead]` or `[[#This Row],[drawn]:[undrawn]]`, names at `line`.
+    fn format_range(&self, selector: &str, line: usize) -> Option<String> {
+        let inner = strip_brackets(selector)?;
+        let (lines, inner) = match inner.strip_prefix("[#This Row],") {
+            Some(columns) => ([line; 2], columns.trim_start()),
+            None => ([self.first_cell.1, self.last_line], inner),
         };
-        let letters = format_column(self.first_cell.0 + position?);
-        Some(format!(
-            "{prefix}${letters}${}:${letters}${}",
-            self.first_cell.1, self.last_line
-        ))
+        let names = match Vec::from_iter(iter_tokens(inner))[..] {
+            _ if !inner.starts_with('[') => [inner; 2],
+            [name] => [strip_brackets(name)?; 2],
+            [first, ":", last] => [strip_brackets(first)?, strip_brackets(last)?],
+            _ => return None,
+        };
+        let [first, last] = [0, 1].map(|corner| {
+            // An apostrophe escapes the next character.
+            let parts = names[corner].split("''").map(|part| part.replace('\'', ""));
+            let name = Vec::from_iter(parts).join("'").to_lowercase();
+            let letters = format_column(self.first_cell.0 + self.column_positions.get(&name)?);
+            Some(format!("{letters}{}", lines[corner]))
+        });
+        Some(if first == last {
+            first?
+        } else {
+            format!("{}:{}", first?, last?)
+        })
     }
 }
 
-impl Workbook {
-    /// Returns `formula` of `sheet` without the name of that sheet, and with a range for each column of a table.
-    pub(super) fn localize_references<'a>(
-        &self,
-        formula: &'a str,
-        sheet: &SheetEntry,
-    ) -> Cow<'a, str> {
-        if !formula.contains(['!', '[']) || formula.len() > MAX_FORMULA_BYTES {
-            return formula.into();
+fn strip_brackets(text: &str) -> Option<&str> {
+    text.strip_prefix('[')?.strip_suffix(']')
+}
+
+pub(super) struct FormulaResolver<'a> {
+    workbook: &'a Workbook,
+    resolved_bytes: usize,
+}
+
+impl<'a> FormulaResolver<'a> {
+    pub(super) fn new(workbook: &'a Workbook) -> Self {
+        Self {
+            workbook,
+            resolved_bytes: 0,
         }
-        let is_name_character =
-            |character: char| character.is_alphanumeric() || "_.\\".contains(character);
-        let formula = formula.replace(&format!("'{}'!", sheet.name.replace('\'', "''")), "");
-        let mut text = String::new();
-        for part in formula.split_inclusive(['!', ']']) {
-            let (head, column) = part
-                .rsplit_once('[')
-                .unwrap_or((part.strip_suffix('!').unwrap_or(""), ""));
-            let prefix = head.trim_end_matches(is_name_character);
-            let name = &head[prefix.len()..];
+    }
+
+    /// Returns the text that `formula` has at `position` of `sheet`.
+    pub(super) fn resolve_formula(
+        &mut self,
+        formula: &Formula,
+        sheet: &SheetEntry,
+        position: Position,
+    ) -> Result<String, FileErrorKind> {
+        self.resolve_text(&formula.text, sheet, [formula.anchor, position], 0)
+    }
+
+    fn resolve_text(
+        &mut self,
+        source: &str,
+        sheet: &SheetEntry,
+        [anchor, position]: [Position; 2],
+        depth: usize,
+    ) -> Result<String, FileErrorKind> {
+        self.resolved_bytes += source.len();
+        check_limit(
+            "the size of all formulas in bytes",
+            self.resolved_bytes,
+            MAX_RESOLVED_BYTES,
+        )?;
+        let workbook = self.workbook;
+        let (mut text, mut tokens) = (String::new(), iter_tokens(source).peekable());
+        while let Some(token) = tokens.next() {
+            let next_token = tokens.peek().copied().unwrap_or_default();
             // `[1]Sheet1!A1` and `[1]!Loans[ead]` are in another workbook.
-            let is_external = prefix.is_empty() && text.ends_with([']', '!']);
-            let range = match column.strip_suffix(']') {
-                _ if is_external => None,
-                Some(column) => (self.tables.get(&name.to_lowercase()))
-                    .and_then(|table| table.format_range(column, sheet)),
-                None => (part.ends_with('!') && name == sheet.name).then(String::new),
-            };
-            match range {
-                Some(range) => text.extend([prefix, &range]),
-                None => text.push_str(part),
+            let is_local = !text.ends_with([']', '!']);
+            if is_local && next_token == "!" && sheet.has_name(&unquote_sheet_name(token)) {
+                tokens.next();
+            } else if is_local
+                && next_token.starts_with('[')
+                && let Some(table) = workbook.tables.get(&token.to_lowercase())
+                && let Some(range) = table.format_range(next_token, position.1)
+            {
+                tokens.next();
+                if table.sheet_name != sheet.name {
+                    text += &format!("'{}'!", table.sheet_name.replace('\'', "''"));
+                }
+                text += &range;
+            } else if matches!(next_token, "(" | "!") || next_token.starts_with('[') {
+                text += token;
+            } else if let Some((_, line)) = parse_reference(token)
+                && (line != usize::MAX || next_token == ":" || text.ends_with(':'))
+            {
+                text +=
+                    &shift_reference(token, anchor, position).unwrap_or_else(|| "#REF!".to_owned());
+            } else if is_local
+                && depth < MAX_NAME_DEPTH
+                && let Some(definition) = workbook.find_name(token, sheet)
+            {
+                let definition = self.resolve_text(definition, sheet, [position; 2], depth + 1)?;
+                let has_operator = iter_tokens(&definition).any(|token| "+-*/^&%".contains(token));
+                text += &if has_operator {
+                    format!("({definition})")
+                } else {
+                    definition
+                };
+            } else {
+                text += token;
             }
         }
-        text.into()
+        Ok(text)
     }
+}
+
+/// Returns whether all references of `formula` are like `$B$7`.
+pub(super) fn has_absolute_references(formula: &str) -> bool {
+    let next_tokens = iter_tokens(formula).skip(1).chain([""]);
+    iter_tokens(formula)
+        .zip(next_tokens)
+        .all(|(token, next_token)| match parse_reference(token) {
+            _ if matches!(next_token, "(" | "!") => true,
+            Some((_, usize::MAX)) => next_token != ":" || token.starts_with('$'),
+            Some(_) => token.matches('$').count() == 2,
+            None => true,
+        })
+}
+
+/// Returns `reference` as a copy from the cell `anchor` to the cell `position` changes it.
+fn shift_reference(reference: &str, anchor: Position, position: Position) -> Option<String> {
+    let (mut column_index, mut line) = parse_reference(reference)?;
+    if !reference.starts_with('$') {
+        column_index = (column_index + position.0).checked_sub(anchor.0)?;
+    }
+    if line == usize::MAX {
+        return Some(format_column(column_index));
+    }
+    if !reference[1..].contains('$') {
+        line = line.checked_add(position.1)?.checked_sub(anchor.1)?;
+    }
+    Some(format_position((column_index, line)))
+}
+
+/// Returns a reference like `B7`.
+pub(super) fn format_position((column_index, line): Position) -> String {
+    format!("{}{line}", format_column(column_index))
 }
 
 fn format_column(column_index: usize) -> String {

@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 
-use super::formula::{Aggregation, parse_reference};
-use super::package::Workbook;
+use super::formula::{Aggregation, find_column_dependency, parse_reference};
+use super::package::{SheetEntry, Workbook};
+use super::references::{FormulaResolver, Position};
 use super::sheet::{Origin, SheetCell, SheetReader};
 use super::surplus::SurplusCheck;
 use super::xml::XmlReader;
@@ -27,6 +28,16 @@ struct MergedRanges<'a> {
 }
 
 impl<'a> MergedRanges<'a> {
+    /// Returns whether a range of several lines starts at `line`.
+    fn has_range_from(&self, line: usize) -> bool {
+        let index = self
+            .ranges
+            .partition_point(|&(first_line, _)| first_line >= line);
+        self.ranges[..index]
+            .last()
+            .is_some_and(|&(first_line, last_line)| first_line == line && last_line > line)
+    }
+
     /// Returns the value that is displayed at `line`, where `value` is saved. A label applies to all
     /// lines of its range. A number does not, so the following lines are empty.
     fn resolve_value(
@@ -89,20 +100,24 @@ fn read_merged_ranges<'a, const N: usize>(
 /// A sheet whose header has been read.
 pub(super) struct SheetTable<'a, const N: usize> {
     pub(super) workbook: &'a Workbook,
+    pub(super) sheet: &'a SheetEntry,
     pub(super) sheet_text: &'a str,
     pub(super) schema: &'a Schema<'a, N>,
     pub(super) header: &'a Header<N>,
 }
 
 impl<const N: usize> SheetTable<'_, N> {
-    /// Visits the remaining rows of `reader`. Returns the number of totals that it skipped.
+    /// Visits the remaining rows of `reader`. Returns the number of totals that it skipped, and
+    /// appends the position of each number that a formula gives to `formula_positions`.
     pub(super) fn read_rows(
         &self,
         mut reader: SheetReader<'_>,
         surplus: &mut SurplusCheck,
+        formula_positions: &mut Vec<Position>,
         mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), LineError>,
     ) -> Result<usize, LineError> {
         let mut merged_ranges = read_merged_ranges(self.sheet_text, self.header)?;
+        let mut resolver = FormulaResolver::new(self.workbook);
         let (mut cells, mut skipped_total_count) = (Vec::new(), 0);
         let (mut has_nonzero_formula, mut zero_formula_error) = (false, None);
         // The ID of the last data row, and a skipped total that a later data row must belong to.
@@ -116,11 +131,24 @@ impl<const N: usize> SheetTable<'_, N> {
             {
                 continue;
             }
-            if self
-                .is_total_row(&cells, &selected)
+            if let Some(aggregation) = self
+                .classify_total(&mut resolver, line, &cells, &selected)
                 .map_err(|kind| kind.attach_line(line))?
             {
-                let id = self.find_unlabelled_id(&cells, &selected);
+                // A total above its rows can hold their merged ID or currency.
+                for (position, column) in self.schema.columns.iter().enumerate() {
+                    if merged_ranges[position].has_range_from(line)
+                        && let Some(cell) = selected[position]
+                    {
+                        let value = cell
+                            .format_value(column, self.workbook)
+                            .map_err(|kind| kind.attach_line(line))?;
+                        merged_ranges[position].resolve_value(line, value, column.column_type);
+                    }
+                }
+                let id = self
+                    .find_unlabelled_id(&cells, &selected)
+                    .filter(|_| aggregation == Aggregation::Sum);
                 if let Some(id) = id.filter(|id| normalize_id(id) != normalize_id(&previous_id)) {
                     leading_total.get_or_insert((line, id));
                 }
@@ -128,6 +156,12 @@ impl<const N: usize> SheetTable<'_, N> {
                 continue;
             }
             surplus.check_row(line, &cells)?;
+            let number_cell = self
+                .schema
+                .find_number_column()
+                .and_then(|position| selected[position]);
+            let formula_cell = number_cell.filter(|cell| cell.formula.is_some());
+            formula_positions.extend(formula_cell.map(|cell| (cell.column_index, line)));
             let mut values: [Value; N] = std::array::from_fn(|_| Value::default());
             for (position, column) in self.schema.columns.iter().enumerate() {
                 let cell = selected[position];
@@ -173,44 +207,51 @@ impl<const N: usize> SheetTable<'_, N> {
         }
     }
 
-    /// Returns the ID of a `SUM` whose only label may be a name, such as `Total Capital SA`. Such a
-    /// row is a total only if its counterparty has other rows.
+    /// Returns the ID of a row whose only label may be a name, such as `Total Capital SA`. Its
+    /// `SUM` is a total only if its counterparty has other rows.
     fn find_unlabelled_id<'a>(
         &self,
         cells: &[SheetCell<'a>],
         selected: &[Option<&SheetCell<'a>>; N],
     ) -> Option<Cow<'a, str>> {
-        let dependency = selected[self.schema.find_number_column()?]?.dependency?;
         let (id, _) = selected[0]?
             .format_value(&self.schema.columns[0], self.workbook)
             .ok()?;
         let has_label =
             has_total_word(&id) || cells.iter().any(|cell| is_total_label(&cell.text, &id));
-        (dependency.aggregation == Aggregation::Sum && !has_label).then_some(id)
+        (!has_label).then_some(id)
     }
 
-    /// Returns whether the row totals other rows, or an error if it may or may not.
-    fn is_total_row(
+    /// Returns how the row totals other rows if it does, or an error if it may or may not.
+    fn classify_total(
         &self,
+        resolver: &mut FormulaResolver<'_>,
+        line: usize,
         cells: &[SheetCell<'_>],
         selected: &[Option<&SheetCell<'_>>; N],
-    ) -> Result<bool, FileErrorKind> {
+    ) -> Result<Option<Aggregation>, FileErrorKind> {
         let mut columns = self.schema.columns.iter().zip(selected);
-        let Some((column, Some(cell))) =
-            columns.find(|(column, _)| column.column_type == ColumnType::Summand)
+        let Some((
+            column,
+            Some(SheetCell {
+                formula: Some(formula),
+                column_index,
+                ..
+            }),
+        )) = columns.find(|(column, _)| column.column_type == ColumnType::Summand)
         else {
-            return Ok(false);
+            return Ok(None);
         };
-        let Some(dependency) = cell
-            .dependency
+        let text = resolver.resolve_formula(formula, self.sheet, (*column_index, line))?;
+        let Some(dependency) = find_column_dependency(&text, *column_index)
             .filter(|dependency| dependency.last_line > self.header.line)
         else {
-            return Ok(false);
+            return Ok(None);
         };
         let has_label = || cells.iter().any(|cell| has_total_word(&cell.text));
         match dependency.aggregation {
-            Aggregation::Subtotal => Ok(true),
-            Aggregation::Sum if selected[0].is_none() || has_label() => Ok(true),
+            Aggregation::Subtotal => Ok(Some(Aggregation::Subtotal)),
+            Aggregation::Sum if selected[0].is_none() || has_label() => Ok(Some(Aggregation::Sum)),
             _ => Err(FileErrorKind::DependentFormula(column.name)),
         }
     }

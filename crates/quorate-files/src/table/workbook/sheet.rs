@@ -7,9 +7,11 @@ use jiff::SignedDuration;
 use jiff::civil::{Time, date};
 
 use super::build_workbook_error;
-use super::formula::{ColumnDependency, find_column_dependency, parse_reference};
+use super::formula::parse_reference;
+use super::functions::CellValue;
 use super::number_format::NumberFormat;
-use super::package::{Calculation, SheetEntry, Workbook};
+use super::package::{Calculation, Workbook};
+use super::references::Formula;
 use super::xml::{Element, XmlReader};
 use crate::amount::is_numeric;
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
@@ -43,9 +45,11 @@ pub(super) struct SheetCell<'a> {
     pub(super) column_index: usize,
     /// The trimmed value as it is saved.
     pub(super) text: Cow<'a, str>,
+    /// Whether the saved text has padding, which a lookup compares too.
+    is_trimmed: bool,
     value_type: ValueType<'a>,
     pub(super) origin: Origin,
-    pub(super) dependency: Option<ColumnDependency>,
+    pub(super) formula: Option<Formula>,
 }
 
 impl<'a> SheetCell<'a> {
@@ -58,6 +62,22 @@ impl<'a> SheetCell<'a> {
             }
             ValueType::Text => is_numeric(&self.text),
             ValueType::Error => false,
+        }
+    }
+
+    /// Returns the value that the cell has for other formulas.
+    pub(super) fn get_operand(&self) -> CellValue {
+        match self.value_type {
+            _ if self.origin == Origin::UncalculatedFormula => CellValue::Unknown,
+            ValueType::Number(_) => self
+                .text
+                .parse()
+                .map_or(CellValue::Unknown, CellValue::Number),
+            ValueType::Error => CellValue::Unknown,
+            ValueType::Text => match CellValue::from_text(&self.text) {
+                CellValue::Label(_) if self.is_trimmed => CellValue::Label(None),
+                value => value,
+            },
         }
     }
 
@@ -145,29 +165,23 @@ fn format_date(day_count: f64, format: &NumberFormat, has_1904_epoch: bool) -> S
 
 pub(super) struct SheetReader<'a> {
     reader: XmlReader<'a>,
-    sheet: &'a SheetEntry,
     workbook: &'a Workbook,
     has_more_rows: bool,
     line: usize,
-    /// The dependency of each formula that several cells share, by its index.
-    shared_dependencies: HashMap<u32, ColumnDependency>,
+    /// Each formula that several cells share, by its index.
+    shared_formulas: HashMap<u32, Formula>,
 }
 
 impl<'a> SheetReader<'a> {
-    pub(super) fn new(
-        text: &'a str,
-        sheet: &'a SheetEntry,
-        workbook: &'a Workbook,
-    ) -> Result<Self, FileErrorKind> {
+    pub(super) fn new(text: &'a str, workbook: &'a Workbook) -> Result<Self, FileErrorKind> {
         let mut reader = XmlReader::new(text);
         let has_more_rows = reader.find_element("sheetData")?.is_some();
         Ok(Self {
             reader,
-            sheet,
             workbook,
             has_more_rows,
             line: 0,
-            shared_dependencies: HashMap::default(),
+            shared_formulas: HashMap::default(),
         })
     }
 
@@ -218,7 +232,7 @@ impl<'a> SheetReader<'a> {
         element: &Element<'_>,
         column_index: usize,
     ) -> Result<SheetCell<'a>, FileErrorKind> {
-        let (mut text, mut has_formula, mut dependency) = (Cow::Borrowed(""), false, None);
+        let (mut text, mut has_formula, mut formula) = (Cow::Borrowed(""), false, None);
         let mut has_value = false;
         while let Some(child) = self.reader.find_child(&["v", "is", "f"])? {
             has_value |= child.get_name() != "f";
@@ -226,10 +240,11 @@ impl<'a> SheetReader<'a> {
                 "v" if text.is_empty() => text = self.reader.read_text()?,
                 "v" => self.reader.leave_element()?,
                 "is" => text = self.reader.read_rich_text()?,
-                _ => (has_formula, dependency) = (true, self.read_formula(&child, column_index)?),
+                _ => (has_formula, formula) = (true, self.read_formula(&child, column_index)?),
             }
         }
-        if trim_padding(&text).len() < text.len() {
+        let mut is_trimmed = trim_padding(&text).len() < text.len();
+        if is_trimmed {
             text = trim_padding(&text).to_owned().into();
         }
         let type_name = element.get_attribute("t")?;
@@ -247,9 +262,9 @@ impl<'a> SheetReader<'a> {
                     .parse()
                     .ok()
                     .and_then(|index| self.workbook.strings.get_string(index));
-                text = string
-                    .ok_or_else(|| build_workbook_error("a shared string is missing"))?
-                    .into();
+                let (string, has_padding) =
+                    string.ok_or_else(|| build_workbook_error("a shared string is missing"))?;
+                (text, is_trimmed) = (string.into(), has_padding);
                 ValueType::Text
             }
             Some("b") if !text.is_empty() => {
@@ -271,9 +286,10 @@ impl<'a> SheetReader<'a> {
         Ok(SheetCell {
             column_index,
             text,
+            is_trimmed,
             value_type,
             origin,
-            dependency,
+            formula,
         })
     }
 
@@ -281,16 +297,18 @@ impl<'a> SheetReader<'a> {
         &mut self,
         element: &Element<'_>,
         column_index: usize,
-    ) -> Result<Option<ColumnDependency>, FileErrorKind> {
-        let formula = self.reader.read_text()?;
+    ) -> Result<Option<Formula>, FileErrorKind> {
+        let text = self.reader.read_text()?;
         let shared_index: Option<u32> = element.parse_attribute("si")?;
-        if formula.is_empty() {
-            return Ok(shared_index.and_then(|index| self.shared_dependencies.get(&index).copied()));
+        if text.is_empty() {
+            return Ok(shared_index.and_then(|index| self.shared_formulas.get(&index).cloned()));
         }
-        let formula = self.workbook.localize_references(&formula, self.sheet);
-        let dependency = find_column_dependency(&formula, column_index);
-        self.shared_dependencies
-            .extend(shared_index.zip(dependency));
-        Ok(dependency)
+        let formula = Formula {
+            text: text.into(),
+            anchor: (column_index, self.line),
+        };
+        self.shared_formulas
+            .extend(shared_index.map(|index| (index, formula.clone())));
+        Ok(Some(formula))
     }
 }

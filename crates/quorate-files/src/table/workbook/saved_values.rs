@@ -1,0 +1,165 @@
+//! Refuses a formula whose saved value contradicts the cells that it reads.
+//!
+//! A library that edits a template changes the inputs of its formulas, and keeps their old values.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+
+use super::arithmetic::evaluate_formula;
+use super::functions::{CellRange, CellValue};
+use super::package::{Package, SheetEntry, Workbook};
+use super::references::{Formula, FormulaResolver, Position, format_position};
+use super::sheet::SheetReader;
+use crate::error::{FileErrorKind, LineError};
+
+/// Overlapping ranges are evaluated until each cell has been read this many times on average.
+const MAX_READS_PER_CELL: usize = 64;
+
+/// The error of floating point, relative to the largest operand or to the result.
+const RELATIVE_TOLERANCE: f64 = 1e-11;
+
+struct SavedCell {
+    value: CellValue,
+    formula: Option<Formula>,
+}
+
+/// The cells of the sheets that formulas have read.
+struct SavedCells<'a, 'b> {
+    package: &'a mut Package<'b>,
+    workbook: &'a Workbook,
+    /// By the index of the sheet. A sheet that cannot be read is `None`.
+    sheets: HashMap<usize, Option<BTreeMap<Position, SavedCell>>>,
+    remaining_read_count: usize,
+    /// The sheet index and the position of each formula that an operand has led to.
+    reached: HashSet<(usize, Position)>,
+}
+
+/// Checks the formulas at `positions` of `sheet`, and those whose values they read.
+pub(super) fn check_saved_values(
+    package: &mut Package<'_>,
+    workbook: &Workbook,
+    sheet: &SheetEntry,
+    positions: Vec<Position>,
+) -> Result<(), LineError> {
+    let sheet_index = workbook
+        .sheets
+        .iter()
+        .position(|other| other.path == sheet.path);
+    let Some(sheet_index) = sheet_index.filter(|_| !workbook.has_inexact_formulas) else {
+        return Ok(());
+    };
+    package.reset_budget();
+    let mut cells = SavedCells {
+        package,
+        workbook,
+        sheets: HashMap::default(),
+        remaining_read_count: 0,
+        reached: HashSet::default(),
+    };
+    let mut resolver = FormulaResolver::new(workbook);
+    for root in positions {
+        let mut pending = vec![(sheet_index, root)];
+        while let Some((index, position)) = pending.pop() {
+            let Some(SavedCell {
+                value: CellValue::Number(saved),
+                formula: Some(formula),
+                ..
+            }) = cells
+                .load_sheet(index)
+                .and_then(|sheet| sheet.get(&position))
+            else {
+                continue;
+            };
+            let (saved, sheet) = (*saved, &workbook.sheets[index]);
+            let text = resolver.resolve_formula(formula, sheet, position)?;
+            let mut magnitude = saved.abs();
+            let value = evaluate_formula(&text, &mut |range| {
+                let operands = cells.read_range(index, range, &mut pending)?;
+                for (_, operand) in &operands {
+                    if let CellValue::Number(number) = operand {
+                        magnitude = magnitude.max(number.abs());
+                    }
+                }
+                Some(operands)
+            });
+            if value
+                .is_some_and(|value| (value - saved).abs() > compute_tolerance(saved, magnitude))
+            {
+                let cell = format!("{}!{}", sheet.name, format_position(position));
+                return Err(FileErrorKind::OutdatedFormula(cell).attach_line(root.1));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A library's caller may supply a value that is rounded, to 2 or more decimal places.
+fn compute_tolerance(saved: f64, magnitude: f64) -> f64 {
+    let place_count = saved
+        .to_string()
+        .split_once('.')
+        .map_or(0, |(_, fraction)| fraction.len());
+    0.5 * 0.1f64.powi(place_count.clamp(2, 6) as i32) + RELATIVE_TOLERANCE * magnitude
+}
+
+impl SavedCells<'_, '_> {
+    fn load_sheet(&mut self, index: usize) -> Option<&BTreeMap<Position, SavedCell>> {
+        let read_cells = || {
+            let text = self
+                .package
+                .read_part(&self.workbook.sheets[index].path)
+                .ok()?;
+            let mut reader = SheetReader::new(&text, self.workbook).ok()?;
+            let (mut row, mut cells) = (Vec::new(), BTreeMap::new());
+            while let Some(line) = reader.read_row(&mut row).ok()? {
+                cells.extend(row.drain(..).map(|cell| {
+                    let saved_cell = SavedCell {
+                        value: cell.get_operand(),
+                        formula: cell.formula,
+                    };
+                    ((cell.column_index, line), saved_cell)
+                }));
+            }
+            self.remaining_read_count += MAX_READS_PER_CELL * cells.len();
+            Some(cells)
+        };
+        self.sheets.entry(index).or_insert_with(read_cells).as_ref()
+    }
+
+    /// Returns the cells of `range` for a formula of the sheet at `index`, and appends the formulas
+    /// among them to `pending`.
+    fn read_range(
+        &mut self,
+        index: usize,
+        range: &CellRange,
+        pending: &mut Vec<(usize, Position)>,
+    ) -> Option<Vec<(Position, CellValue)>> {
+        let index = match &range.sheet_name {
+            Some(name) => self
+                .workbook
+                .sheets
+                .iter()
+                .position(|sheet| sheet.has_name(name))?,
+            None => index,
+        };
+        self.load_sheet(index)?;
+        let (sheet, mut operands) = (self.sheets[&index].as_ref()?, Vec::new());
+        for column_index in range.first.0..=range.last.0 {
+            self.remaining_read_count = self.remaining_read_count.checked_sub(1)?;
+            for (&position, cell) in
+                sheet.range((column_index, range.first.1)..=(column_index, range.last.1))
+            {
+                self.remaining_read_count = self.remaining_read_count.checked_sub(1)?;
+                if cell.formula.is_some() && self.reached.insert((index, position)) {
+                    pending.push((index, position));
+                }
+                operands.push((
+                    (column_index - range.first.0, position.1 - range.first.1),
+                    cell.value,
+                ));
+            }
+        }
+        Some(operands)
+    }
+}

@@ -1,0 +1,180 @@
+//! Formulas that are outdated, or that total other rows under another spelling.
+
+use super::*;
+
+const OUTDATED_REFUSAL: &str = "is outdated";
+
+#[test]
+fn a_saved_value_that_its_operands_contradict_is_refused() {
+    for (formula, value) in [
+        ("C2+D2*2", "17"),
+        ("-(C2-$D$2)/2%", "50"),
+        ("SUM(C2:G2, 1)", "12"),
+        ("ROUND(MAX(0,C2)/ABS(-3),2)+MIN(C2:D2)", "6.67"),
+        ("C2/3", "1.67"),
+        ("IF(C2>=5,IF(C2<>D2,C2,0),1/0)", "5"),
+        (
+            "C2*IFERROR(VLOOKUP(\"usd\",Sheet2!A:B,2,FALSE),\"\")",
+            "5.4",
+        ),
+        ("SUMIF(Sheet3!A:A,A2,Sheet3!C:C)", "5"),
+        ("SUMIFS(Sheet3!C1:C9,Sheet3!A1:A9,A2,Sheet3!B1:B9,2)", "4"),
+        ("Sheet1!C2*Sheet2!B1+G2", "5.4"),
+        ("C2*rate", "5.4"),
+        ("SUM('Sheet2'!B:B)", "1.08"),
+    ] {
+        let cases = [
+            (value, "[A "),
+            (
+                "99",
+                "line 2: the saved value of the formula in \"Sheet1!B2\"",
+            ),
+        ];
+        assert_cases(&cases, |value| {
+            let mut workbook = Workbook::new();
+            add_sheet(
+                &mut workbook,
+                &format!("counterparty_id|exposure|a|b|c\nA|={formula}->{value}|5|6|text"),
+            );
+            add_sheet(&mut workbook, "USD|1.08");
+            add_sheet(
+                &mut workbook,
+                "counterparty_id|stage|ead\nA|1|1\nB|2|2\na|2|4",
+            );
+            workbook.define_name("rate", "=Sheet2!$B$1").unwrap();
+            read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
+        });
+    }
+    assert_sheet_cases(&[
+        (
+            "exposure|a|b\nA|=C2->7|=D2*2->7|5",
+            "\"Sheet1!C2\" is outdated",
+        ),
+        ("exposure|a|b\nA|=C2->10|=D2*2->10|5", "[A 10.00]"),
+        ("exposure|a|b\nA|10|=D2*2->7|5", "[A 10.00]"),
+    ]);
+}
+
+#[test]
+fn a_formula_that_cannot_be_evaluated_keeps_its_saved_value() {
+    assert_sheet_cases(&[
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C3,A2,D2:D3)->1|A|1\nB|0|A |2",
+            "[A 1.00]",
+        ),
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C2,\"A*\",D2:D2)->1|AB|1",
+            "[A 1.00]",
+        ),
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C2,\">0\",D2:D2)->1|5|1",
+            "[A 1.00]",
+        ),
+        (
+            "exposure|a|b\nA|=VLOOKUP(6,C2:D2,2,TRUE)->1|5|1",
+            "[A 1.00]",
+        ),
+        ("exposure|a\nA|=C2^2->25|5", "[A 25.00]"),
+        ("exposure|a\nA|=C2*2->10|5.0 ", "[A 10.00]"),
+        ("exposure|a\nA|=C2+1->8|=X()->0", "[A 8.00]"),
+        ("exposure|a\nA|=ROUND(C2,2)->1.01|1.005", "[A 1.01]"),
+        ("exposure|a\nA|=[1]Sheet1!C2->7|5", "[A 7.00]"),
+        ("exposure|a\nA|=C2->7|=B2->7", "[A 7.00]"),
+    ]);
+    let bytes = build_workbook(&["counterparty_id|exposure|a\nA|=C2/3->2|5"]);
+    assert!(read_amounts(&bytes, json!({})).contains(OUTDATED_REFUSAL));
+    let bytes = edit_parts(&bytes, |text| {
+        text.replace("<calcPr ", r#"<calcPr fullPrecision="0" "#)
+    });
+    assert_eq!(read_amounts(bytes, json!({})), "[A 2.00]");
+}
+
+#[test]
+fn a_shared_formula_is_shifted_to_each_of_its_cells() {
+    let cases = [
+        ("B2*2->2\nB|2|=X->4", "[A 2.00, B 4.00]"),
+        ("B$2*2->2\nB|2|=X->2", "[A 2.00, B 2.00]"),
+        ("B2*2->2\nB|2|=X->2", OUTDATED_REFUSAL),
+        (
+            "SUM(C1,B2)->1\nB|2|=X->3",
+            "line 3: exposure is a formula over other rows",
+        ),
+    ];
+    assert_cases(&cases, |text| {
+        let bytes = build_workbook(&[&format!("counterparty_id|drawn|exposure\nA|1|={text}")]);
+        let bytes = edit_parts(&bytes, |text| {
+            (text.replace("<f>X</f>", r#"<f t="shared" si="0"/>"#))
+                .replace("<f>", r#"<f t="shared" ref="C2:C3" si="0">"#)
+        });
+        read_amounts(bytes, json!({}))
+    });
+}
+
+#[test]
+fn a_formula_over_its_row_of_a_table_is_evaluated() {
+    let cases = [("6", "[A 6.00]"), ("7", OUTDATED_REFUSAL)];
+    assert_cases(&cases, |value| {
+        let mut workbook = Workbook::new();
+        let formula = "=SUM(Book[[#This Row],[drawn]:[un'#drawn]])+Book[[#This Row],[drawn]]";
+        let sheet = add_sheet(
+            &mut workbook,
+            &format!("counterparty_id|exposure|drawn|un#drawn\nA|{formula}->{value}|1|4"),
+        );
+        sheet
+            .add_table(0, 0, 1, 3, &rust_xlsxwriter::Table::new().set_name("Book"))
+            .unwrap();
+        read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
+    });
+}
+
+#[test]
+fn a_subtotal_is_found_behind_a_name_or_an_offset() {
+    let refusal = "line 4: exposure is a formula over other rows";
+    let cases = [
+        ("SUBTOTAL(9,'sheet1'!B2:B3)", "[A 120.00]"),
+        ("SUBTOTAL(9,loans)", "[A 120.00]"),
+        ("SUM(loans)", refusal),
+        ("SUM(B2:above)", refusal),
+        ("SUM(OFFSET(A2,0,1,2))", refusal),
+        ("SUM(INDIRECT(\"B2:B3\"))", refusal),
+    ];
+    assert_cases(&cases, |formula| {
+        let mut workbook = Workbook::new();
+        add_sheet(
+            &mut workbook,
+            &format!("counterparty_id|exposure\nA|100\nA|20\nA|={formula}->120"),
+        );
+        workbook.define_name("loans", "=Sheet1!$B$2:$B$3").unwrap();
+        workbook
+            .define_name("Sheet1!above", "=Sheet1!A1048576")
+            .unwrap();
+        read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
+    });
+}
+
+#[test]
+fn a_merged_currency_applies_although_its_first_row_is_a_total() {
+    assert_cases(
+        &[("JPY", "does not match the job"), ("EUR", "[A 5.00]")],
+        |currency| {
+            let mut workbook = Workbook::new();
+            let sheet = add_sheet(
+                &mut workbook,
+                "currency|counterparty_id|exposure\n||=SUBTOTAL(9,C3:C3)->5\n|A|5",
+            );
+            sheet
+                .merge_range(1, 0, 2, 0, currency, &Format::new())
+                .unwrap();
+            read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "[A 7.00]")]
+fn an_outdated_value_of_any_function_is_refused() {
+    assert_sheet_cases(&[(
+        "exposure|a|b\nA|=SUMPRODUCT(C2:C2,D2:D2)->7|1|5",
+        OUTDATED_REFUSAL,
+    )]);
+}
