@@ -4,14 +4,14 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::MAX_JOB_NAME_BYTES;
 
 /// Identifies a job or a series (`report`), or one occurrence of a series (`report@17`). The suffix `/3` names
 /// the report with that index in a set.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(into = "String")]
 pub struct JobId {
     name: Arc<str>,
     occurrence: Option<u32>,
@@ -111,6 +111,20 @@ impl TryFrom<String> for JobId {
             Some((id, index)) => Ok(id.parse::<Self>()?.with_report(Some(index))),
             None => text.parse(),
         }
+    }
+}
+
+/// A text format, such as JSON or a URL, comes from a user, so it has no index of a report.
+impl<'de> Deserialize<'de> for JobId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let is_user_text = deserializer.is_human_readable();
+        let text = String::deserialize(deserializer)?;
+        let id = if is_user_text {
+            text.parse()
+        } else {
+            text.try_into()
+        };
+        id.map_err(serde::de::Error::custom)
     }
 }
 

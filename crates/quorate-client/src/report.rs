@@ -84,7 +84,8 @@ impl JobParameters {
 impl Job {
     /// Returns the values that a bank submits to a report: its net amount per group, in hundredths.
     ///
-    /// Refuses exposures that state another currency or as-of time, and an all-zero input to a series.
+    /// Refuses exposures that state another currency or as-of time, and an all-zero input to a series
+    /// or to a restatement of one of its occurrences.
     pub fn compute_values(&self, exposures: &Exposures) -> Result<Vec<i64>, ClientError> {
         self.check_qualifiers(exposures)?;
         let (list, groups) = self.get_input_rows()?;
@@ -104,7 +105,8 @@ impl Job {
         amounts: Vec<i64>,
         groups: Option<Groups>,
     ) -> Result<Vec<i64>, ClientError> {
-        if self.instance.get_specification().series.is_some() {
+        let specification = self.instance.get_specification();
+        if specification.series.is_some() || specification.get_restatement().is_some() {
             exposures.check_series_values(&amounts)?;
         }
         Self::sum_groups(amounts, groups)

@@ -118,6 +118,32 @@ fn find_report(job: &Job, name: Option<&str>) -> Result<(u8, Arc<SetReport>), Cl
     })
 }
 
+/// Like [`find_report`], and refuses a report that `member` does not receive.
+fn find_own_report(
+    job: &Job,
+    member: MemberId,
+    name: Option<&str>,
+) -> Result<(u8, Arc<SetReport>), ClientError> {
+    let (index, report) = find_report(job, name)?;
+    if !report.recipients.contains(&member.0.into()) {
+        return Err(Refusal::NotRecipient(job.get_id()).into());
+    }
+    Ok((index, report))
+}
+
+impl Job {
+    /// Refuses unless `member` receives the report `name` of this set or, without `name`, any result.
+    pub fn check_recipient(&self, member: MemberId, name: Option<&str>) -> Result<(), ClientError> {
+        if name.is_some() {
+            return find_own_report(self, member, name).map(drop);
+        }
+        let view = self.instance.get_specification().find_view(member);
+        Ok(view
+            .map(drop)
+            .ok_or_else(|| Refusal::NotRecipient(self.get_id()))?)
+    }
+}
+
 impl JobResult {
     /// Returns the name of the report in its set.
     pub fn get_report_name(&self) -> Option<&str> {
@@ -140,10 +166,7 @@ pub(crate) async fn get_named_result<E: Environment>(
     }
     let (party, instance) = read_instance(client, id, should_wait, deadline).await?;
     let job = download_job(client, party, instance, deadline).await?;
-    let (index, report) = find_report(&job, name)?;
-    if !report.recipients.contains(&client.member.0.into()) {
-        return Err(Refusal::NotRecipient(job.get_id()).into());
-    }
+    let (index, report) = find_own_report(&job, client.member, name)?;
     let load_report = async {
         let id = job.get_id().with_report(Some(index));
         let table = download_content(client, &id, get_table_id(&report), party, deadline).await?;

@@ -7,6 +7,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_api::refusal::Refusal;
 use quorate_circuit::Program;
+use quorate_files::ReportComparison;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,9 @@ pub struct ResultCursor {
     report: Option<String>,
     /// The reports of `id` that were returned.
     returned_reports: Vec<String>,
+    /// Whether `id` is later than the first job, whose lack of `report` is an error of the caller.
+    #[serde(default)]
+    has_advanced: bool,
 }
 
 impl ResultCursor {
@@ -35,12 +39,14 @@ impl ResultCursor {
             id: Some(id),
             report,
             returned_reports: Vec::new(),
+            has_advanced: false,
         }
     }
 
     fn advance_job(&mut self) {
         self.id = self.id.as_ref().and_then(JobId::get_successor);
         self.returned_reports.clear();
+        self.has_advanced = true;
     }
 }
 
@@ -62,6 +68,15 @@ pub(crate) async fn get_previous_result<E: Environment>(
     deadline: Timestamp,
 ) -> Result<Option<JobResult>, ClientError> {
     let name = result.get_report_name();
+    if let Some(restatement) = result.job.instance.get_specification().get_restatement() {
+        return match client
+            .get_named_result(&restatement.source, name, true, deadline)
+            .await
+        {
+            Err(ClientError::Refused(Refusal::DeletedJob(_))) => Ok(None),
+            outcome => outcome.map(Some),
+        };
+    }
     let mut filter = JobFilter {
         id: Some(result.job.get_id().with_occurrence(None)),
         state: StateFilter::NotFailed,
@@ -69,20 +84,62 @@ pub(crate) async fn get_previous_result<E: Environment>(
         ..JobFilter::default()
     };
     while let Some(id) = find_last_occurrence(client, filter.clone(), deadline).await? {
-        let job = client.get_job(&id, deadline).await?;
-        if name.is_some_and(|name| {
-            !list_own_reports(client, &job)
-                .iter()
-                .any(|other| other == name)
-        }) {
+        match get_comparable_result(client, &id, name, deadline).await {
+            // A party that lags can list an occurrence that has failed or was deleted.
+            Err(ClientError::JobFailed(..) | ClientError::Refused(Refusal::DeletedJob(_))) => {}
+            outcome => return outcome,
+        }
+        // An amendment does not change the opening times.
+        let Some(job) = id
+            .get_occurrence()
+            .and_then(|number| result.job.with_occurrence(number))
+        else {
             break;
-        }
-        match client.get_named_result(&id, name, true, deadline).await {
-            Err(ClientError::JobFailed(..)) => filter.until = Some(job.instance.get_opening_time()),
-            outcome => return outcome.map(Some),
-        }
+        };
+        filter.until = Some(job.instance.get_opening_time());
     }
     Ok(None)
+}
+
+/// Returns `None` if the job `id` precedes the amendment that added the recipient or the report.
+async fn get_comparable_result<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    name: Option<&str>,
+    deadline: Timestamp,
+) -> Result<Option<JobResult>, ClientError> {
+    // The final definition decides, since a party that lags can refuse a real recipient.
+    let (party, instance) = read_instance(client, id, true, deadline).await?;
+    let job = download_job(client, party, instance, deadline).await?;
+    if job.check_recipient(client.member, name).is_err() {
+        return Ok(None);
+    }
+    client
+        .get_named_result(id, name, true, deadline)
+        .await
+        .map(Some)
+}
+
+pub(crate) async fn wait_for_comparison<E: Environment>(
+    client: &Client<E>,
+    result: JobResult,
+    timeout: Duration,
+) -> Result<ReportComparison, ClientError> {
+    loop {
+        let deadline = client.compute_deadline(timeout);
+        match client.compare_with_previous(result.clone(), deadline).await {
+            Err(ClientError::Unfinished(_) | ClientError::Timeout { .. }) => {}
+            outcome => return outcome,
+        }
+        // This needs the answer of one party, so it fails only if none answers.
+        read_schedule(
+            client,
+            &result.job.get_id(),
+            false,
+            client.compute_deadline(timeout),
+        )
+        .await?;
+    }
 }
 
 pub(crate) async fn wait_for_next_result<E: Environment>(
@@ -130,8 +187,19 @@ async fn fetch_next_result<E: Environment>(
         .await
     {
         Ok(result) => (name, Ok(result)),
-        Err(ClientError::JobFailed(_, failure @ JobFailure::Execution(_))) => (name, Err(failure)),
-        Err(ClientError::JobFailed(_, failure)) => (None, Err(failure)),
+        Err(ClientError::JobFailed(_, failure @ JobFailure::Execution(_))) => {
+            (name, Err(failure.to_string()))
+        }
+        Err(ClientError::JobFailed(_, failure)) => (None, Err(failure.to_string())),
+        // An amendment has removed the report, and a later one can add it again.
+        Err(ClientError::InvalidOption("report", _))
+            if cursor.has_advanced && cursor.report.is_some() =>
+        {
+            (
+                name,
+                Err("the occurrence has no report of this name".to_owned()),
+            )
+        }
         Err(error) => return Err(error),
     };
     match report.clone() {
@@ -141,7 +209,7 @@ async fn fetch_next_result<E: Environment>(
     Ok(Some(outcome.map_err(|failure| FailedJob {
         job_id: id,
         report,
-        failure: failure.to_string(),
+        failure,
     })))
 }
 

@@ -82,6 +82,11 @@ impl UploadBudget {
         request: Request,
         timeout: Duration,
     ) -> Result<Upload, ApiError> {
+        if request.headers().contains_key(header::CONTENT_RANGE) {
+            let message =
+                format!("the {FILE_NAME} must be a whole file; Content-Range is not supported");
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
         let media_type = (request.headers().get(header::CONTENT_TYPE))
             .and_then(|value| value.to_str().ok()?.split(';').next());
         let is_json =

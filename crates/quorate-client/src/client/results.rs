@@ -72,18 +72,7 @@ impl<E: Environment> Client<E> {
             let cause = format!("job {id} is not a report of a series");
             return Err(ClientError::InvalidOption("changes", cause));
         }
-        let previous = match restatement {
-            Some(restatement) => Some(
-                self.get_named_result(
-                    &restatement.source,
-                    result.get_report_name(),
-                    true,
-                    deadline,
-                )
-                .await?,
-            ),
-            None => get_previous_result(self, &result, deadline).await?,
-        };
+        let previous = get_previous_result(self, &result, deadline).await?;
         let decode_reports = move || {
             Ok(ReportComparison {
                 current: result.to_report()?,
@@ -91,6 +80,16 @@ impl<E: Environment> Client<E> {
             })
         };
         self.environment.run_blocking(decode_reports).await
+    }
+
+    /// Like [`Self::compare_with_previous`], for a follower. `timeout` bounds each request, not the
+    /// wait: the call times out only if no party answers.
+    pub async fn wait_for_comparison(
+        &self,
+        result: JobResult,
+        timeout: Duration,
+    ) -> Result<ReportComparison, ClientError> {
+        series_results::wait_for_comparison(self, result, timeout).await
     }
 
     /// Waits for the result or the failure at `cursor`, and advances it. Returns `None` once the

@@ -232,6 +232,7 @@ async fn follow_reports(
 ) -> Result<impl IntoResponse, ApiError> {
     let job = state.client.get_job(&id, deadline).await?;
     job.require_counterparties()?;
+    job.check_recipient(state.client.get_member(), query.report.as_deref())?;
     let cursor = ResultCursor::new(job.get_id(), query.report);
     let lines = futures_util::stream::unfold(Some((state, cursor)), move |position| async move {
         let (state, mut cursor) = position?;

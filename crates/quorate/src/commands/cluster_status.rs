@@ -11,6 +11,8 @@ use super::output::print_result;
 use super::table::format_table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A poll of this length has heard every responsive party, so its outcome counts.
+const MIN_POLL_DURATION: Duration = Duration::from_secs(3);
 
 /// The arguments of `cluster status`.
 #[derive(clap::Args)]
@@ -39,12 +41,17 @@ impl StatusCommand {
             let mut status = client.get_cluster_status(deadline).await?;
             while self.wait && self.check_status(&status, party_index).is_err() {
                 tokio::time::sleep(POLL_INTERVAL).await;
+                let remaining_time = deadline - client.compute_deadline(Duration::ZERO);
                 let next_status = client.get_cluster_status(deadline).await;
-                // An answer that the deadline cut short would understate the slack.
-                if client.compute_deadline(Duration::ZERO) >= deadline {
+                let is_last_poll = client.compute_deadline(Duration::ZERO) >= deadline;
+                // An answer that the deadline cut short would understate the slack. After a longer
+                // poll, the previous status is outdated.
+                if !is_last_poll || remaining_time >= MIN_POLL_DURATION {
+                    status = next_status?;
+                }
+                if is_last_poll {
                     break;
                 }
-                status = next_status?;
             }
             print_result(&if self.json {
                 serde_json::to_string_pretty(&status)?

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod command;
+mod command_timeouts;
 mod commands;
 mod consortium;
 mod corrections;
@@ -21,6 +22,7 @@ mod lifecycle;
 mod options;
 mod privacy;
 mod programs;
+mod refused_requests;
 mod report_sets;
 mod resources;
 mod results;
