@@ -292,9 +292,11 @@ impl Program {
     }
 
     /// Returns the parts of an input in the bit encoding of [`ProgramContext::bit_input_banks`], if
-    /// the program has one. Only the first part is read.
+    /// the program has one. Only the first part is read. A report of a set has none: sets are newer
+    /// than that encoding, and their inputs may have its size by chance.
     pub fn get_bit_input_layout(&self) -> Option<Vec<InputPart>> {
-        Some(self.get_shuffle_report()?.get_bit_input_layout())
+        let report = self.get_shuffle_report()?;
+        (report.mapping.is_none()).then(|| report.get_bit_input_layout())
     }
 
     /// Returns the number of dealers that a plan needs, or zero if it needs none. A plan with inputs in

@@ -179,3 +179,24 @@ fn an_expired_set_is_deleted() {
             .contains("deleted")
     });
 }
+
+/// With these lengths, an input has the size of the bit encoding of a report that releases every row.
+#[test]
+fn a_report_of_all_rows_finishes_with_every_length_of_the_list() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let reports = "[[report]]\nname = 'all'\n[[report]]\nname = 'top'\ntop = 9\n";
+    cluster.write_file("reports.toml", reports);
+    cluster.write_file("input.csv", "counterparty_id,exposure\nC7,5\n");
+    for (row_count, options) in [(102, ""), (100, "--floor")] {
+        let rows = String::from_iter((0..row_count).map(|index| format!("C{index}\n")));
+        cluster.write_file("list.csv", &format!("counterparty_id\n{rows}"));
+        let id = format!("set-{row_count}");
+        let files = "--counterparties list.csv --reports reports.toml";
+        (cluster.run_as(RISK_DESK, &format!("job create {id} {files} {options}"))).expect_success();
+        submit_inputs(&cluster, &id);
+        let arguments = format!("job result {id} --report all --wait --format csv");
+        let text = (cluster.run_as(RISK_DESK, &arguments).expect_success()).stdout;
+        assert_eq!(text.lines().nth(1), Some("1,C7,20.00"));
+        assert_eq!(text.lines().count(), 1 + row_count);
+    }
+}
