@@ -17,6 +17,10 @@ use super::{StorageConfig, StorageStatistics, files};
 const MAGIC: &[u8; 4] = b"QBLB";
 const BLOB_FORMAT_VERSION: u32 = 1;
 const HEADER_SIZE_BYTES: usize = 40;
+/// Each kind of blob has its own directory.
+const BLOB_KINDS: [fn(Digest) -> BlobName; 2] = [BlobName::Content, |digest| {
+    BlobName::Checkpoint(PlanDigest(digest))
+}];
 
 /// Blocking operations on blob files. The caller serializes the operations on each name.
 pub(super) struct BlobFiles {
@@ -31,9 +35,7 @@ impl BlobFiles {
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, BTreeSet<BlobName>), StorageError> {
         let mut names = BTreeSet::new();
-        for to_name in [BlobName::Content, |digest| {
-            BlobName::Checkpoint(PlanDigest(digest))
-        }] {
+        for to_name in BLOB_KINDS {
             let directory = config
                 .data_directory
                 .join(split_name(to_name(Digest::default())).0);
@@ -109,11 +111,9 @@ impl BlobFiles {
         }
     }
 
-    /// Records whether a blob could be written now. It writes a file only after a failed write.
+    /// Records whether a blob could be written now. It writes files only after a failed write.
     pub(super) fn probe_directory(&self) {
         let _operation = self.statistics.health.start_operation();
-        let path = (self.get_path(BlobName::Content(Digest::default())))
-            .with_extension(files::TEMPORARY_EXTENSION);
         let probe = |size_bytes, has_failed_write| {
             self.check_free_space(size_bytes)?;
             let used_bytes = self.statistics.blob_bytes.load(Ordering::Relaxed);
@@ -123,8 +123,12 @@ impl BlobFiles {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             if has_failed_write {
-                files::replace_file(&path, &[&vec![0; size_bytes as usize]])?;
-                fs::remove_file(&path)?;
+                for to_name in BLOB_KINDS {
+                    let path = (self.get_path(to_name(Digest::default())))
+                        .with_extension(files::TEMPORARY_EXTENSION);
+                    files::replace_file(&path, &[&vec![0; size_bytes as usize]])?;
+                    fs::remove_file(&path)?;
+                }
             }
             fs::File::open(&self.config.data_directory).map(drop)
         };

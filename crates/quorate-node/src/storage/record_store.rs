@@ -183,10 +183,14 @@ fn derive_start_state(loaded: Option<PartyState>, log_position: LogPosition) -> 
     let previous = loaded.unwrap_or_default();
     // The clock keeps incarnations increasing when the state file is lost together with the data.
     let clock_ms = read_wall_time().as_millis();
+    // Only a crash of the last run leaves the log ahead. A log of another incarnation is a backup, even
+    // if a wrong clock has made its incarnation greater.
+    let is_complete = log_position == previous.position
+        || (log_position > previous.position && log_position.incarnation == previous.incarnation);
     PartyState {
         incarnation: (previous.incarnation.max(log_position.incarnation) + 1).max(clock_ms as u64),
         position: previous.position.max(log_position),
-        is_damaged: previous.is_damaged || loaded.is_none() || log_position < previous.position,
+        is_damaged: previous.is_damaged || loaded.is_none() || !is_complete,
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use quorate_protocol::storage::DiskCondition::Intact;
+use quorate_types::ids::PlanDigest;
 
 use super::*;
 
@@ -94,4 +95,26 @@ fn marking_the_disk_intact_is_repeated_until_it_succeeds() {
     });
     drop(run);
     assert_eq!(disk.open_storage().stored.condition, Intact);
+}
+
+#[test]
+fn a_failing_checkpoint_directory_is_an_error_until_it_accepts_writes() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    let health = &run.storage.get_statistics().health;
+    let directory = disk.config.data_directory.join("checkpoints");
+    fs::remove_dir(&directory).unwrap();
+    let name = BlobName::Checkpoint(PlanDigest(Digest([1; 32])));
+    (run.storage).write_blob(WriteId(1), name, Bytes::new(), 0);
+    assert!(matches!(
+        run.receive_event(),
+        StorageEvent::Written(_, Err(_))
+    ));
+    let probe_disk = || {
+        run.storage.probe_disk();
+        health.get_error()
+    };
+    wait_until("the failure is reported", || probe_disk().is_some());
+    fs::create_dir(&directory).unwrap();
+    wait_until("the disk is writable", || probe_disk().is_none());
 }

@@ -86,6 +86,26 @@ fn a_backup_with_more_commits_from_before_a_recovery_is_damaged() {
 }
 
 #[test]
+fn a_backup_from_a_run_with_a_fast_clock_is_damaged_after_a_lost_volume() {
+    let disk = Disk::new();
+    let position = LogPosition {
+        incarnation: disk.open_storage().stored.incarnation + 3_600_000,
+        sequence: 1,
+    };
+    let mut log = RecordLog::open_file(disk.get_log_path(), OWNER, Arc::default()).unwrap();
+    log.commit_changes(position, Vec::new()).unwrap();
+    let backup = fs::read(disk.get_log_path()).unwrap();
+    fs::remove_dir_all(&disk.config.data_directory).unwrap();
+    fs::remove_file(&disk.config.state_file).unwrap();
+    let run = disk.open_storage();
+    run.storage.mark_intact();
+    run.write_record("vote", "a");
+    drop(run);
+    fs::write(disk.get_log_path(), backup).unwrap();
+    assert_eq!(disk.open_storage().stored.condition, Damaged);
+}
+
+#[test]
 fn a_crash_at_any_byte_of_a_commit_is_not_damage() {
     let disk = Disk::new();
     let run = disk.open_storage();
