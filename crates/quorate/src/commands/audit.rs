@@ -1,13 +1,12 @@
-//! `quorate audit`, and the files of receipts and certificates.
+//! `quorate audit`.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use quorate_client::{AuditDocument, InputUsage, MAX_AUDIT_DOCUMENT_BYTES};
-use quorate_transport::membership::{ConfigError, ROSTER_FILE_NAME, RosterFile, read_toml_file};
-use tempfile::NamedTempFile;
+use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file};
 
 use super::output::{print_progress, print_result};
 use super::table::format_list;
@@ -67,7 +66,8 @@ impl AuditCommand {
     }
 }
 
-fn read_document(path: &Path) -> anyhow::Result<AuditDocument> {
+/// Parses the receipt or certificate at `path`, without verifying it.
+pub fn read_document(path: &Path) -> anyhow::Result<AuditDocument> {
     let mut bytes = Vec::new();
     let limit_bytes = MAX_AUDIT_DOCUMENT_BYTES as u64 + 1;
     File::open(path)?
@@ -106,52 +106,4 @@ fn describe_document(document: &AuditDocument, usage: Option<InputUsage>) -> Str
         "receipt of {} for job {id}, submitted at {}{usage}",
         input.bank, input.submitted_at
     )
-}
-
-/// A file for a receipt or a certificate. It is opened before the command changes anything.
-pub struct AuditFile {
-    path: PathBuf,
-    temporary_file: NamedTempFile,
-}
-
-impl AuditFile {
-    /// Prepares to write the file at `path`, or a file in the directory at `path`.
-    pub fn create_file(path: &Path) -> Result<Self, ConfigError> {
-        let prepare_file = || {
-            let is_directory = path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/");
-            let path = std::path::absolute(path)?;
-            let directory = path.parent().filter(|_| !is_directory).unwrap_or(&path);
-            std::fs::create_dir_all(directory)?;
-            let temporary_file = NamedTempFile::new_in(directory)?;
-            io::Result::Ok(Self {
-                path,
-                temporary_file,
-            })
-        };
-        prepare_file().map_err(|error| ConfigError::new(path, error))
-    }
-
-    /// Writes `document` atomically and durably.
-    pub fn save_document(mut self, document: &AuditDocument) -> anyhow::Result<()> {
-        if self.path.is_dir() {
-            let id = &document.job.id;
-            self.path.push(match document.revision {
-                Some(revision) => {
-                    format!("{id}.{}.receipt-{revision}.json", document.inputs[0].bank)
-                }
-                None => format!("{id}.certificate.json"),
-            });
-        }
-        let text = serde_json::to_string_pretty(document)? + "\n";
-        let path = self.path;
-        let write_durably = || {
-            self.temporary_file.write_all(text.as_bytes())?;
-            self.temporary_file.as_file().sync_all()?;
-            self.temporary_file.persist(&path)?;
-            File::open(path.parent().unwrap_or(&path))?.sync_all()
-        };
-        write_durably().map_err(|error| anyhow!("cannot write {}: {error}", path.display()))?;
-        print_progress(format_args!("Wrote {}", path.display()));
-        Ok(())
-    }
 }

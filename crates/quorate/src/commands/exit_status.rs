@@ -34,6 +34,11 @@ pub struct NoQuorumError {
     pub quorum_size: usize,
 }
 
+/// The input is saved, so the status of a refusal would be wrong.
+#[derive(Debug, thiserror::Error)]
+#[error("the input is saved, but its receipt is not; repeat the command to write it: {0}")]
+pub struct UnsavedReceiptError(pub anyhow::Error);
+
 /// Returns the exit status for `error`.
 pub fn get_exit_status(error: &anyhow::Error) -> u8 {
     if let Some(error) = error.downcast_ref::<ClientError>() {
@@ -54,7 +59,7 @@ pub fn get_exit_status(error: &anyhow::Error) -> u8 {
             _ => FAILURE,
         };
     }
-    if error.is::<NoQuorumError>() {
+    if error.is::<NoQuorumError>() || error.is::<UnsavedReceiptError>() {
         return TIMEOUT;
     }
     let is_bad_usage = error.is::<UsageError>()

@@ -15,8 +15,9 @@ use quorate_types::time::Timestamp;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
-use super::audit::AuditFile;
+use super::audit_file::AuditFile;
 use super::connection::SubmissionOptions;
+use super::exit_status::UnsavedReceiptError;
 use super::file_options::InputArguments;
 use super::output::{print_progress, print_result};
 use super::table::format_record;
@@ -148,9 +149,12 @@ impl SubmitCommand {
                         format!("Saved {content} for {job}")
                     },
                 );
-                receipt_file.map_or(Ok(()), |file| {
-                    file.save_document(&AuditDocument::from_receipt(client.get_roster(), &receipt))
-                })
+                if let Some(mut file) = receipt_file {
+                    let document = AuditDocument::from_receipt(client.get_roster(), &receipt);
+                    (file.save_document(client, &document, deadline).await)
+                        .map_err(UnsavedReceiptError)?;
+                }
+                Ok(())
             },
         )
     }

@@ -10,7 +10,7 @@ use quorate_client::{
 use quorate_files::{CsvColumn, CsvColumns, OutputFormat};
 use quorate_types::time::Timestamp;
 
-use super::audit::AuditFile;
+use super::audit_file::AuditFile;
 use super::connection::ConnectionOptions;
 use super::output::{print_progress, print_result};
 
@@ -57,21 +57,21 @@ impl ResultCommand {
             )
             .into());
         }
-        let certificate_file = self.create_certificate_file()?;
+        let mut certificate_file = (self.certificate.as_deref())
+            .map(AuditFile::create_file)
+            .transpose()?;
         self.connection.run_with_client(async |client, deadline| {
             let mut id = self.id.clone();
             if self.last_finished {
                 id = client.find_last_finished(&id, deadline).await?;
             }
             if self.follow {
-                // An interrupted wait must not leave a temporary file.
-                drop(certificate_file);
-                return self.follow_results(client, id).await;
+                return self.follow_results(client, id, certificate_file).await;
             }
             let result = client
                 .get_named_result(&id, self.report.as_deref(), self.wait, deadline)
                 .await?;
-            save_certificate(client, &result, certificate_file)?;
+            save_certificate(client, &result, &mut certificate_file, deadline).await?;
             let columns = self.select_columns(&result);
             let (text, notes) = self
                 .render_result(client, result, &columns, deadline)
@@ -82,15 +82,12 @@ impl ResultCommand {
         })
     }
 
-    fn create_certificate_file(&self) -> anyhow::Result<Option<AuditFile>> {
-        Ok(self
-            .certificate
-            .as_deref()
-            .map(AuditFile::create_file)
-            .transpose()?)
-    }
-
-    async fn follow_results(&self, client: &NetworkClient, id: JobId) -> anyhow::Result<()> {
+    async fn follow_results(
+        &self,
+        client: &NetworkClient,
+        id: JobId,
+        mut certificate_file: Option<AuditFile>,
+    ) -> anyhow::Result<()> {
         let timeout = self.connection.timeout;
         let mut cursor = ResultCursor::new(id, self.report.clone());
         let mut header_columns = None;
@@ -107,11 +104,12 @@ impl ResultCommand {
                     continue;
                 }
             };
-            save_certificate(client, &result, self.create_certificate_file()?)?;
+            let deadline = client.compute_deadline(timeout);
+            save_certificate(client, &result, &mut certificate_file, deadline).await?;
             let has_header = header_columns.is_some();
             let columns = header_columns.get_or_insert_with(|| self.select_columns(&result));
             let (text, notes) = self
-                .render_result(client, result, columns, client.compute_deadline(timeout))
+                .render_result(client, result, columns, deadline)
                 .await?;
             let text = match self.format {
                 // JSON strings have no raw line breaks, so this only removes the indentation.
@@ -137,7 +135,13 @@ impl ResultCommand {
         deadline: Timestamp,
     ) -> Result<(String, Vec<String>), ClientError> {
         if self.changes {
-            let comparison = client.compare_with_previous(result, deadline).await?;
+            let comparison = if self.follow {
+                client
+                    .wait_for_comparison(result, self.connection.timeout)
+                    .await?
+            } else {
+                client.compare_with_previous(result, deadline).await?
+            };
             let text = match self.format {
                 OutputFormat::Csv => comparison.render_csv(columns),
                 format => comparison.render_text(format),
@@ -184,16 +188,15 @@ impl ResultCommand {
     }
 }
 
-fn save_certificate(
+async fn save_certificate(
     client: &NetworkClient,
     result: &JobResult,
-    file: Option<AuditFile>,
+    file: &mut Option<AuditFile>,
+    deadline: Timestamp,
 ) -> anyhow::Result<()> {
     if let Some(file) = file {
-        file.save_document(&AuditDocument::from_certificate(
-            client.get_roster(),
-            &result.certificate,
-        ))?;
+        let document = AuditDocument::from_certificate(client.get_roster(), &result.certificate);
+        file.save_document(client, &document, deadline).await?;
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The subcommands, one file per group.
 
 mod audit;
+mod audit_file;
 mod cluster;
 mod cluster_status;
 mod config;
