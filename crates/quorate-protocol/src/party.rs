@@ -308,6 +308,15 @@ impl Party {
         (self.components.resources.directory.get_archive()).contains_job(id)
     }
 
+    /// Returns whether this party has the tombstone of the key `epoch`.
+    pub fn is_key_epoch_deleted(&self, epoch: u64) -> bool {
+        self.components
+            .resources
+            .directory
+            .find_keys(epoch)
+            .is_err()
+    }
+
     /// Returns whether the responsive parties are a quorum without `reserving_peers`, and without this
     /// party if its link is reserved. Otherwise jobs need the reserved links.
     pub fn has_unreserved_quorum(&self, now: Timestamp, reserving_peers: PartySet) -> bool {

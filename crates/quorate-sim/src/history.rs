@@ -201,6 +201,13 @@ pub enum EventKind {
         /// The bank that corrects its input.
         bank: PartyId,
     },
+    /// A party has deleted data that a retained job needs.
+    NeededDataDeleted {
+        /// The party.
+        party: PartyId,
+        /// What it has deleted.
+        data: String,
+    },
     /// Recording stopped.
     RunEnded,
 }

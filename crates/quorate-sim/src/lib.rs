@@ -11,6 +11,7 @@ mod client_runtime;
 mod config;
 mod corrections;
 mod corruption;
+mod deletions;
 mod disk;
 mod event;
 mod fault;

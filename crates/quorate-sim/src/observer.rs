@@ -17,6 +17,7 @@ use quorate_types::ids::{ClientId, Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use crate::config::PlantedBug;
+use crate::deletions::Deletions;
 use crate::event::START_TIMESTAMP;
 use crate::history::{DealingFault, Event, EventKind};
 use crate::planted::CleartextSearcher;
@@ -32,6 +33,7 @@ pub struct Observer {
     /// After this, an attempt of a plan may run again with other randomness.
     pub has_lost_decisions: bool,
     pub searcher: Option<CleartextSearcher>,
+    pub(crate) deletions: Deletions,
     masked_values: BTreeSet<(String, [u8; 16])>,
     /// The transcripts under which a party has sent its own shares.
     share_transcripts: BTreeSet<Digest>,
@@ -168,6 +170,7 @@ impl Simulation {
     }
 
     pub(crate) fn observe_request(&mut self, parties: PartySet, request: &RequestBody) {
+        self.observer.deletions.record_request(request);
         let RequestBody::Transfer(range) = request else {
             return;
         };
@@ -260,6 +263,7 @@ impl Simulation {
                 })
             }
             (ResponseBody::ResultShare(share), None) => {
+                self.observer.deletions.record_release(&share.plan);
                 let inputs = share
                     .plan
                     .inputs

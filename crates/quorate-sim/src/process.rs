@@ -26,7 +26,7 @@ use crate::network::{Endpoint, Signal};
 use crate::simulation::Simulation;
 
 /// Longer than the default retention.
-const CLOCK_STEP: Duration = Duration::from_secs(8 * 24 * 3600);
+pub(crate) const CLOCK_STEP: Duration = Duration::from_secs(8 * 24 * 3600);
 const MAX_TASK_TIME: Duration = Duration::from_millis(4);
 
 /// An input of the state machine.
@@ -263,7 +263,10 @@ impl Simulation {
                 self.access_disk(party, DiskOperation::WriteBlob(id, name, data))
             }
             Action::ReadBlob(name) => self.access_disk(party, DiskOperation::ReadBlob(name)),
-            Action::DeleteBlob(name) => self.access_disk(party, DiskOperation::DeleteBlob(name)),
+            Action::DeleteBlob(name) => {
+                self.observe_deletion(party, name);
+                self.access_disk(party, DiskOperation::DeleteBlob(name))
+            }
             Action::MarkDiskIntact => self.access_disk(party, DiskOperation::MarkIntact),
             Action::Compute(task) => {
                 let output = if is_corrupting {

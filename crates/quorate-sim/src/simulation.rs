@@ -240,6 +240,7 @@ impl Simulation {
     }
 
     pub(crate) fn end_history(&mut self) -> (History, Vec<Violation>) {
+        self.report_needed_deletions();
         self.clients.record_event(EventKind::RunEnded);
         let history = History {
             parameters: self.config.parameters,

@@ -7,6 +7,7 @@ mod durable_input;
 mod job_record;
 mod privacy;
 mod resumption;
+mod retention;
 mod single_result;
 mod timeliness;
 mod unique_mask;
@@ -49,6 +50,8 @@ pub enum Property {
     Privacy,
     /// One mask covers one value.
     UniqueMask,
+    /// No party deletes what a retained job needs.
+    Retention,
 }
 
 /// A violation of a property in a history.
@@ -82,6 +85,7 @@ pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> 
         (Property::Resumption, resumption::check_jobs(history, &jobs)),
         (Property::Privacy, privacy::check_events(history)),
         (Property::UniqueMask, unique_mask::check_events(history)),
+        (Property::Retention, retention::check_events(history)),
     ]
     .into_iter()
     .flat_map(|(property, descriptions)| {

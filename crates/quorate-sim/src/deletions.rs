@@ -1,0 +1,126 @@
+//! Finds the deletions of data that a retained job needs. A job's needs are known once its result is
+//! released, so every deletion is recorded, and compared with them at the end of the run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_api::plan::{Closing, Plan};
+use quorate_api::request::RequestBody;
+use quorate_protocol::engine::list_snapshot_names;
+use quorate_protocol::storage::BlobName;
+use quorate_types::ids::{Digest, PartyId};
+
+use crate::history::{EventKind, FaultKind};
+use crate::process::CLOCK_STEP;
+use crate::simulation::Simulation;
+
+/// Smaller parts of different inputs can be equal.
+const MIN_UNIQUE_BLOB_BYTES: u64 = 16;
+
+struct Deletion {
+    party: PartyId,
+    name: BlobName,
+    /// The jobs that the party knew to be archived, and so to need no inputs.
+    archived_jobs: BTreeSet<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Deletions {
+    deletions: Vec<Deletion>,
+    /// The programs, lists and tables. No run outlasts their pins.
+    uploaded_content: BTreeSet<BlobName>,
+    released_plans: BTreeMap<String, Plan>,
+}
+
+impl Deletions {
+    pub(crate) fn record_request(&mut self, request: &RequestBody) {
+        if let RequestBody::StoreContent(blobs) = request {
+            let names = blobs
+                .iter()
+                .map(|data| BlobName::Content(Digest::from_bytes(data)));
+            self.uploaded_content.extend(names);
+        }
+    }
+
+    pub(crate) fn record_release(&mut self, plan: &Plan) {
+        (self.released_plans).insert(plan.job.get_id().to_string(), plan.clone());
+    }
+}
+
+impl Simulation {
+    /// Records that `party` deletes the blob `name`.
+    pub(crate) fn observe_deletion(&mut self, party: PartyId, name: BlobName) {
+        let machine = &self.machines[party.to_index()];
+        let has_file = |name| machine.disk.image.blobs.contains_key(&name);
+        let Some(process) =
+            (machine.party.as_ref()).filter(|_| has_file(name) && !self.may_expire_jobs())
+        else {
+            return;
+        };
+        // With dealt randomness, a snapshot is also deleted for a later one, or for a new epoch of its job.
+        if let BlobName::Checkpoint(slot) = name
+            && self.config.parameters.is_dealt
+            && (list_snapshot_names(slot)
+                .map(BlobName::Checkpoint)
+                .into_iter()
+                .all(has_file)
+                || process.get_statistics().engine.running_job_count > 0)
+        {
+            return;
+        }
+        let is_archived = |job: &&String| job.parse().is_ok_and(|id| process.is_job_archived(&id));
+        let archived_jobs = self.oracle.0.keys().filter(is_archived).cloned().collect();
+        self.observer.deletions.deletions.push(Deletion {
+            party,
+            name,
+            archived_jobs,
+        });
+    }
+
+    /// Records an event for each deleted blob and key epoch that a retained job needs.
+    pub(crate) fn report_needed_deletions(&self) {
+        let observed = &self.observer.deletions;
+        let report_deletion =
+            |party, data| (self.clients).record_event(EventKind::NeededDataDeleted { party, data });
+        for Deletion { party, name, .. } in &observed.deletions {
+            if observed.uploaded_content.contains(name) {
+                report_deletion(*party, format!("the uploaded content {name:?}"));
+            }
+        }
+        for (job, plan) in &observed.released_plans {
+            let reports =
+                (self.oracle.0.get(job)).map_or(vec![None], |script| script.list_reports());
+            let results = (reports.into_iter()).flat_map(|report| {
+                list_snapshot_names(plan.compute_digest().derive_report(report))
+            });
+            let results = BTreeSet::from_iter(results.map(BlobName::Checkpoint));
+            let inputs = (plan.inputs.iter().flatten())
+                .flat_map(|record| record.bundle.iter_content())
+                .filter(|blob| blob.size_bytes >= MIN_UNIQUE_BLOB_BYTES);
+            let inputs = BTreeSet::from_iter(inputs.map(|blob| BlobName::Content(blob.digest)));
+            for deletion in &observed.deletions {
+                if results.contains(&deletion.name) {
+                    report_deletion(deletion.party, format!("a result of job {job}"));
+                } else if inputs.contains(&deletion.name) && !deletion.archived_jobs.contains(job) {
+                    report_deletion(deletion.party, format!("an input of job {job}"));
+                }
+            }
+            for (party, machine) in self.roster.get_parties().iter().zip(&self.machines) {
+                if let (Closing::Run { key_epoch }, Some(process)) = (plan.closing, &machine.party)
+                    && process.is_key_epoch_deleted(key_epoch)
+                    && !self.may_expire_jobs()
+                {
+                    report_deletion(party, format!("the key epoch of job {job}"));
+                }
+            }
+        }
+    }
+
+    /// Returns whether a job may have expired, by the simulated time or by t+1 fast clocks.
+    fn may_expire_jobs(&self) -> bool {
+        let has_fast_quorum = self.faults.iter().any(|fault| {
+            fault.kind == FaultKind::FastClock
+                && fault.parties.len() > self.config.parameters.threshold
+        });
+        self.get_time() + CLOCK_STEP * u32::from(has_fast_quorum) >= self.config.directory.retention
+    }
+}
