@@ -47,7 +47,7 @@ pub(super) struct DecisionLog {
     subjects: BTreeMap<u64, Subject>,
     /// The start of each segment, oldest first.
     pub segments: Vec<Cursor>,
-    /// The XOR of the hashes of all subjects, which is independent of their order.
+    /// The XOR of the hashes of all entries, which is independent of their order.
     digest: u128,
 }
 
@@ -150,15 +150,15 @@ impl DecisionLog {
 
     /// Adds an entry whose subject and `sequence` are unused.
     pub(crate) fn insert_entry(&mut self, sequence: u64, entry: Entry) {
-        self.digest ^= hash_subject(&entry.subject);
+        self.digest ^= hash_entry(&entry.subject, &entry.value);
         self.subjects.insert(sequence, entry.subject.clone());
         self.entries.insert(entry.subject, (sequence, entry.value));
     }
 
     pub(crate) fn remove_entry(&mut self, subject: &Subject) {
-        if let Some((sequence, _)) = self.entries.remove(subject) {
+        if let Some((sequence, value)) = self.entries.remove(subject) {
             self.subjects.remove(&sequence);
-            self.digest ^= hash_subject(subject);
+            self.digest ^= hash_entry(subject, &value);
         }
     }
 
@@ -172,7 +172,10 @@ impl DecisionLog {
     }
 }
 
-fn hash_subject(subject: &Subject) -> u128 {
-    let Digest(hash) = Digest::from_value("quorate register subject", subject);
+/// Covers the value of a decision, so that parties with conflicting ones exchange them. Each party
+/// may have another tombstone or archive entry for a group.
+fn hash_entry(subject: &Subject, value: &Bytes) -> u128 {
+    let decision = matches!(subject, Subject::Register(_)).then_some(value);
+    let Digest(hash) = Digest::from_value("quorate register entry", &(subject, decision));
     u128::from_le_bytes(std::array::from_fn(|index| hash[index]))
 }

@@ -287,3 +287,17 @@ fn catch_up_costs_only_the_missing_part_of_a_large_log() {
         sum_sent_bytes(&cluster)
     );
 }
+
+#[test]
+fn conflicting_decisions_are_noticed_in_logs_with_equal_subjects() {
+    let mut cluster = Cluster::start_cluster(4, 1);
+    for (parties, value) in [(0..3, INPUT), (3..4, OTHER_INPUT)] {
+        cluster.call_parties(parties, |registers| {
+            let (subject, value) = (Subject::Register(build_key(0)), value.clone());
+            registers.learn_entries([Entry { subject, value }]);
+            // The cluster would stop at the second decision.
+            registers.events.clear();
+        });
+    }
+    cluster.wait_until(|registers| registers.get_conflicting_key() == Some(&build_key(0)));
+}
