@@ -89,4 +89,7 @@ pub enum Refusal {
     /// The series was cancelled.
     #[error("series {0} has ended, and its ID cannot be reused")]
     SeriesEnded(JobId),
+    /// The party lacks a blob of the proposed definition. If a quorum does, the client uploads again.
+    #[error("the program or the counterparty list of the job is not stored")]
+    ContentMissing,
 }

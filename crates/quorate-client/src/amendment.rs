@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
+use quorate_api::refusal::Refusal;
 use quorate_api::request::{
     AmendmentProposal, AmendmentRegister, AmendmentRequest, RequestBody, ResponseBody,
 };
@@ -119,7 +120,16 @@ pub(crate) async fn amend_series<E: Environment>(
                 tables: list_tables(&amended.program),
             });
         }
-        if propose_amendment(client, (instance.get_id(), position), amendment, deadline).await? {
+        let register = (instance.get_id(), position);
+        let has_won = loop {
+            match propose_amendment(client, register.clone(), amendment.clone(), deadline).await {
+                Err(ClientError::Refused(Refusal::ContentMissing)) => {
+                    store_blobs(client, &amended.blobs, deadline).await?
+                }
+                outcome => break outcome?,
+            }
+        };
+        if has_won {
             return Ok(Job {
                 instance: Arc::new(instance),
                 program: Arc::new(amended.program),

@@ -261,8 +261,8 @@ impl<'a, E: Environment> Exchange<'a, E> {
             }
             ChannelEvent::Response(party, ResponseBody::Refused(refusal)) => {
                 self.dial_all_parties();
-                // A party that lags learns of the job soon, and a quorum may need its answer.
-                if matches!(refusal, Refusal::UnknownJob(_)) {
+                // A party that lags learns of the job or gets its content soon, and a quorum may need its answer.
+                if matches!(refusal, Refusal::UnknownJob(_) | Refusal::ContentMissing) {
                     self.repeat_request(party, BUSY_RETRY_DELAY);
                 } else {
                     self.resend_times.remove(&party);

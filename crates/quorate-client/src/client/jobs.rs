@@ -51,9 +51,13 @@ impl<E: Environment> Client<E> {
         let policy = self.policy.clone();
         let build = move || owned.build_specification(&roster, creator, &policy);
         let (specification, program, blobs) = self.environment.run_blocking(build).await?;
-        (store_content(self, &specification, blobs, deadline)).await?;
-
-        let decided = propose_definition(self, specification.clone(), deadline).await?;
+        let decided = loop {
+            store_content(self, &specification, blobs.clone(), deadline).await?;
+            match propose_definition(self, specification.clone(), deadline).await {
+                Err(ClientError::Refused(Refusal::ContentMissing)) => {}
+                outcome => break outcome?,
+            }
+        };
         let created = decided.and_then(|decided| {
             let program =
                 find_repeated_program(&decided.value.specification, &specification, program)?;

@@ -1,6 +1,7 @@
 //! Serves clients: dispatches their requests, and keeps those that wait for a change of a job.
 
 mod corrections;
+mod held_content;
 mod held_inputs;
 mod pending;
 mod proposals;
@@ -26,6 +27,7 @@ use quorate_types::ids::{ClientId, Digest, PartyId};
 use quorate_types::roster::Roster;
 
 use self::corrections::{amend_series, read_amendment_register};
+use self::held_content::lacks_content;
 use self::held_inputs::AwaitedInputs;
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
@@ -283,6 +285,7 @@ impl Service {
         };
         let outcome = match body {
             _ if is_loaded != Ok(true) => is_loaded.map(|_| None),
+            _ if lacks_content(&resources.content, body) => Err(Refusal::ContentMissing),
             RequestBody::CreateJob(definition) => {
                 create_job(context, resources, runs, member, definition, is_started)
             }

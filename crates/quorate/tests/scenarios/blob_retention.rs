@@ -8,9 +8,12 @@ use quorate_client::JobOptions;
 use quorate_protocol::storage::BlobName;
 use quorate_types::ids::Digest;
 
-use crate::amendments::{REPORTS, format_rows, submit_input};
+use crate::amendments::{
+    REPORTS, amend_list, create_series, format_rows, submit_input, submit_inputs,
+};
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::packet_filter::has_job_register;
+use crate::world::LATENCY;
 
 /// Covers the minute before a party's first deletion, and the minute after a blob's last use.
 const DELETION_SECONDS: u64 = 130;
@@ -86,7 +89,7 @@ async fn party_that_cannot_catch_up_keeps_the_content_of_a_job_that_it_does_not_
         // Party 3 stores the content, and gets no request for the job.
         let ignore_proposal = async {
             while cluster.count_blobs()[3] == 0 {
-                tokio::time::sleep(crate::world::LATENCY / 2).await;
+                tokio::time::sleep(LATENCY / 2).await;
             }
             cluster.lock_world().nodes[3].ignores_clients = true;
         };
@@ -102,4 +105,42 @@ async fn party_that_cannot_catch_up_keeps_the_content_of_a_job_that_it_does_not_
             hold_back_job,
         )
         .await;
+}
+
+/// Waits for the next upload, and restarts all parties without its blobs before its proposal arrives.
+async fn lose_next_upload(cluster: &Cluster) {
+    let initial_blobs = list_blobs(cluster, 0);
+    while list_blobs(cluster, 0) == initial_blobs {
+        tokio::time::sleep(LATENCY / 2).await;
+    }
+    cluster.stop_parties(0..4);
+    for node in &mut cluster.lock_world().nodes {
+        node.blobs.retain(|name, _| initial_blobs.contains(name));
+    }
+    cluster.start_parties(0..4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_uploads_again_if_its_content_is_gone() {
+    let (cluster, parameters) = (&Cluster::start_default().await, build_parameters("daily"));
+    let (job, ()) = tokio::join!(cluster.create_job(&parameters), lose_next_upload(cluster));
+    assert_eq!(cluster.count_blobs(), [2; 4]);
+    let job = job.unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn amendment_uploads_again_if_its_content_is_gone() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, None).await;
+    let (job, ()) = tokio::join!(amend_list(cluster, 0..50), lose_next_upload(cluster));
+    let list = job.instance.get_specification().counterparties.unwrap();
+    assert!(list_blobs(cluster, 0).contains(&BlobName::Content(list.digest)));
+    submit_inputs(cluster, &series, 2, 0..4).await;
+    assert!(
+        format_rows(cluster, "hourly@2", None)
+            .await
+            .starts_with("C49=")
+    );
 }
