@@ -9,6 +9,7 @@ mod check;
 mod fetcher;
 mod lane;
 mod lifetime;
+mod logged_copies;
 mod message;
 mod pins;
 mod sources;
@@ -28,6 +29,7 @@ use quorate_types::time::Timestamp;
 pub(crate) use self::cache::BlobCache;
 use self::check::FileCheck;
 use self::fetcher::Fetcher;
+use self::logged_copies::LoggedCopies;
 pub use self::message::Message;
 use self::message::PeerRequest;
 pub(crate) use self::message::{Urgency, cancel_chunks};
@@ -85,6 +87,7 @@ struct Entry {
     /// Whether a job has referenced the blob as an input, so that it is no program, table or list.
     is_input: bool,
     file: FileState,
+    has_failed_write: bool,
     unwritten_data: Option<Bytes>,
     is_reading: bool,
     load_priority: Option<u64>,
@@ -101,6 +104,7 @@ pub struct Content {
     /// The private blobs that are not durable.
     missing_private_blobs: BTreeSet<Digest>,
     file_check: FileCheck,
+    logged_copies: LoggedCopies,
     writes: BTreeMap<WriteId, Digest>,
     unwritten_bytes: usize,
     fetcher: Fetcher,
@@ -135,6 +139,7 @@ impl Content {
             file_check: FileCheck::new(stored, entries.clone().map(|(digest, _)| digest)),
             entries: entries.collect(),
             missing_private_blobs: BTreeSet::new(),
+            logged_copies: LoggedCopies::new(),
             writes: BTreeMap::new(),
             unwritten_bytes: 0,
             fetcher: Fetcher::default(),
@@ -151,6 +156,7 @@ impl Content {
             },
             events: VecDeque::new(),
         };
+        content.restore_logged_copies(stored);
         content.restore_pins(stored);
         content
     }
@@ -203,6 +209,7 @@ impl Content {
     pub(crate) fn is_absent(&self, digest: Digest) -> bool {
         (self.entries.get(&digest))
             .is_none_or(|entry| entry.file == FileState::Absent && entry.unwritten_data.is_none())
+            && !self.logged_copies.contains_key(&digest)
     }
 
     /// Returns the total size of the chunks that peers have delivered.
@@ -278,12 +285,13 @@ impl Content {
 
     /// Emits [`Event::Loaded`] with a referenced blob, from the disk or from a peer.
     pub(crate) fn load_blob(&mut self, context: &mut Context, digest: Digest, priority: u64) {
+        let logged_data = self.get_logged_copy(digest).cloned();
         let entry = self.entries.get_mut(&digest);
         let Some(entry) = entry.filter(|entry| entry.reference_count > 0) else {
             return;
         };
-        if let Some(data) = &entry.unwritten_data {
-            return self.events.push_back(Event::Loaded(digest, data.clone()));
+        if let Some(data) = entry.unwritten_data.clone().or(logged_data) {
+            return self.events.push_back(Event::Loaded(digest, data));
         }
         entry.load_priority = Some(priority.min(entry.load_priority.unwrap_or(u64::MAX)));
         if entry.is_durable() {
@@ -372,10 +380,11 @@ impl Content {
         result: &Result<(), WriteError>,
     ) {
         let Some(digest) = self.writes.remove(&write) else {
-            return;
+            return self.finish_logged_copy(write, result.is_ok());
         };
         if let Some(entry) = self.entries.get_mut(&digest) {
             self.unwritten_bytes -= entry.unwritten_data.take().map_or(0, |data| data.len());
+            entry.has_failed_write = result.is_err();
             if result.is_ok() {
                 entry.file = FileState::Durable;
                 self.missing_private_blobs.remove(&digest);
@@ -448,6 +457,7 @@ impl Content {
             return;
         }
         self.next_scrub_at = context.now + SCRUB_INTERVAL;
+        self.replace_logged_copies(context);
         let position = std::mem::take(&mut self.scrub_position);
         let range = (Bound::Excluded(position), Bound::Unbounded);
         let mut remaining = self.entries.range_mut(range);
@@ -475,8 +485,10 @@ impl Content {
 
     fn serve_blob(&mut self, context: &mut Context, digest: Digest, request: PeerRequest) {
         let has_link = self.may_serve(context.now, request.urgency);
+        let logged_data = self.get_logged_copy(digest).cloned();
         let entry = self.entries.get_mut(&digest);
         let data = (self.volatile_blobs.get(&digest).cloned())
+            .or(logged_data)
             .or_else(|| entry.as_ref()?.unwritten_data.clone())
             .or_else(|| self.cache.get_blob(context.now, digest));
         let entry = entry.filter(|entry| entry.file != FileState::Absent);

@@ -1,6 +1,7 @@
 //! What each peer has recently announced for archiving, deletion or failure.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
@@ -20,8 +21,9 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
 pub enum Announcement {
     /// The register groups whose retention has ended.
     Expired(BTreeSet<Vec<u8>>),
-    /// The votes of the jobs whose record and results the sender has stored, and whose inputs it does not need.
-    Archivable(BTreeSet<Digest>),
+    /// The votes of the jobs whose record and results the sender has stored, and whose inputs it does not need,
+    /// each with the time at which the job ended at the sender.
+    Archivable(BTreeSet<(Digest, Timestamp)>),
     /// The due jobs of which the sender has no result, and whose program it has found lost.
     LostPrograms(BTreeSet<JobId>),
 }
@@ -40,6 +42,17 @@ impl<T: Ord> Announcements<T> {
         if items.len() <= MAX_ANNOUNCED_ITEM_COUNT {
             self.0.insert(peer, (now, items));
         }
+    }
+
+    /// Yields the first item within `range` of each peer that has announced one.
+    pub(crate) fn iter_matches(
+        &self,
+        now: Timestamp,
+        range: RangeInclusive<T>,
+    ) -> impl Iterator<Item = &T> {
+        (self.0.values())
+            .filter(move |(time, _)| now - *time <= ANNOUNCEMENT_LIFETIME)
+            .filter_map(move |(_, items)| items.range(range.start()..=range.end()).next())
     }
 
     pub(crate) fn count_supporters(&self, now: Timestamp, item: &T) -> usize {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
+use quorate_api::plan::Closing;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
 
@@ -26,7 +27,7 @@ const RECORD_PIN_DURATION: Duration = Duration::from_secs(3600);
 pub(crate) struct Archiver {
     delay: Duration,
     next_scan_at: Timestamp,
-    votes: Announcements<Digest>,
+    votes: Announcements<(Digest, Timestamp)>,
 }
 
 impl Archiver {
@@ -37,18 +38,23 @@ impl Archiver {
         }
     }
 
-    pub(crate) fn record_votes(&mut self, now: Timestamp, peer: PartyId, votes: BTreeSet<Digest>) {
+    pub(crate) fn record_votes(
+        &mut self,
+        now: Timestamp,
+        peer: PartyId,
+        votes: BTreeSet<(Digest, Timestamp)>,
+    ) {
         self.votes.record_items(now, peer, votes);
     }
 
     /// Announces the jobs that this party can archive, and archives those that 2t peers have announced
-    /// too. `has_result` tells whether this party has stored the committed result of a plan.
+    /// too. `get_result_time` returns when this party stored the committed result of a plan, if it has.
     pub(crate) fn handle_tick(
         &mut self,
         context: &mut Context,
         directory: &mut Directory,
         content: &mut Content,
-        has_result: impl Fn(PlanDigest) -> bool,
+        get_result_time: impl Fn(&Context, PlanDigest) -> Option<Timestamp>,
     ) {
         if context.now < self.next_scan_at || !directory.is_synced() {
             return;
@@ -63,20 +69,37 @@ impl Archiver {
             .filter_map(|(id, job)| {
                 Some((id.to_group(), directory.build_archive_entry(context, job)?))
             })
-            .filter(|(_, (entry, _))| entry.list_results().into_iter().all(&has_result))
+            .filter_map(|(group, (mut entry, record))| {
+                let mut times = entry
+                    .list_results()
+                    .into_iter()
+                    .map(|plan| get_result_time(context, plan));
+                let latest_time =
+                    times.try_fold(None, |latest, time| Some(latest.max(Some(time?))))?;
+                // A restart moves the end of the job in memory, and not the times of its results.
+                entry.ended_at = latest_time
+                    .filter(|_| entry.failure.is_none())
+                    .unwrap_or(entry.ended_at);
+                Some((group, entry, record))
+            })
             .take(MAX_ANNOUNCED_ITEM_COUNT);
         let quorum_size = directory.roster.get_parameters().get_quorum_size();
         let mut own_votes = BTreeSet::new();
-        for (group, (entry, record)) in Vec::from_iter(entries) {
+        for (group, mut entry, record) in Vec::from_iter(entries) {
             let (digest, vote) = (entry.record.digest, entry.compute_vote());
             let pinned_until = context.get_wall_time() + RECORD_PIN_DURATION;
-            if !content.is_durable(digest) {
-                content.store_blob(context, digest, record, pinned_until);
+            if !content.store_essential_blob(context, (digest, record), pinned_until) {
                 continue;
             }
-            content.pin_blob(digest, pinned_until);
-            own_votes.insert(vote);
-            if self.votes.count_supporters(context.now, &vote) + 1 >= quorum_size
+            own_votes.insert((vote, entry.ended_at));
+            let range = (vote, Timestamp::default())..=(vote, Timestamp(u64::MAX));
+            let votes = Vec::from_iter(self.votes.iter_matches(context.now, range));
+            // A party that was away has seen the job end later.
+            entry.ended_at = votes
+                .iter()
+                .map(|&&(_, time)| time)
+                .fold(entry.ended_at, Timestamp::min);
+            if votes.len() + 1 >= quorum_size
                 && let Err(error) =
                     (directory.registers).archive_group(group.into(), encode_versioned(&entry))
             {
@@ -94,8 +117,8 @@ impl Archiver {
         let wall_time = context.get_confirmed_time();
         let successor = id.get_successor().and_then(|id| directory.get_job(&id));
         (job.get_end_time()).is_some_and(|time| context.now >= time + self.delay)
-            // An archived job expires by the wall time alone.
-            && (job.get_plan()).is_some_and(|plan| plan.value.get_due_time() <= wall_time)
+            // An archived job expires by the wall time alone, and a cancelled one never becomes due.
+            && (job.get_plan()).is_some_and(|plan| matches!(plan.value.closing, Closing::Cancelled { .. }) || plan.value.get_due_time() <= wall_time)
             // The plain ID of a series names an occurrence until the next one opens.
             && successor.is_none_or(|job| job.instance.get_opening_time() <= wall_time)
             && !directory.is_carry_source(id)
@@ -104,7 +127,6 @@ impl Archiver {
 
 #[cfg(test)]
 mod tests {
-    use quorate_api::plan::Closing;
     use quorate_circuit::Program;
     use quorate_circuit::report::ReportParameters;
     use quorate_types::ids::encode_value;
@@ -163,11 +185,15 @@ mod tests {
         let (entry, _) = (directory.build_archive_entry(context, &directory.jobs[&id])).unwrap();
         let mut archiver = Archiver::new(DELAY);
         for peer in 1..=1 + u8::from(is_met(Condition::QuorumVoted)) {
-            archiver.record_votes(context.now, PartyId(peer), [entry.compute_vote()].into());
+            archiver.record_votes(
+                context.now,
+                PartyId(peer),
+                [(entry.compute_vote(), ended_at)].into(),
+            );
         }
         for _ in 0..2 {
-            archiver.handle_tick(context, directory, content, |_| {
-                is_met(Condition::ResultStored)
+            archiver.handle_tick(context, directory, content, |_, _| {
+                is_met(Condition::ResultStored).then_some(ended_at)
             });
             while let Some(action) = context.outbox.poll_action() {
                 if let Action::WriteBlob { id, .. } = action

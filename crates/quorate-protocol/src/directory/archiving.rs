@@ -12,10 +12,11 @@ use quorate_types::time::Timestamp;
 use super::amendments::encode_tombstone;
 use super::archive::{ArchiveEntry, PlanSummary, decode_versioned, encode_versioned};
 use super::list_changes::iter_carried_lists;
-use super::{Directory, Job, JobRegisters};
+use super::{Directory, FailureTimes, Job, JobRegisters};
 use crate::action::CLIENT_PRIORITY;
 use crate::content::Content;
 use crate::context::Context;
+use crate::storage::StoredState;
 
 impl Directory {
     /// Returns the entry and the encoded record of `job`, if it and all of its reports have ended.
@@ -24,7 +25,7 @@ impl Directory {
         context: &Context,
         job: &Job,
     ) -> Option<(ArchiveEntry, Bytes)> {
-        let (plan, ended_at) = (job.get_plan()?, job.get_end_time()?);
+        let (plan, ended_at) = (job.get_plan()?, self.find_end_time(context, job)?);
         let reports = Vec::from_iter(self.iter_reports(&job.get_id()));
         let report_count = job.get_report_set().map_or(0, |set| set.reports.len());
         let ended_count = reports.iter().filter(|report| report.has_ended()).count();
@@ -42,7 +43,7 @@ impl Directory {
             plan: plan.digest,
             closing: plan.value.closing,
             summary: PlanSummary::from_plan(&plan.value),
-            ended_at: context.wall_clock.offset.to_wall_time(ended_at),
+            ended_at,
             failure: job.get_failure().cloned(),
             report_failures: (reports.iter())
                 .map(|report| report.get_failure().cloned())
@@ -52,8 +53,14 @@ impl Directory {
         Some((entry, record))
     }
 
-    /// Indexes the archived jobs that the registers had at start.
-    pub(crate) fn restore_archive(&mut self, context: &mut Context, content: &mut Content) {
+    /// Indexes the archived jobs that the registers had at start, and loads the times of failures.
+    pub(crate) fn restore_archive(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        stored: &StoredState,
+    ) {
+        self.failure_times = FailureTimes::new(stored);
         let entries = self.registers.iter_archive_entries();
         let entries = entries.filter_map(|(group, data)| Some((JobId::from_group(group)?, data)));
         for (id, data) in Vec::from_iter(entries.map(|(id, data)| (id, data.clone()))) {
@@ -84,6 +91,7 @@ impl Directory {
         self.history.insert_job(id, entry.summary.opened_at);
         (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());
         self.history.remove_candidate(id);
+        self.failure_times.remove_job(context, id);
         let is_equal = |job: &Job| {
             job.get_plan().is_some_and(|plan| plan.digest == entry.plan)
                 && job.get_failure().or(entry.failure.as_ref()).is_none()

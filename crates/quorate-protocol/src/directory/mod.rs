@@ -8,6 +8,7 @@ mod announcements;
 mod archive;
 mod archiver;
 mod archiving;
+mod failure_times;
 #[cfg(test)]
 pub(crate) mod fixture;
 mod history;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::plan::Closing;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -40,6 +42,7 @@ pub(crate) use self::announcements::{Announcements, MAX_ANNOUNCED_ITEM_COUNT};
 pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
+use self::failure_times::FailureTimes;
 use self::history::History;
 pub use self::history::SeriesOutcomes;
 pub(crate) use self::job::Job;
@@ -113,6 +116,7 @@ pub(crate) struct Directory {
     archive: Archive,
     loads: ArchiveLoads,
     history: History,
+    failure_times: FailureTimes,
     /// The jobs without a decided plan.
     open_jobs: BTreeSet<JobId>,
     /// The jobs whose state or requests must be evaluated before the current event ends.
@@ -145,6 +149,7 @@ impl Directory {
             archive: Archive::default(),
             loads: ArchiveLoads::default(),
             history: History::default(),
+            failure_times: FailureTimes::default(),
             open_jobs: BTreeSet::new(),
             programs: ProgramLoads::default(),
             list_changes: ListChanges::default(),
@@ -233,6 +238,9 @@ impl Directory {
             return;
         };
         job.record_outcome(now, failure);
+        if job.has_ended() && job.get_failure().is_some() && !self.archive.contains_job(id) {
+            self.failure_times.add_job(id.clone());
+        }
         let Some(plan) = job.get_plan().filter(|_| id.get_report().is_none()) else {
             return;
         };
@@ -246,10 +254,20 @@ impl Directory {
             );
             // The last occurrence stays in memory, and stands for its series.
             if !plan.closing.is_end_of_series() {
-                (self.history)
-                    .insert_candidate(id, plan.get_restatement_deadline().unwrap_or_default());
+                let is_run = matches!(plan.closing, Closing::Run { .. });
+                let window_end = plan.get_restatement_deadline().filter(|_| is_run);
+                (self.history).insert_candidate(id, window_end.unwrap_or_default());
             }
         }
+    }
+
+    /// Returns the wall time at which `job` ended. After a restart, only that of a failure is kept.
+    pub(crate) fn find_end_time(&self, context: &Context, job: &Job) -> Option<Timestamp> {
+        let time = context.wall_clock.offset.to_wall_time(job.get_end_time()?);
+        let failed_at = job
+            .get_failure()
+            .and_then(|_| self.failure_times.get_time(&job.get_id()));
+        Some(failed_at.unwrap_or(time))
     }
 
     pub(crate) fn mark_changed(&mut self, ids: impl IntoIterator<Item = JobId>) {
@@ -284,6 +302,7 @@ impl Directory {
         context: &mut Context,
         content: &mut Content,
     ) -> Option<Command> {
+        self.failure_times.store_times(context);
         if let Some(id) = self.superseded_jobs.pop_first() {
             return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
         }
@@ -313,6 +332,7 @@ impl Directory {
                     self.keys.handle_deletion(&group);
                     if let Some(id) = JobId::from_group(&group) {
                         self.retained_blobs.release_blobs(context, content, &id);
+                        self.failure_times.remove_job(context, &id);
                         let Some(plans) = self.remove_archived_job(context, content, &id) else {
                             return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
                         };

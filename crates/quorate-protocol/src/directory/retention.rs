@@ -202,7 +202,11 @@ impl Retention {
                 break;
             }
             if let Some(entry) = archive.get_entry(id) {
-                let is_expired = has_elapsed(entry.summary.due_at, self.period)
+                let retained_since = match entry.closing {
+                    Closing::Run { .. } => entry.summary.due_at,
+                    Closing::Cancelled { .. } => entry.summary.due_at.min(entry.ended_at),
+                };
+                let is_expired = has_elapsed(retained_since, self.period)
                     && has_elapsed(entry.ended_at, self.period.min(MAX_RESULT_GRACE_PERIOD));
                 deletions.extend(is_expired.then(|| (id.to_group(), entry.tombstone)));
                 continue;

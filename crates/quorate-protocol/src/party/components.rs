@@ -89,7 +89,7 @@ impl Components {
         let keys = KeyEpochs::new(mode.key_setup, config.directory.key_rotation_period);
         let mut directory = Directory::new(context.now, roster(), registers, keys, mode.bundles);
         let mut content = Content::new(context.now, stored);
-        directory.restore_archive(context, &mut content);
+        directory.restore_archive(context, &mut content, stored);
         let preparations = Preparations::new(
             mode.bundles,
             party,
@@ -193,12 +193,16 @@ impl Components {
         resources.directory.handle_tick(context);
         resources.directory.detect_lost_blobs(&resources.content);
         self.runs.advance_archive(context, resources);
-        let has_result = |plan| self.runs.has_checked_result(&resources.engine, plan);
+        let engine = &resources.engine;
+        let get_result_time = |context: &Context, plan| {
+            (engine.get_stored_status(context, plan)?.finished_at)
+                .filter(|_| self.runs.has_checked_result(engine, plan))
+        };
         (self.archiver).handle_tick(
             context,
             &mut resources.directory,
             &mut resources.content,
-            has_result,
+            get_result_time,
         );
         self.apply_retention(context);
         self.runs.advance_backlog(context, &mut self.resources);

@@ -209,6 +209,9 @@ fn build_archived_view(
     let plan = entry.plan.derive_report(id.get_report());
     let plans = (id.get_report()).map_or_else(|| entry.list_results(), |_| vec![plan]);
     let run = select_run(context, resources, plans);
+    // A report can end before its set, and an entry of release 0.2.0 can have the time of a restart.
+    let stored_time = (run.as_ref().and_then(|run| run.finished_at))
+        .filter(|_| entry.get_failure(id.get_report()).is_none());
     let (failure, summary) = (entry.get_failure(id.get_report()).cloned(), entry.summary);
     JobView {
         id: id.clone(),
@@ -231,7 +234,7 @@ fn build_archived_view(
         opened_at: summary.opened_at,
         deadline_at: summary.deadline_at,
         due_at: Some(summary.due_at),
-        finished_at: Some(entry.ended_at),
+        finished_at: stored_time.into_iter().chain([entry.ended_at]).min(),
     }
 }
 
@@ -296,7 +299,7 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         finished_at: run
             .as_ref()
             .and_then(|run| run.finished_at)
-            .or((job.get_end_time()).map(|time| context.wall_clock.offset.to_wall_time(time))),
+            .or(directory.find_end_time(context, job)),
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
     }
 }

@@ -1,5 +1,7 @@
 //! Ended jobs lose their inputs and registers, and keep their results, receipts and status.
 
+mod input_deletion;
+
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
@@ -156,9 +158,11 @@ async fn inputs_stay_until_a_quorum_has_stored_the_record_and_the_result() {
     assert_eq!(cluster.wait_for_total(&job).await, 4);
     cluster.stop_parties([0]);
     cluster.lock_world().nodes[1].is_disk_full = true;
+    cluster.lock_world().nodes[1].is_log_full = true;
     sleep_seconds(INPUT_DELETION_SECONDS).await;
     assert_eq!(count_holders(cluster, &receipt), 4);
     cluster.lock_world().nodes[1].is_disk_full = false;
+    cluster.lock_world().nodes[1].is_log_full = false;
     sleep_seconds(10).await;
     cluster.start_parties([0]);
     sleep_seconds(INPUT_DELETION_SECONDS).await;

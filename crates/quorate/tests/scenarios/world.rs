@@ -30,6 +30,8 @@ pub struct Node {
     pub blobs: BTreeMap<BlobName, Bytes>,
     pub blob_read_count: usize,
     pub is_disk_full: bool,
+    /// Records are refused, as when the reserve of a full disk is used up.
+    pub is_log_full: bool,
     /// Requests are dropped as if the clients' links to this party were cut.
     pub ignores_clients: bool,
 }
@@ -58,6 +60,7 @@ impl World {
             blobs: BTreeMap::new(),
             blob_read_count: 0,
             is_disk_full: false,
+            is_log_full: false,
             ignores_clients: false,
         };
         Self {
@@ -154,6 +157,9 @@ impl World {
                 Action::Respond { response, .. } => {
                     let response = postcard::from_bytes(&encode_value(&response)).unwrap();
                     self.packets.push_back(Packet::Response(id, response));
+                }
+                Action::WriteRecords { id, .. } if node.is_log_full => {
+                    party.handle_written(now, id, Err(WriteError::DiskFull))
                 }
                 Action::WriteRecords { id, records } => {
                     for (key, value) in records {
