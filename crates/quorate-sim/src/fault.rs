@@ -61,6 +61,11 @@ impl Simulation {
         self.apply_fault(self.faults[id], false);
     }
 
+    /// Makes the bulk data for `party` share 1 Mbit/s for the rest of the run.
+    pub fn limit_downlink(&mut self, party: PartyId) {
+        self.network.limit_downlink(party.into());
+    }
+
     /// Ends all clients at the time of `rollback`, and applies it.
     pub fn apply_rollback(&mut self, rollback: &Rollback) {
         self.run_for(rollback.delay);

@@ -92,6 +92,8 @@ pub struct Network {
     dials: BTreeSet<Route>,
     /// When each slow uplink has transmitted what it was given.
     uplink_idle_at: BTreeMap<MemberId, Duration>,
+    /// The same for the receivers whose incoming bulk frames share a low bandwidth.
+    downlink_idle_at: BTreeMap<MemberId, Duration>,
     link_count: u64,
 }
 
@@ -115,6 +117,7 @@ impl Network {
             links: BTreeMap::new(),
             dials: BTreeSet::new(),
             uplink_idle_at: BTreeMap::new(),
+            downlink_idle_at: BTreeMap::new(),
             link_count: 0,
         }
     }
@@ -174,6 +177,10 @@ impl Network {
                 );
             }
         }
+    }
+
+    pub fn limit_downlink(&mut self, receiver: MemberId) {
+        self.downlink_idle_at.entry(receiver).or_default();
     }
 
     /// Queues `frame`, or drops it if the link is not open.
@@ -281,8 +288,10 @@ impl Network {
         link.is_transmitting = frame.is_some();
         if let Some(frame) = frame {
             let mut sent_at = queue.get_time() + self.compute_transmission_time(route, &frame);
-            if self.is_impaired(Impairment::SlowUplink, route) {
-                let idle_at = self.uplink_idle_at.entry(route.0.get_member()).or_default();
+            let uplink = (self.is_impaired(Impairment::SlowUplink, route))
+                .then(|| self.uplink_idle_at.entry(route.0.get_member()).or_default());
+            let downlink = self.downlink_idle_at.get_mut(&route.1.get_member());
+            for idle_at in uplink.into_iter().chain(downlink) {
                 sent_at = sent_at.max(*idle_at)
                     + Duration::from_micros(frame.len() as u64 * 8 / SLOW_LINK_MBIT);
                 *idle_at = sent_at;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_types::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 
 use super::chunked::{Downloads, Head};
-use super::dealt::{Decision, PoolBody, SegmentPool};
+use super::dealt::{Decision, PoolBody, SegmentPool, cancel_mask_pieces};
 use super::job::Job;
 use super::message::ChunkControl;
 use super::mode::ModeEvent;
@@ -26,7 +26,8 @@ impl Engine {
         let (now, resources) = (context.now, &mut self.resources);
         self.early_messages.expire_messages(now);
         resources.catch_up.expire_requests(context);
-        resources.mask_recovery.expire_requests(context);
+        let expired_requests = resources.mask_recovery.expire_requests(context);
+        cancel_mask_pieces(context, expired_requests);
         self.offers.expire_offers(context);
         (resources.downloads).handle_tick(context, |context, head| {
             is_payload_obsolete(context, &self.scheduler, head)
@@ -46,7 +47,9 @@ impl Engine {
     /// Handles that messages to and from `peer` may have been lost.
     pub(crate) fn handle_link_reset(&mut self, context: &mut Context, peer: PartyId) {
         (self.resources.catch_up).cancel_requests(|_, sources| sources.contains(peer));
-        (self.resources.mask_recovery).cancel_requests(|_, sources| sources.contains(peer));
+        let requests =
+            (self.resources.mask_recovery).cancel_requests(|_, sources| sources.contains(peer));
+        cancel_mask_pieces(context, requests);
         self.resources.downloads.handle_link_reset(context, peer);
         (self.resources.faults).send_report(context, PartySet::from_iter([peer]));
         let plans = self.scheduler.list_active_plans();

@@ -41,7 +41,7 @@ pub(crate) struct RequestTable<Key> {
     sources: Vec<Source>,
     piece_count: usize,
     max_bytes: u64,
-    /// Grows while no source delivers anything, because another source would be no faster.
+    /// Grows while no source delivers anything or all helpers are late, because another source would be no faster.
     backoff: Backoff,
     delivered_at: Timestamp,
     requested_at: Timestamp,
@@ -73,7 +73,7 @@ impl<Key: Ord> RequestTable<Key> {
 
     /// Registers a request for pieces of `size_bytes`, and returns the sources to ask. Returns `None`
     /// if `key` is already requested, a window is full, or too few `holders` are responsive. A request
-    /// moves once if one of its sources stops being punctual.
+    /// moves once if one of its sources stops being punctual, unless the link is slow.
     pub(crate) fn start_request(
         &mut self,
         context: &Context,
@@ -85,7 +85,11 @@ impl<Key: Ord> RequestTable<Key> {
         let previous = self.requests.get(&key);
         let is_repeated = previous.is_some();
         if let Some(request) = previous {
-            let may_move = !request.is_repeated && punctual_holders.len() >= self.piece_count;
+            // A saturated link delays the heartbeats of all sources.
+            let is_link_slow =
+                self.backoff.get_delay(SILENT_LINK_TIMEOUTS) > *SILENT_LINK_TIMEOUTS.start();
+            let may_move =
+                !request.is_repeated && !is_link_slow && punctual_holders.len() >= self.piece_count;
             let usable_holders = if may_move { punctual_holders } else { holders };
             if (request.get_pending_sources() - usable_holders).is_empty() {
                 return None;
@@ -95,6 +99,11 @@ impl<Key: Ord> RequestTable<Key> {
         let sources = self.choose_sources(context, holders)?;
         (self.insert_request(context.now, key, size_bytes, sources)).is_repeated = is_repeated;
         Some(sources)
+    }
+
+    /// Returns the sources that `key` is requested from.
+    pub(crate) fn get_sources(&self, key: &Key) -> Option<PartySet> {
+        self.requests.get(key).map(Request::get_sources)
     }
 
     /// Registers that `sources` send `key` without a request, whatever their windows allow.
@@ -180,6 +189,7 @@ impl<Key: Ord> RequestTable<Key> {
     pub(crate) fn expire_requests(&mut self, context: &Context) -> Vec<(Key, PartySet)> {
         let (now, min_timeout) = (context.now, self.backoff.get_delay(SILENT_LINK_TIMEOUTS));
         let (mut late_sources, mut is_link_silent) = (PartySet::default(), false);
+        let mut source_sets = Vec::new();
         for request in self.requests.values_mut() {
             // Answers wait in the socket buffers while this process is frozen.
             if now - request.sent_at.max(context.peer_view.resumed_at) < min_timeout {
@@ -191,8 +201,11 @@ impl<Key: Ord> RequestTable<Key> {
                     is_link_silent |= self.delivered_at <= request.sent_at;
                 }
             }
+            source_sets.extend((self.piece_count > 1).then(|| request.get_sources()));
         }
-        if is_link_silent {
+        // Other helpers would be as late, and would make the pieces that have arrived useless.
+        let is_link_slow = (source_sets.iter()).any(|&sources| (sources - late_sources).is_empty());
+        if is_link_silent || is_link_slow {
             self.backoff.record_failure(SILENT_LINK_TIMEOUTS);
         } else if self.requests.is_empty() && now - self.requested_at > MEASUREMENT_LIFETIME {
             self.backoff = Backoff::default();

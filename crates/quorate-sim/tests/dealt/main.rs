@@ -9,6 +9,7 @@ mod epochs;
 mod filter_first;
 mod open_jobs;
 mod overload;
+mod slow_recovery;
 mod stalls;
 
 use std::time::Duration;

@@ -9,7 +9,7 @@ use quorate_math::Field;
 use quorate_types::ids::{PartyId, PartySet};
 
 use super::epoch::{Base, Epochs, find_probable_base};
-use super::masks::{MaskChunk, MaskCollector, RecoveryOutput};
+use super::masks::{MaskChunk, MaskCollector, RecoveryOutput, cancel_mask_pieces};
 use super::pool::SegmentPool;
 use crate::context::Context;
 use crate::engine::job::JobState;
@@ -272,7 +272,9 @@ impl Handoff {
     }
 
     fn reset_state(&mut self, context: &mut JobContext, job: &JobState) {
-        (context.engine.mask_recovery).cancel_requests(|key, _| key.0 == job.assignment.plan);
+        let requests =
+            (context.engine.mask_recovery).cancel_requests(|key, _| key.0 == job.assignment.plan);
+        cancel_mask_pieces(context, requests);
         *self = Self::default();
         self.invalidate_target();
     }

@@ -15,19 +15,23 @@ use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use serde::{Deserialize, Serialize};
 
 use super::pool::SegmentPool;
+use crate::action::{Action, Delivery, SendTag};
+use crate::context::Context;
 use crate::dealing::{Demand, Segment, ShareRecovery};
-use crate::engine::Assignment;
 use crate::engine::job::JobState;
-use crate::engine::message::Body;
+use crate::engine::message::{Body, Message};
 use crate::engine::progress::Position;
 use crate::engine::resources::JobContext;
 use crate::engine::round::build_earlier_stage;
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::task::JobOutput;
+use crate::engine::{Assignment, Attempt};
 use crate::evaluation::{Checkpoint, Label, MaskShares, SegmentLayout};
 use crate::register::ContinuityValue;
 
-const CHUNK_BYTES: usize = 256 << 10;
+/// A change of helpers discards the pieces of one chunk, and a link of 1 Mbit/s must carry t+1 of them
+/// within the longest timeout.
+const CHUNK_BYTES: usize = 64 << 10;
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 
 /// The unit in which a mask is recovered.
@@ -57,6 +61,12 @@ impl MaskChunk {
         })
     }
 
+    /// Returns the name of the recovered sharing. It has the chunk size, because a release with another
+    /// one must not use the same pads for another range.
+    fn get_item(self, plan: PlanDigest) -> impl Serialize {
+        (plan, self, CHUNK_BYTES)
+    }
+
     fn get_range(self, size_bytes: usize) -> Range<usize> {
         let start = (self.index as usize * CHUNK_BYTES).min(size_bytes);
         start..size_bytes.min(start + CHUNK_BYTES)
@@ -64,13 +74,21 @@ impl MaskChunk {
 }
 
 /// A chunk, and the t+1 helpers that each supply a piece of the receiver's share of it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MaskRequest {
     chunk: MaskChunk,
     helpers: PartySet,
 }
 
 impl MaskRequest {
+    /// Returns the tag of the answers.
+    pub(crate) fn compute_tag(self, plan: PlanDigest) -> SendTag {
+        SendTag {
+            group: Digest::from_value("quorate v1 mask piece tag", &(plan, self)).to_prefix(),
+            sequence: 0,
+        }
+    }
+
     /// Returns the recovery for a helper that holds the masks of `checkpoint`.
     ///
     /// After a rollback, helpers can hold different masks under one label, and the sum of their pieces
@@ -86,7 +104,13 @@ impl MaskRequest {
             masked_digest: checkpoint.get_masked_digest(self.chunk.label),
             ..self.chunk
         };
-        ShareRecovery::new(parameters, &(plan, chunk), field, receiver, self.helpers)
+        ShareRecovery::new(
+            parameters,
+            &chunk.get_item(plan),
+            field,
+            receiver,
+            self.helpers,
+        )
     }
 }
 
@@ -97,6 +121,8 @@ pub enum RecoveryBody {
     RequestMask(MaskRequest),
     /// The payload is the answer to `RequestMask`.
     MaskPiece(MaskRequest),
+    /// Withdraws a `RequestMask`.
+    CancelMask(MaskRequest),
 }
 
 /// The output of a task.
@@ -198,8 +224,12 @@ impl MaskCollector {
                 &mut context.engine.mask_recovery,
                 (job.assignment.plan, chunk),
             );
-            if let Some(helpers) = requests.start_request(&context.base, item, size_bytes, holders)
-            {
+            let previous = requests.get_sources(&item);
+            let helpers = requests.start_request(&context.base, item, size_bytes, holders);
+            if requests.get_sources(&item) != previous {
+                cancel_mask_pieces(context, previous.map(|helpers| (item, helpers)));
+            }
+            if let Some(helpers) = helpers {
                 let body = RecoveryBody::RequestMask(MaskRequest { chunk, helpers });
                 (job.get_channel()).send_control(context, helpers, Body::Recovery(body));
             }
@@ -283,6 +313,22 @@ impl MaskServer {
         }
     }
 
+    /// Drops the request, or its answer if that is queued.
+    pub(crate) fn cancel_request(
+        &mut self,
+        context: &mut Context,
+        plan: PlanDigest,
+        (receiver, request): (PartyId, MaskRequest),
+    ) {
+        self.requests
+            .retain(|queued| *queued != (receiver, request));
+        context.outbox.push_action(Action::CancelSends {
+            receivers: PartySet::from_iter([receiver]),
+            group: request.compute_tag(plan).group,
+            sequences: 0..1,
+        });
+    }
+
     pub(crate) fn serve_requests(
         &mut self,
         context: &mut JobContext,
@@ -320,6 +366,22 @@ impl MaskServer {
     }
 }
 
+/// Withdraws dropped `requests` from their helpers, whose pieces would otherwise fill a slow link.
+pub(crate) fn cancel_mask_pieces(
+    context: &mut Context,
+    requests: impl IntoIterator<Item = ((PlanDigest, MaskChunk), PartySet)>,
+) {
+    for ((plan, chunk), helpers) in requests {
+        let message = Message::Job {
+            plan,
+            attempt: Attempt::default(),
+            body: Body::Recovery(RecoveryBody::CancelMask(MaskRequest { chunk, helpers })),
+            payload: Bytes::new(),
+        };
+        message.send_to(context, helpers, Delivery::Control);
+    }
+}
+
 /// Records the answer of the helper `sender` to `request`, and returns the chunk if a task now
 /// combines the pieces of all helpers.
 pub(crate) fn add_mask_piece(
@@ -335,6 +397,7 @@ pub(crate) fn add_mask_piece(
         request.helpers,
     );
     let pieces = (context.engine.mask_recovery).add_piece(now, &item, (sender, helpers), piece)?;
+    let item = request.chunk.get_item(job.assignment.plan);
     let recovery = ShareRecovery::new(context.parameters, &item, field?, context.party, helpers)?;
     let keys = keys.clone();
     job.get_channel().spawn_task(context, move || {
@@ -425,7 +488,8 @@ mod tests {
             };
             let checkpoints = [&checkpoint, &build_checkpoint(masked_bytes)];
             let pieces = helpers.iter().zip(checkpoints).map(compute_piece).collect();
-            let recovery = ShareRecovery::new(parameters, &(plan, chunk), field, receiver, helpers);
+            let recovery =
+                ShareRecovery::new(parameters, &chunk.get_item(plan), field, receiver, helpers);
             let sum = recovery
                 .unwrap()
                 .combine_pieces(&derive_keys(receiver), &pieces);

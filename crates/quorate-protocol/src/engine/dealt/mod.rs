@@ -22,7 +22,7 @@ use quorate_types::time::TICK_INTERVAL;
 use self::epoch::Epochs;
 use self::handoff::{Handoff, find_viable_result};
 use self::masks::MaskServer;
-pub(crate) use self::masks::{MaskChunk, RecoveryBody, RecoveryOutput};
+pub(crate) use self::masks::{MaskChunk, RecoveryBody, RecoveryOutput, cancel_mask_pieces};
 pub use self::pool::PoolBody;
 use self::pool::{Consumer, Forecast, MAX_STAGE_COUNT, forecast_stages};
 pub(crate) use self::pool::{Decision, OpenJobs, PoolOutput, SegmentPool};
@@ -165,6 +165,9 @@ impl RandomnessMode for DealtMode {
             }
             ModeEvent::RecoveryMessage(peer, RecoveryBody::RequestMask(request), _) => {
                 self.server.queue_request(peer, request)
+            }
+            ModeEvent::RecoveryMessage(peer, RecoveryBody::CancelMask(request), _) => {
+                (self.server).cancel_request(context, job.assignment.plan, (peer, request))
             }
             ModeEvent::RecoveryMessage(peer, RecoveryBody::MaskPiece(request), piece) => {
                 let sharing = (pool.get_keys(), handoff.get_pending_field());

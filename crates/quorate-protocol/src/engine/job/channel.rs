@@ -8,6 +8,7 @@ use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
 use crate::engine::attempt::Attempt;
+use crate::engine::dealt::RecoveryBody;
 use crate::engine::message::{Body, Message, Piece, PieceKind};
 use crate::engine::resources::JobContext;
 use crate::engine::task::{JobOutput, Output, spawn_task};
@@ -102,10 +103,15 @@ impl Channel {
         let delivery = Delivery::Bulk {
             class: TrafficClass::CatchUp,
             priority: self.get_rank(),
-            tag: layer.map(|layer| SendTag {
-                group: !self.plan.0.to_prefix(),
-                sequence: layer.into(),
-            }),
+            tag: match body {
+                Body::Recovery(RecoveryBody::MaskPiece(request)) => {
+                    Some(request.compute_tag(self.plan))
+                }
+                _ => layer.map(|layer| SendTag {
+                    group: !self.plan.0.to_prefix(),
+                    sequence: layer.into(),
+                }),
+            },
         };
         let message = self.build_message(body, payload);
         message.send_to(context, PartySet::from_iter([receiver]), delivery);

@@ -104,3 +104,21 @@ fn only_the_late_helper_is_replaced_and_pieces_of_other_helper_sets_are_ignored(
         assert_eq!(completions, [false, false, false, true]);
     });
 }
+
+#[test]
+fn timeout_doubles_and_requests_stay_while_all_helpers_deliver_late() {
+    run_test(2, |table, context| {
+        assert_eq!(request_items(table, context, 4).len(), 8);
+        context.now = context.now + TIMEOUT / 2;
+        let origin = (PartyId(1), select_parties([1, 2]));
+        table.add_piece(context.now, &0, origin, vec![0; MIB].into());
+        context.now = context.now + TIMEOUT / 2;
+        assert_eq!(table.expire_requests(context).len(), 4);
+
+        assert_eq!(request_items(table, context, 1), [3, 4]);
+        context.now = context.now + TIMEOUT;
+        assert!(table.expire_requests(context).is_empty());
+        context.peer_view.punctual_peers = select_parties([1, 2, 3]);
+        assert!(request_items(table, context, 1).is_empty());
+    });
+}
