@@ -428,14 +428,22 @@ impl JobInstance {
     /// Returns the job of this definition whose amounts refer to `as_of`. In a series without an
     /// as-of time, that is the occurrence whose period contains `as_of`.
     pub fn find_by_as_of_time(&self, as_of: Timestamp) -> Option<Self> {
+        // As-of times are printed without their fractions of a second.
+        const SECOND_US: u64 = 1_000_000;
+        let is_whole = self.get_as_of_time().is_some() && as_of.0.is_multiple_of(SECOND_US);
+        let latest = as_of + Duration::from_micros(if is_whole { SECOND_US - 1 } else { 0 });
+        let is_named = |time| (as_of..=latest).contains(&time);
         let mut instance = self.clone();
         let Some(series) = self.get_specification().series else {
-            return (self.get_as_of_time() == Some(as_of)).then_some(instance);
+            return self
+                .get_as_of_time()
+                .is_some_and(is_named)
+                .then_some(instance);
         };
         instance.occurrence = Some(1);
         let first = (instance.get_as_of_time()).unwrap_or(instance.get_period_start());
-        instance.occurrence = Some(series.find_occurrence(as_of - first)?);
-        let is_match = as_of >= first && instance.get_as_of_time().is_none_or(|time| time == as_of);
+        instance.occurrence = Some(series.find_occurrence(latest - first)?);
+        let is_match = latest >= first && instance.get_as_of_time().is_none_or(is_named);
         is_match.then_some(instance)
     }
 

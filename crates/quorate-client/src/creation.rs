@@ -281,9 +281,17 @@ pub(crate) async fn propose_definition<E: Environment>(
     deadline: Timestamp,
 ) -> Result<Option<Signed<Definition>>, ClientError> {
     let creator = client.member;
+    // A restatement is never due before its creation time, which is compared with the banks' windows.
+    let created_at = match specification.get_restatement() {
+        Some(_) => client
+            .compare_clocks(deadline)
+            .await
+            .map(|()| client.get_wall_time())?,
+        None => client.environment.get_wall_time(),
+    };
     let definition = Definition {
         specification,
-        created_at: client.environment.get_wall_time(),
+        created_at,
     };
     definition.validate_fields(&client.roster)?;
     let request =

@@ -186,10 +186,12 @@ pub(crate) async fn read_amendments<E: Environment>(
     should_wait: bool,
     deadline: Timestamp,
 ) -> Result<(PartyId, JobInstance), ClientError> {
-    let Some(amendment_deadline) = instance.get_amendment_deadline() else {
+    let amendment_deadline = instance.get_amendment_deadline();
+    // Only the parties know whether the series has ended before a later occurrence.
+    if amendment_deadline.is_none() && instance.occurrence <= Some(1) {
         return Ok((party, instance));
-    };
-    if !should_wait && client.environment.get_wall_time() < amendment_deadline {
+    }
+    if !should_wait && Some(client.get_wall_time()) < amendment_deadline {
         return read_latest_definition(client, &instance, deadline).await;
     }
     let request = RequestBody::GetOccurrence {
@@ -246,31 +248,39 @@ pub(crate) fn accept_occurrence<E: Environment>(
 /// Returns the job `id` with the definition that it was created with.
 ///
 /// A decided definition is final and signed, so the first answer suffices. The ID of a series is
-/// resolved for the time of the call, plus the timer tolerance if `allows_early_timer`.
+/// resolved for the start of the command or call, plus the timer tolerance if `allows_early_timer`.
 pub(crate) async fn read_schedule<E: Environment>(
     client: &Client<E>,
     id: &JobId,
     allows_early_timer: bool,
     deadline: Timestamp,
 ) -> Result<(PartyId, JobInstance), ClientError> {
-    let mut time = client.environment.get_wall_time();
-    let request = RequestBody::GetDefinition(id.clone());
-    let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
-    loop {
-        if let (party, ResponseBody::Definition(definition)) = exchange.receive_answer().await?
-            && definition.value.specification.id == id.with_occurrence(None)
-            && definition.verify_signature(&client.roster).is_ok()
-        {
-            if allows_early_timer {
-                time = time + definition.value.get_timer_tolerance();
+    let started_at = client.started_at.unwrap_or(client.environment.get_time());
+    let read_definition = async {
+        let request = RequestBody::GetDefinition(id.clone());
+        let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
+        loop {
+            if let (party, ResponseBody::Definition(definition)) = exchange.receive_answer().await?
+                && definition.value.specification.id == id.with_occurrence(None)
+                && definition.verify_signature(&client.roster).is_ok()
+            {
+                return Ok((party, *definition));
             }
-            let instance = JobInstance::resolve_id(*definition, id, time);
-            return Ok((
-                party,
-                instance.ok_or_else(|| Refusal::UnknownJob(id.clone()))?,
-            ));
         }
+    };
+    let (party, definition) = match id.get_occurrence() {
+        Some(_) => read_definition.await?,
+        None => client.read_with_clock(read_definition, deadline).await?,
+    };
+    let mut time = client.to_wall_time(started_at);
+    if allows_early_timer {
+        time = time + definition.value.get_timer_tolerance();
     }
+    let instance = JobInstance::resolve_id(definition, id, time);
+    Ok((
+        party,
+        instance.ok_or_else(|| Refusal::UnknownJob(id.clone()))?,
+    ))
 }
 
 /// Reads `content` from the disk cache. If it is missing, one of the processes that need it downloads it.

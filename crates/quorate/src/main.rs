@@ -3,12 +3,17 @@
 mod commands;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
+use std::time::Instant;
 
 use clap::Parser;
 use quorate_math::allocator::Allocator;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
+
+/// When the command started.
+static STARTED_AT: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Secure multiparty computation that keeps running when parties are slow, cut off or gone
 #[derive(Parser)]
@@ -22,6 +27,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    LazyLock::force(&STARTED_AT);
     let command = Arguments::parse().command;
     let outcome = quorate_node::disable_core_dumps().map_err(anyhow::Error::from);
     let exit_code = match outcome.and_then(|()| command.run_command()) {

@@ -32,6 +32,18 @@ impl<E: Environment> Client<E> {
         Timestamp((self.environment.get_wall_time().0).saturating_add_signed(offset_us))
     }
 
+    /// Returns the client of a command that started `elapsed` ago. It resolves the ID of a series by
+    /// that time, instead of by the time of each call.
+    pub fn with_elapsed_time(mut self, elapsed: Duration) -> Self {
+        self.started_at = Some(subtract_duration(self.environment.get_time(), elapsed));
+        self
+    }
+
+    /// Returns the wall time at the earlier monotonic `time`.
+    pub(crate) fn to_wall_time(&self, time: Timestamp) -> Timestamp {
+        subtract_duration(self.get_wall_time(), self.environment.get_time() - time)
+    }
+
     /// Compares the host's clock with the parties' during `read`.
     pub(crate) async fn read_with_clock<T>(
         &self,
@@ -79,4 +91,8 @@ impl<E: Environment> Client<E> {
         (self.clock_offset.0).store(offsets_us[offsets_us.len() / 2], Ordering::Relaxed);
         Ok(())
     }
+}
+
+fn subtract_duration(time: Timestamp, duration: Duration) -> Timestamp {
+    Timestamp::default() + (time - (Timestamp::default() + duration))
 }

@@ -40,6 +40,8 @@ pub struct Client<E> {
     pub(crate) upload_seeds: UploadSeeds,
     pub(crate) progress: Progress,
     clock_offset: ClockOffset,
+    /// See [`Self::with_elapsed_time`]. It is a monotonic time.
+    pub(crate) started_at: Option<Timestamp>,
 }
 
 impl<E: Environment> Client<E> {
@@ -61,6 +63,7 @@ impl<E: Environment> Client<E> {
             upload_seeds: UploadSeeds::default(),
             progress: Progress::default(),
             clock_offset: ClockOffset::default(),
+            started_at: None,
         })
     }
 

@@ -52,6 +52,9 @@ pub(super) fn create_job(
         return Err(Refusal::BankAsCreator);
     }
     directory.check_not_deleted(id)?;
+    if directory.has_series_ended(id) {
+        return Err(Refusal::SeriesEnded(id.clone()));
+    }
     if let Some(decided) = directory.get_definition(id) {
         return Ok(Some(ResponseBody::Definition(Box::new(decided))));
     }

@@ -35,11 +35,9 @@ pub(super) fn read_definition(directory: &Directory, id: &JobId) -> Outcome {
 
 pub(super) fn read_occurrence(directory: &Directory, id: &JobId, requires_final: bool) -> Outcome {
     read_definition(directory, id)?;
-    // No amendment follows the end of a series.
-    let has_ended = directory.find_job(id).is_err();
-    let found = directory.find_instance(id).filter(|&(_, is_final)| {
-        is_final || has_ended || (!requires_final && directory.is_synced())
-    });
+    directory.find_job(id)?;
+    let found = (directory.find_instance(id))
+        .filter(|&(_, is_final)| is_final || (!requires_final && directory.is_synced()));
     Ok(found.map(|(instance, _)| ResponseBody::Definition(Box::new(instance.definition))))
 }
 

@@ -80,7 +80,7 @@ fn run_with_client<T>(
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
-        let client = connect()?;
+        let client = connect()?.with_elapsed_time(crate::STARTED_AT.elapsed());
         let result = operation(&client, client.compute_deadline(timeout)).await;
         client.close().await;
         result

@@ -1,7 +1,10 @@
 //! Amendments, skipped IDs and restatements, through the command line and the HTTP API.
 
+use std::io::Write;
+use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
+use crate::command::build_command;
 use crate::harness::{RISK_DESK, TestCluster, to_party};
 use crate::http_server::TestServer;
 
@@ -150,4 +153,34 @@ fn a_bank_skips_unlisted_ids_and_restates_its_input() {
     )
     .expect_success();
     assert_eq!(get_total("second"), "23.00");
+}
+
+#[test]
+fn a_file_that_arrives_after_its_period_does_not_go_to_the_next_occurrence() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    cluster.write_file("list.csv", &build_list(1));
+    let creation = "job create frequent --counterparties list.csv --every 2s";
+    cluster.run_as(RISK_DESK, creation).expect_success();
+    let directory = cluster.get_working_directory();
+    let pipe_path = directory.join("export.csv");
+    assert!(
+        Command::new("mkfifo")
+            .arg(&pipe_path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let config = cluster.get_client_config_path(to_party(1));
+    let process = build_command(directory, "input submit frequent export.csv --config")
+        .arg(config)
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    // The pipe opens once the command has started, so its occurrence closes within the sleep.
+    let mut pipe = std::fs::File::create(pipe_path).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    pipe.write_all(build_input(1, 5).as_bytes()).unwrap();
+    drop(pipe);
+    let stderr = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();
+    assert!(stderr.contains("is closed"), "{stderr}");
 }

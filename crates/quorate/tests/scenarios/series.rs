@@ -2,6 +2,7 @@
 
 mod carry;
 mod clocks;
+mod ending;
 
 use std::time::Duration;
 
@@ -182,7 +183,8 @@ async fn cancelling_an_occurrence_skips_it_and_cancelling_the_series_ends_it() {
             .unwrap();
     }
     assert_eq!(cluster.wait_for_total(&second).await, 4);
-    let fourth = wait_for_occurrence(&cluster, &series, 4).await;
+    let fourth = series.with_occurrence(4).unwrap();
+    sleep_until(&cluster, fourth.instance.get_opening_time()).await;
     assert_eq!(
         get_refusal(cluster.submit_input(&fourth, 0, 1).await),
         Refusal::UnknownJob(fourth.get_id())
@@ -300,6 +302,44 @@ async fn a_series_opens_at_its_start_time_and_an_as_of_time_selects_the_occurren
             occurrence.map_err(|error| error.get_exit_status()),
             expected
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_as_of_time_with_a_fraction_is_matched_by_its_printed_form() {
+    let cluster = Cluster::start_default().await;
+    let as_of = Timestamp(1_700_000_000_250_000);
+    let series = JobParameters {
+        as_of: Some(as_of),
+        ..build_aligned_parameters(PERIOD)
+    };
+    let single = JobParameters {
+        as_of: Some(as_of),
+        ..build_parameters("single")
+    };
+    for (parameters, last_occurrence) in [(series, Some(2)), (single, None)] {
+        let first = cluster
+            .create_job(&parameters)
+            .await
+            .unwrap()
+            .instance
+            .occurrence;
+        let last_as_of = as_of + PERIOD * u32::from(last_occurrence.is_some());
+        for (text, expected) in [
+            (format_time(as_of), Some(first)),
+            (format_time(as_of).replace('Z', ".25Z"), Some(first)),
+            (format_time(last_as_of), Some(last_occurrence)),
+            (format_time(as_of).replace('Z', ".5Z"), None),
+            (format_time(as_of + Duration::from_secs(1)), None),
+        ] {
+            let job =
+                cluster.banks[0].get_job_as_of(&parameters.id, Some(&text), cluster.get_deadline());
+            assert_eq!(
+                job.await.ok().map(|job| job.instance.occurrence),
+                expected,
+                "{text}"
+            );
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_api::plan::JobFailure;
-use quorate_client::{Client, ClientError, Environment, Policy};
+use quorate_client::{Client, ClientError, Environment, Policy, RestatementOptions};
 use quorate_types::ids::PartySet;
 use quorate_types::time::Timestamp;
 
@@ -162,4 +162,36 @@ async fn a_slow_clock_does_not_get_a_correction_into_elapsed_windows() {
         );
         cluster.stop_parties(0..4);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_plain_id_names_the_occurrence_of_the_parties_time() {
+    let cluster = &Cluster::start_default().await;
+    let id = create_series(cluster, PERIOD)
+        .await
+        .get_id()
+        .with_occurrence(None);
+    sleep_seconds(PERIOD.as_secs() + 1).await;
+    for skew_seconds in [-60, 3600] {
+        let client = build_client(cluster, 0, skew_seconds);
+        let job = client.get_job(&id, cluster.get_deadline()).await.unwrap();
+        assert_eq!(job.instance.occurrence, Some(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_clock_of_the_creator_closes_no_window() {
+    let cluster = &start_with_restatable_occurrence().await;
+    let options = RestatementOptions {
+        new_id: "fix".parse().unwrap(),
+        bank: "bank-01".to_owned(),
+        deadline: None,
+    };
+    let (desk, source) = (build_client(cluster, 4, 60), "hourly@1".parse().unwrap());
+    let job = desk
+        .restate_occurrence(&source, options, cluster.get_deadline())
+        .await;
+    let job = job.unwrap().with_restatement_consent(true);
+    cluster.submit_input(&job, 0, 9).await.unwrap();
+    assert_eq!(cluster.wait_for_total(&job).await, 12);
 }
