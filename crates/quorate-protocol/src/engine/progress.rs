@@ -55,6 +55,8 @@ pub struct Progress {
     pub stored: Option<Position>,
     /// Whether `stored` is a result that the party knows to be durable at 2t+1 parties.
     pub is_result_committed: bool,
+    /// Whether a recipient waits for the party's share of the result.
+    pub is_awaited: bool,
     /// Whether the party is in the job's committee.
     pub is_member: bool,
     /// How often the party took over the job's state from a checkpoint.

@@ -81,16 +81,35 @@ impl Scheduler {
         self.advance_preparation(context, plan);
     }
 
-    /// Runs the timers of the active jobs, in their order, so that earlier jobs catch up first.
+    /// Runs the timers of the active jobs, in their order, so that earlier jobs catch up first. The
+    /// repairs that no recipient waits for follow from the newest to the oldest, and only one of them
+    /// requests data while another job is running.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
-        let mut is_first = true;
+        let (mut is_first, mut is_link_needed) = (true, false);
+        let mut repairs = Vec::new();
         context.engine.memory.reset_buffered_bytes();
         for plan in self.list_active_plans() {
+            let Some(job) = self.jobs.get_mut(&plan) else {
+                continue;
+            };
+            if job.is_background_repair(context) {
+                repairs.push(plan);
+                continue;
+            }
+            let is_repair = job.state.is_repair(context);
+            job.handle_tick(context, is_first && !is_repair);
+            is_first &= !job.state.is_running() || is_repair;
+            let is_obtainable = !is_repair || job.is_superseded(context);
+            is_link_needed |= job.state.is_running() && !job.state.is_background() && is_obtainable;
+            (context.engine.memory).add_buffered_bytes(job.get_buffered_bytes());
+            self.advance_preparation(context, plan);
+        }
+        for plan in repairs.into_iter().rev() {
             if let Some(job) = self.jobs.get_mut(&plan) {
-                job.handle_tick(context, is_first);
-                is_first &= !job.state.is_running();
-                (context.engine.memory).add_buffered_bytes(job.get_buffered_bytes());
-                self.advance_preparation(context, plan);
+                job.handle_tick(context, false);
+                if is_link_needed && job.is_superseded(context) {
+                    break;
+                }
             }
         }
         self.update_admission(context);

@@ -6,6 +6,7 @@ use quorate_types::ids::PlanDigest;
 
 use super::job::{JobState, Summary, get_summary_key};
 use super::{Engine, RunState, RunStatus, list_snapshot_names};
+use crate::context::Context;
 use crate::storage::{BlobName, StoredState};
 
 /// The names of the snapshots whose jobs are not started, each with the summary of a committed result.
@@ -26,6 +27,11 @@ impl Engine {
             None => (names.find_map(|name| self.stored_jobs.0.get(&name)))
                 .map_or(Some(false), |job| job.has_result),
         }
+    }
+
+    /// Records that the job of `plan` is archived. It then only fetches and serves its result.
+    pub(crate) fn mark_archived(&mut self, context: &mut Context, plan: PlanDigest) {
+        self.update_job(context, plan, |job, _| job.state.is_archived = true);
     }
 
     /// Returns whether the snapshots of `plan` are being read.

@@ -250,15 +250,16 @@ impl ArchiveRepair {
         }
         // A repair renews its job, so one that lacks its result and is unused cannot get it now.
         let is_idle = |job: &Job| {
-            job.has_ended()
-                && get_plan_digest(job).is_some_and(|plan| {
-                    engine.is_job_idle(context, plan) || engine.has_result(plan) == Some(false)
-                })
+            get_plan_digest(job).is_some_and(|plan| match engine.get_status(context, plan) {
+                Some(_) if engine.has_result(plan) == Some(false) => true,
+                _ => job.has_ended() && engine.is_job_idle(context, plan),
+            })
         };
         let is_unused = |&(id, used_at): &(&JobId, Timestamp)| {
             context.now - used_at >= ARCHIVE_FETCH_TIMEOUT
                 || (context.now - used_at >= ARCHIVE_IDLE_TIMEOUT
-                    && directory.get_job(id).is_some_and(is_idle)
+                    && (directory.get_job(id))
+                        .is_some_and(|job| job.get_report_set().is_some() || is_idle(job))
                     && directory.iter_reports(id).all(is_idle))
         };
         let unused = directory.iter_loaded_jobs().filter(is_unused);

@@ -83,6 +83,7 @@ impl Runs {
                 self.result_check.add_plan(plan.digest);
                 pass_decisions(context, directory, engine, job);
                 if directory.get_archive().contains_job(id) {
+                    engine.mark_archived(context, plan.digest);
                     engine.handle_outcome(context, plan.digest, &encode_value(&Outcome::Finished));
                 }
                 // The result may be on disk already, or have arrived before the plan's decision.

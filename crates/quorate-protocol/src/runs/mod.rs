@@ -119,6 +119,13 @@ impl Runs {
         was_closing: bool,
     ) {
         self.activate_job(context, resources, id);
+        let archive = resources.directory.get_archive();
+        // The entry can arrive after the engine has started the job.
+        if let Some(entry) = archive.get_entry(id).filter(|_| id.get_report().is_none()) {
+            for plan in entry.list_results() {
+                resources.engine.mark_archived(context, plan);
+            }
+        }
         resources.directory.advance_set(context.now, id);
         self.repair_order.update_job(resources, id);
         if was_closing && id.get_report().is_none() {
@@ -321,6 +328,7 @@ impl Runs {
     /// Returns the number of jobs that are collecting inputs or running.
     pub(crate) fn count_active_jobs(&self, directory: &Directory) -> usize {
         let is_active = |id: &&JobId| match self.get_started_decision(id) {
+            _ if directory.get_archive().contains_job(id) => false,
             Some(plan) => !self.backlog.contains_job(plan.get_digest()),
             None => directory.get_job(id).and_then(Job::get_plan).is_none(),
         };

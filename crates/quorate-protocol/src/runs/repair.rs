@@ -60,7 +60,9 @@ impl RepairOrder {
         }
         let job = resources.directory.get_job(id);
         job.inspect(|job| resources.inputs.handle_job_changed(job));
-        let Some(job) = job.filter(|job| !job.has_ended()) else {
+        // An archived job has no inputs, and the archive repair counts its results.
+        let is_archived = resources.directory.get_archive().contains_job(id);
+        let Some(job) = job.filter(|job| !job.has_ended() && !is_archived) else {
             self.jobs.remove(id);
             return;
         };

@@ -1,5 +1,7 @@
 //! A party repairs whatever it must keep, and counts it as missing until it has it.
 
+mod old_results;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ pub async fn wait_until_complete(cluster: &Cluster) {
         if status.parties.iter().all(is_complete) {
             return;
         }
+        let now = cluster.desk.compute_deadline(Duration::from_secs(1));
+        assert!(now < deadline, "{status:?}");
     }
 }
 
@@ -201,6 +205,10 @@ async fn a_lost_result_gives_an_error_and_occupies_no_party_until_a_backup_resto
         wait_until_complete(cluster).await;
         let error = cluster.wait_for_result(&job).await.unwrap_err().to_string();
         assert!(error.contains("its result is lost"), "{error}");
+        sleep_seconds(5).await;
+        for party in (cluster.lock_world().nodes.iter()).flat_map(|node| &node.party) {
+            assert_eq!(party.get_statistics().engine.budgeted_bytes, 0);
+        }
         run_job(cluster, "new").await;
 
         cluster.lock_world().nodes[3].blobs.extend(backup);

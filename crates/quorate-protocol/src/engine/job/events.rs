@@ -211,6 +211,7 @@ impl Job {
     pub(crate) fn update_members(&mut self, context: &mut JobContext, is_first: bool) {
         let target = self.mode.find_target(context, &self.state);
         if target.is_none_or(|target| !target.is_result)
+            && !self.state.is_archived
             && let (job, Some(run), _, committee) = self.state.borrow_components(context)
         {
             let layers = run.openings.get_layers();
@@ -249,6 +250,7 @@ impl Job {
         self.mode.supply_masks(context, &mut self.state)?;
         self.apply_grant(context);
         if self.state.committee.is_member()
+            && !self.state.is_archived
             && self.mode.may_execute(context, &self.state)
             && let (job, Some(run), ..) = self.state.borrow_components(context)
         {

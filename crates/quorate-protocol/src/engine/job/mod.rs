@@ -87,6 +87,11 @@ impl Job {
             && !self.is_superseded(context)
     }
 
+    /// Returns whether the job only repairs a result for which no recipient waits.
+    pub(crate) fn is_background_repair(&self, context: &Context) -> bool {
+        self.state.is_repair(context) && !self.state.commit.is_awaited()
+    }
+
     /// Returns whether the job needs `layer` now or next. Faster members send the next layer before
     /// this party has opened the current one.
     pub(crate) fn is_waiting_for(&self, layer: u32) -> bool {
@@ -141,7 +146,8 @@ impl Job {
             is_evaluating: run.executor.is_evaluating(),
         };
         let is_skipped = !demand.is_evaluating && self.is_superseded(context);
-        (state.committee.is_member() && !is_waiting && !is_skipped).then_some(demand)
+        (state.committee.is_member() && !is_waiting && !is_skipped && !state.is_archived)
+            .then_some(demand)
     }
 
     /// Admits or preempts the job.
@@ -163,7 +169,9 @@ impl Job {
         let (state, base) = (&self.state, self.state.phase.get_run()?.executor.get_base());
         let is_shuffled = |base: &Snapshot| base.position.layer > 0 && !base.needs_dealers;
         let is_certified = (state.commit.get_cache()).is_some_and(|own| is_shuffled(&own.snapshot));
-        let is_reader = state.assignment.needs_dealers && !state.assignment.is_preparation();
+        let is_reader = state.assignment.needs_dealers
+            && !state.assignment.is_preparation()
+            && !state.is_repair(context);
         (is_reader && !(is_shuffled(base) && is_certified)).then(|| AttemptState {
             attempt: state.attempt.0,
             preparation: base.preparation,
@@ -193,7 +201,7 @@ impl Job {
     }
 
     /// Returns whether a snapshot of the peers replaces this party's own work.
-    fn is_superseded(&self, context: &Context) -> bool {
+    pub(crate) fn is_superseded(&self, context: &Context) -> bool {
         self.mode.find_target(context, &self.state).is_some()
     }
 }

@@ -95,6 +95,19 @@ impl PeerReports {
             .fold(own.layer, u32::max)
     }
 
+    /// Returns whether t+1 of `peers` report a committed result.
+    pub(crate) fn is_result_committed(&self, peers: PartySet) -> bool {
+        self.find_peers(peers, |peer| peer.is_result_committed)
+            .len()
+            > self.parameters.threshold
+    }
+
+    /// Returns whether a recipient waits for a peer that lacks the result.
+    pub(crate) fn is_result_awaited(&self) -> bool {
+        (self.reports.iter().filter_map(|report| report.progress))
+            .any(|peer| peer.is_awaited && peer.get_result().is_none())
+    }
+
     /// Returns whether `peer` reports that the last attempt has failed.
     pub(crate) fn is_exhausted(&self, peer: &Progress) -> bool {
         let last_retry = self.numbering.get_last_retry();

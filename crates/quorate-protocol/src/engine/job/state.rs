@@ -1,6 +1,7 @@
 //! The components of one job, and the queries that span several of them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_circuit::Phase;
 use quorate_types::ids::{PartySet, PlanDigest};
@@ -24,6 +25,9 @@ use crate::evaluation::PreparedMasks;
 /// In the job order, a stage of this size counts as much as one layer. A large stage therefore
 /// yields to smaller ones, but only to those that are due a bounded time after it.
 const RANK_BYTES_PER_LAYER: u64 = 1 << 20;
+
+/// A party that starts a job later than this after its due time has prepared nothing for it.
+const OLD_JOB_AGE: Duration = Duration::from_secs(10);
 
 /// Where the computation of a job stands at this party.
 pub(crate) enum RunPhase {
@@ -52,6 +56,10 @@ pub(crate) struct JobState {
     pub is_admitted: bool,
     /// Whether a task verifies a peer's snapshot, so that no further copy is needed.
     pub is_verifying_snapshot: bool,
+    /// Whether the job has lost its inputs to the archive, so that its result can only be fetched.
+    pub is_archived: bool,
+    /// Whether the job was due long before this party started it.
+    is_old: bool,
     /// The latest usable preparation of the job.
     pub grant: Option<PreparationGrant>,
     /// For a preparation, the due job that waits for it.
@@ -116,6 +124,8 @@ impl JobState {
             outcome: OutcomeAgreement::default(),
             is_admitted: false,
             is_verifying_snapshot: false,
+            is_archived: false,
+            is_old: context.get_wall_time() - assignment.due_at > OLD_JOB_AGE,
             grant: None,
             dependent: None,
             rank_per_layer: layer_rank_us * u64::from(mode.interleaves_jobs),
@@ -166,7 +176,10 @@ impl JobState {
         Channel {
             plan: self.assignment.plan,
             attempt: self.attempt,
-            first_rank: self.assignment.due_at.0.saturating_add(size_rank),
+            first_rank: match self.is_spare_copy() {
+                true => u64::MAX,
+                false => self.assignment.due_at.0.saturating_add(size_rank),
+            },
             rank_per_layer: self.rank_per_layer,
             base_layer: run.map_or(0, |run| run.executor.get_base_layer()),
             next_layer: run.map_or(0, Run::get_opened_count),
@@ -186,6 +199,7 @@ impl JobState {
             certified,
             stored: self.commit.get_stored(),
             is_result_committed: self.commit.is_result_committed(),
+            is_awaited: self.commit.is_awaited(),
             is_member: self.committee.is_member(),
             handoff_count: self.committee.get_own_handoff_count(),
             retained: self.commit.get_retained(),
@@ -210,6 +224,24 @@ impl JobState {
 
     pub(crate) fn has_failed(&self) -> bool {
         matches!(self.phase, RunPhase::Failed(_))
+    }
+
+    /// Returns whether the job is old or archived, and only has to fetch its committed result.
+    pub(crate) fn is_repair(&self, context: &Context) -> bool {
+        self.is_running() && (self.is_archived || (self.is_old && self.has_result_holders(context)))
+    }
+
+    /// Returns whether t+1 responsive peers report a committed result.
+    pub(crate) fn has_result_holders(&self, context: &Context) -> bool {
+        self.reports.is_result_committed(context.responsive_peers)
+    }
+
+    /// Returns whether the job only serves or checks a committed result, and no recipient waits for
+    /// it at any party.
+    fn is_spare_copy(&self) -> bool {
+        (self.is_archived || self.commit.is_result_committed())
+            && !self.commit.is_awaited()
+            && !self.reports.is_result_awaited()
     }
 
     /// Returns whether this is a preparation that no due job waits for.

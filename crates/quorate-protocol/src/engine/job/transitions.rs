@@ -43,6 +43,8 @@ impl Job {
     pub(crate) fn apply_transition(&mut self, context: &mut JobContext, transition: Transition) {
         match transition {
             Transition::Adopt(source, snapshot) => self.adopt_snapshot(context, source, *snapshot),
+            // No attempt can compute the result without the inputs.
+            _ if self.state.is_archived => {}
             Transition::Follow(attempt) if attempt <= self.state.attempt => {}
             Transition::Follow(attempt) => {
                 self.start_attempt(context, attempt, AttemptError::StoppedByPeer)

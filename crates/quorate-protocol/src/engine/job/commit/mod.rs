@@ -143,9 +143,14 @@ impl Commit {
         (has_result || is_known).then_some(has_result)
     }
 
+    /// Returns whether a recipient waits for the result.
+    pub(crate) fn is_awaited(&self) -> bool {
+        !self.waiting_releases.is_empty()
+    }
+
     /// Returns whether a peer or a recipient waits for the snapshot.
     pub(crate) fn is_requested(&self) -> bool {
-        !self.waiting_peers.is_empty() || !self.waiting_releases.is_empty()
+        !self.waiting_peers.is_empty() || self.is_awaited()
     }
 
     /// Returns whether the result is committed and no longer in use.

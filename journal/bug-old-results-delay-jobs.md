@@ -1,0 +1,20 @@
+# The repair of old results delayed new jobs and requested results
+
+**Found by** a model testing series, and a model testing the operator's tools.
+
+**Symptom.** A party returned after missing 192 reports and was ready. When the quorum then needed it, a job of 1 s took 110 s.
+With dealt randomness the same happened with memory to spare. A result that a recipient requested arrived last.
+
+**Cause.** A job whose result was only being fetched was an ordinary running job with an old due time. It therefore took the
+preparation budget first, filled the request windows first, and its data left the peers' queues first.
+
+**Fix.** An archived job never computes, joins a committee, changes its attempt or takes memory. Neither does a job that was over
+10 s old at its start take a preparation, once t+1 peers report its committed result. Such repairs run after all other jobs, newest
+first, and only one requests data while another job runs. A peer serves a committed result at the lowest priority unless a recipient
+waits for it, which each party now reports. A requested result counts as a running job.
+
+**Not chosen.** The repair traffic class has 5% of a busy link. Its requests would time out, and shrink the windows that running jobs share.
+
+**Tests.** `completeness::old_results` in the scenarios.
+
+**Cost.** One more flag in the progress message. While jobs run without a pause, old results arrive one at a time.
