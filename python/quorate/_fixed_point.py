@@ -71,7 +71,7 @@ def _convert_array(name: str, values: Any) -> npt.NDArray[Any]:
         return _convert_array(name, [values[label] for label in values.columns]).T
     if isinstance(values, Sequence) and not isinstance(values, str | bytes):
         items = [
-            item if type(item) in (int, float, Decimal) else _convert_array(name, item)[()]
+            item if type(item) in (bool, int, float, Decimal) else _convert_array(name, item)[()]
             for item in values
         ]
         try:

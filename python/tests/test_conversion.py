@@ -87,6 +87,12 @@ def test_a_program_takes_the_shortest_decimal_of_any_float(values):
     assert evaluate_expression(lambda x: x * np.float32(0.1), 10, ()) == 1
 
 
+def test_a_list_may_mix_the_types_of_its_numbers():
+    values = [Decimal("1.5"), np.int8(3), True, np.float32(0.1)]
+    expected = [Decimal("1.5"), 3, 1, Decimal("0.1")]
+    assert evaluate_expression(lambda x: x, values, 4, decimal_places=1) == expected
+
+
 def test_a_program_never_takes_a_masked_or_rounded_value():
     rows = [np.ma.masked_equal([5, 999], 999), np.array([7, 8])]
     with pytest.raises(InvalidInputError, match="is masked"):
