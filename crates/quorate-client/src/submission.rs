@@ -193,7 +193,8 @@ async fn upload_bundle<'a, E: Environment>(
 
 fn start_upload<'a, E: Environment>(client: &'a Client<E>, input: &StoredInput) -> Upload<'a, E> {
     let (bundle, payloads) = (input.bundle.clone(), input.payloads.clone());
-    Upload::new(client, &input.job, input.bank, bundle, payloads)
+    let (bank, amounts_tag) = (input.bank, input.amounts_tag);
+    Upload::new(client, &input.job, bank, bundle, amounts_tag, payloads)
 }
 
 pub(crate) async fn commit_input<E: Environment>(

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_BUNDLE_BYTES;
 use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
@@ -17,13 +18,13 @@ use quorate_api::transfer::{
     BundleData, Output, Sender, StorageOutcome, Strategy, TransferId, TransferRange, TransferStatus,
 };
 use quorate_types::identity::Signature;
-use quorate_types::ids::{JobDigest, PartyId, PartySet};
+use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 use crate::environment::{Channel, ChannelEvent, Environment};
 use crate::error::ClientError;
-use crate::exchange::{OWN_PARTY_TIMEOUT, find_common_refusal};
+use crate::exchange::{Exchange, OWN_PARTY_TIMEOUT, estimate_transfer_time, find_common_refusal};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The period at which parties that have not answered are asked again.
@@ -41,6 +42,10 @@ const DEALT_STALL_TIMEOUT_PER_PARTY: Duration = Duration::from_millis(300);
 const MAX_RETURN_COUNT: usize = 3;
 /// The own party is not asked to hold more explicit shares than this in memory.
 const MAX_DELEGATED_SHARE_BYTES: u64 = 32 << 20;
+/// The pause before another attempt doubles from [`QUERY_INTERVAL`] up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
+/// The period at which the slot of a job that may have closed is read.
+const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The party that admits the upload, and that forwards it if the client does not send it itself.
 struct Gateway {
@@ -66,7 +71,10 @@ pub(crate) struct Upload<'a, E: Environment> {
     channel: E::Channel,
     id: TransferId,
     job: JobDigest,
+    job_deadline: Timestamp,
     bundle: BundleId,
+    /// What the bank's slot shows if this bundle is its input.
+    amounts_tag: Digest,
     /// One for all parties, or one for each.
     payloads: Vec<Bytes>,
     /// The parties that have answered since `sender` was created, nearest first.
@@ -76,6 +84,10 @@ pub(crate) struct Upload<'a, E: Environment> {
     /// The party that `sender` delegates to, with the size of its payload.
     delegation: Option<(PartyId, u64)>,
     delegation_count: usize,
+    /// The number of attempts that have ended with too few receipts.
+    retry_count: u32,
+    /// When this attempt last got a receipt or a confirmation of further bytes.
+    progressed_at: Timestamp,
     /// Whether the own party may still forward the bundle, after a freeze.
     is_own_party_silent: bool,
     phase: Phase,
@@ -91,6 +103,7 @@ impl<'a, E: Environment> Upload<'a, E> {
         job: &JobInstance,
         bank: PartyId,
         bundle: BundleId,
+        amounts_tag: Digest,
         payloads: Vec<Bytes>,
     ) -> Self {
         let mut upload = Self {
@@ -102,13 +115,17 @@ impl<'a, E: Environment> Upload<'a, E> {
                 job: job.get_id(),
             },
             job: job.compute_digest(),
+            job_deadline: job.get_deadline(),
             bundle,
+            amounts_tag,
             payloads,
             responders: Vec::new(),
             next_query_at: Timestamp::default(),
             sender: Sender::new(Strategy::Direct),
             delegation: None,
             delegation_count: 0,
+            retry_count: 0,
+            progressed_at: Timestamp::default(),
             is_own_party_silent: false,
             phase: Phase::Selecting,
             max_received_bytes: BTreeMap::new(),
@@ -122,14 +139,45 @@ impl<'a, E: Environment> Upload<'a, E> {
         upload
     }
 
-    /// Returns 2t+1 storage receipts.
+    /// Returns 2t+1 storage receipts. After an error, nothing more is sent.
     pub(crate) async fn collect_receipts(
         &mut self,
         deadline: Timestamp,
     ) -> Result<Signatures, ClientError> {
         let quorum_size = self.client.get_quorum_size();
+        let mut outcome = self.advance_until(deadline, Self::may_job_be_closed).await;
+        if outcome.is_ok() && self.receipts.len() < quorum_size {
+            let (client, job, tag) = (self.client, self.id.job.clone(), self.amounts_tag);
+            outcome = tokio::select! {
+                biased;
+                outcome = self.advance_until(deadline, |_| false) => outcome,
+                () = wait_until_excluded(client, &job, tag) => Err(Refusal::JobClosed(job).into()),
+            };
+        }
+        if let Err(error) = outcome {
+            (self.channel).cancel_uploads(self.client.roster.get_parties());
+            self.phase = Phase::Selecting;
+            return Err(error);
+        }
+        self.client.progress.report_fraction(1.0);
+        let receipts = self.receipts.clone().into_iter();
+        Ok(Signatures(receipts.take(quorum_size).collect()))
+    }
+
+    fn may_job_be_closed(&self) -> bool {
+        self.client.get_wall_time() >= self.job_deadline
+            || (self.refusals.values()).any(|refusal| matches!(refusal, Refusal::JobClosed(_)))
+    }
+
+    /// Runs the upload until it has 2t+1 receipts, or until `should_stop` holds.
+    async fn advance_until(
+        &mut self,
+        deadline: Timestamp,
+        should_stop: impl Fn(&Self) -> bool,
+    ) -> Result<(), ClientError> {
+        let quorum_size = self.client.get_quorum_size();
         let spare_count = self.client.roster.get_parties().len() - quorum_size;
-        while self.receipts.len() < quorum_size {
+        while self.receipts.len() < quorum_size && !should_stop(self) {
             match find_common_refusal(&self.refusals) {
                 Some(refusal @ Refusal::DeletedJob(_)) => return Err(refusal.into()),
                 Some(refusal) if self.refusals.len() > spare_count => return Err(refusal.into()),
@@ -143,9 +191,7 @@ impl<'a, E: Environment> Upload<'a, E> {
                 _ => self.advance_upload().await,
             }
         }
-        self.client.progress.report_fraction(1.0);
-        let receipts = self.receipts.clone().into_iter();
-        Ok(Signatures(receipts.take(quorum_size).collect()))
+        Ok(())
     }
 
     /// Serves the slower parties until the future is dropped.
@@ -249,16 +295,57 @@ impl<'a, E: Environment> Upload<'a, E> {
                     && now - started_at > QUERY_INTERVAL
                     && self.get_total_bytes() <= MAX_BUNDLE_BYTES =>
             {
-                self.delegation_count += 1;
-                self.start_attempt(Some(
-                    self.responders[self.delegation_count % self.responders.len()],
-                ));
+                self.delegate_to_next_responder()
+            }
+            &Phase::Sending(started_at) if self.is_stalled(now, started_at) => {
+                self.retry_count += 1;
+                // A forwarder may reach the parties that the client does not.
+                if (1..self.client.roster.get_parties().len()).contains(&self.responders.len())
+                    && self.get_total_bytes() <= MAX_BUNDLE_BYTES
+                {
+                    self.delegate_to_next_responder();
+                } else {
+                    self.start_attempt(None);
+                }
             }
             Phase::Selecting if now >= self.next_query_at && !self.responders.is_empty() => {
                 self.phase = Phase::Sending(now);
             }
             _ => {}
         }
+    }
+
+    fn delegate_to_next_responder(&mut self) {
+        self.delegation_count += 1;
+        let party = self.responders[self.delegation_count % self.responders.len()];
+        self.start_attempt(Some(party));
+    }
+
+    /// Returns whether the attempt that has been sending since `started_at` needs a party that has
+    /// refused it, or one that the client does not reach. An attempt asks each party only once.
+    fn is_stalled(&self, now: Timestamp, started_at: Timestamp) -> bool {
+        let quorum_size = self.client.get_quorum_size();
+        let responders = PartySet::from_iter(self.responders.iter().copied());
+        let refusing_parties = PartySet::from_iter(self.refusals.keys().copied());
+        let timeout = if self.receipts.len() >= quorum_size {
+            return false;
+        } else if (responders - refusing_parties).len() < quorum_size {
+            if refusing_parties.is_empty() {
+                return false;
+            }
+            Duration::ZERO
+        } else if responders != self.client.roster.get_parties() || !refusing_parties.is_empty() {
+            // A responder that has the bundle but returns no outcome may have a hung disk.
+            STALL_TIMEOUT
+        } else {
+            return false;
+        };
+        let retry_delay = QUERY_INTERVAL.saturating_mul(2u32.saturating_pow(self.retry_count));
+        now - started_at.max(self.progressed_at)
+            > timeout
+                + retry_delay.min(MAX_RETRY_DELAY)
+                + DEALT_STALL_TIMEOUT_PER_PARTY * (self.payloads.len() as u32 - 1)
+                + estimate_transfer_time(self.get_total_bytes())
     }
 
     fn leave_gateway(&mut self, now: Timestamp) {
@@ -328,10 +415,14 @@ impl<'a, E: Environment> Upload<'a, E> {
         if !self.responders.contains(&party) {
             self.responders.push(party);
         }
+        let previous_totals = (self.receipts.len(), self.sender.get_confirmed_bytes());
         status
             .outcomes
             .retain(|(party, outcome)| self.record_outcome(*party, outcome));
         self.sender.handle_status(now, party, &self.id, &status);
+        if (self.receipts.len(), self.sender.get_confirmed_bytes()) != previous_totals {
+            self.progressed_at = now;
+        }
         let max_bytes = self.max_received_bytes.entry(party).or_default();
         let mut is_active = status.received_bytes > *max_bytes;
         *max_bytes = status.received_bytes.max(*max_bytes);
@@ -345,7 +436,7 @@ impl<'a, E: Environment> Upload<'a, E> {
                 gateway.silent_at = self.client.compute_fallback_deadline(SILENCE_TIMEOUT)
                     + queue_time.min(STALL_TIMEOUT);
                 if status.activity_bytes > gateway.activity_bytes {
-                    is_active |= gateway.activity_bytes > 0;
+                    is_active |= gateway.activity_bytes > 0 && self.retry_count == 0;
                     (gateway.activity_bytes, gateway.active_at) = (status.activity_bytes, now);
                 }
                 match (self.delegation, status.is_admitted) {
@@ -397,5 +488,25 @@ impl<'a, E: Environment> Upload<'a, E> {
 
     fn get_time(&self) -> Timestamp {
         self.client.environment.get_time()
+    }
+}
+
+/// Returns once the bank's slot in `job` is closed without the input that has `amounts_tag`.
+async fn wait_until_excluded<E: Environment>(client: &Client<E>, job: &JobId, amounts_tag: Digest) {
+    loop {
+        let deadline = client.compute_deadline(MAX_RETRY_DELAY);
+        let request = RequestBody::GetSlot(job.clone());
+        let mut exchange =
+            Exchange::start_request(client, "reading the input slot", request, deadline);
+        while let Ok((party, answer)) = exchange.receive_answer().await {
+            match answer {
+                ResponseBody::Slot(slot) if !slot.is_closed => {
+                    exchange.repeat_request(party, SLOT_POLL_INTERVAL)
+                }
+                ResponseBody::Slot(slot) if slot.amounts_tag != Some(amounts_tag) => return,
+                _ => {}
+            }
+        }
+        client.sleep_until(deadline).await;
     }
 }

@@ -35,7 +35,7 @@ use super::{Requester, ServiceOutput};
 use crate::action::CLIENT_PRIORITY;
 use crate::content::Content;
 use crate::context::Context;
-use crate::directory::Directory;
+use crate::directory::{Directory, Job};
 use crate::inputs::BundleOpener;
 use crate::runs::Resources;
 use crate::storage::WriteError;
@@ -199,6 +199,9 @@ impl Uploads {
     pub(super) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
         self.transfers
             .handle_tick(context, context.peer_view.round_trip_times);
+        self.transfers.refuse_closed_transfers(context, |id| {
+            (resources.directory.get_job(&id.job)).is_some_and(|job| is_closed_to(job, id.header))
+        });
         self.verify_bundles(context, resources);
         let lists = (resources.directory.iter_open_jobs())
             .filter_map(|(_, job)| job.instance.get_specification().counterparties)
@@ -362,9 +365,7 @@ impl Uploads {
         let Some(job) = job.filter(|_| !self.is_buffer_full(&resources.content)) else {
             return Ok(false);
         };
-        // A planned input that arrives late is still taken, or else peers would have to repair it.
-        let is_planned = || job.iter_input_blobs().any(|digest| digest == header);
-        if (job.get_plan().is_some() && !is_planned()) || job.get_failure().is_some() {
+        if is_closed_to(job, header) {
             return Err(Refusal::JobClosed(id.clone()));
         }
         let Some(program) = job.get_program() else {
@@ -441,6 +442,13 @@ impl Uploads {
             })
         });
     }
+}
+
+/// Returns whether `job` has no use for the bundle with this `header`. A planned input that arrives late
+/// is still taken, or else peers would have to repair it.
+fn is_closed_to(job: &Job, header: Digest) -> bool {
+    let is_planned = || job.iter_input_blobs().any(|digest| digest == header);
+    (job.get_plan().is_some() && !is_planned()) || job.get_failure().is_some()
 }
 
 /// Lets a busy disk first write the bundles whose quorum `party` belongs to. That of `bank` consists of its

@@ -216,6 +216,11 @@ impl Incoming {
         }
     }
 
+    /// Drops what has arrived. Later ranges are answered as if the bundle were complete.
+    pub(super) fn discard_payload(&mut self) {
+        (self.state, self.started_targets) = (State::Released, self.requested_targets);
+    }
+
     /// Returns the status, without outcomes and without what depends on other transfers.
     pub(super) fn build_status(&self, forwarded_fraction: Option<f64>) -> TransferStatus {
         let fraction = forwarded_fraction.unwrap_or(f64::from(!self.started_targets.is_empty()));

@@ -73,6 +73,7 @@ pub(crate) struct Receiver {
     peer_order: Vec<PartyId>,
     complete_bundles: VecDeque<(TransferId, BundleData)>,
     next_sweep_at: Timestamp,
+    next_closing_check_at: Timestamp,
     uploaded_bytes: u64,
 }
 
@@ -89,6 +90,7 @@ impl Receiver {
             peer_order: parties.without_party(party).iter().collect(),
             complete_bundles: VecDeque::new(),
             next_sweep_at: Timestamp::default(),
+            next_closing_check_at: Timestamp::default(),
             uploaded_bytes: 0,
         }
     }
@@ -126,6 +128,29 @@ impl Receiver {
             }
             (None, Some(transfer)) => transfer.postpone_verification(),
             (None, None) => {}
+        }
+    }
+
+    /// Stops receiving and forwarding the bundles for which `is_closed` holds, and tells their senders.
+    pub(crate) fn refuse_closed_transfers(
+        &mut self,
+        context: &mut Context,
+        is_closed: impl Fn(&TransferId) -> bool,
+    ) {
+        if context.now < self.next_closing_check_at {
+            return;
+        }
+        self.next_closing_check_at = context.now + SWEEP_INTERVAL;
+        let transfers = self.banks.iter_mut().flat_map(|bank| &mut bank.transfers);
+        let mut ids = Vec::new();
+        for (id, transfer) in transfers.filter(|(id, entry)| entry.is_pending() && is_closed(id)) {
+            transfer.discard_payload();
+            ids.push(id.clone());
+        }
+        for id in ids {
+            self.get_sender(&id).remove_transfer(&id);
+            let refusal = Err(Refusal::JobClosed(id.job.clone()));
+            self.publish_outcomes(context, &id, vec![(self.party, refusal)]);
         }
     }
 

@@ -18,6 +18,7 @@ mod repair;
 mod results;
 mod series;
 mod series_results;
+mod stalls;
 mod submission;
 mod upgrade;
 mod world;

@@ -1,0 +1,121 @@
+//! An upload ends with its job, and outlasts a passing refusal.
+
+use std::time::Duration;
+
+use quorate_api::refusal::Refusal;
+use quorate_api::request::RequestBody;
+use quorate_api::transfer;
+use quorate_protocol::directory::DirectoryConfig;
+use quorate_protocol::message::{DirectoryMessage, Message};
+use quorate_types::ids::PartyId;
+
+use super::{LONG_DEADLINE, create_large_job, start_job};
+use crate::amendments::choose_parameters;
+use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, get_refusal, sleep_seconds};
+use crate::world::Packet;
+
+const ROW_COUNT: usize = 20_000;
+
+/// Returns the receiver and the size of a range that the first bank's client or party sends to another party.
+fn find_range(packet: &Packet) -> Option<(PartyId, usize)> {
+    let (party, range) = match packet {
+        Packet::Request(_, party, request) => match &request.body {
+            RequestBody::Transfer(range) => (party, range),
+            _ => return None,
+        },
+        Packet::Message(
+            PartyId(0),
+            party,
+            Message::Directory(DirectoryMessage::Transfer(transfer::Message::Range(range))),
+        ) => (party, range),
+        _ => return None,
+    };
+    (*party != PartyId(0) && range.get_end() > 0).then_some((*party, range.data.len()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_asks_a_party_again_once_its_disk_has_space() {
+    for is_dealt in [false, true] {
+        let (cluster, job) = start_job(is_dealt).await;
+        cluster.stop_parties([0]);
+        cluster.lock_world().nodes[1].is_disk_full = true;
+        let free_space = async {
+            sleep_seconds(4).await;
+            cluster.lock_world().nodes[1].is_disk_full = false;
+        };
+        let (receipt, ()) = tokio::join!(cluster.submit_input(&job, 0, 5), free_space);
+        receipt.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_refusals_do_not_extend_the_deadline_of_an_upload() {
+    for is_dealt in [false, true] {
+        let (cluster, job) = start_job(is_dealt).await;
+        cluster.stop_parties([0]);
+        cluster.lock_world().nodes[1].is_disk_full = true;
+        let timeout = Duration::from_secs(60);
+        let client = cluster.banks[0].clone().with_progress_timeout(timeout);
+        let submission =
+            client.submit_input(&job, vec![1; 3], false, client.compute_deadline(timeout));
+        let outcome = tokio::time::timeout(2 * timeout, submission).await.unwrap();
+        assert_eq!(outcome.unwrap_err().get_exit_status(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_forwarded_past_a_connected_party_with_a_full_disk() {
+    for is_dealt in [false, true] {
+        let (cluster, job) = start_job(is_dealt).await;
+        cluster.lock_world().nodes[0].ignores_clients = true;
+        cluster.lock_world().nodes[1].is_disk_full = true;
+        let client = &cluster.banks[0];
+        let input = client.store_input(&job, vec![1; 3], false, cluster.get_deadline());
+        input.await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_ends_when_its_job_closes_or_is_cancelled() {
+    for (is_dealt, is_own_party_down, is_cancelled) in
+        (0..8).map(|bits| (bits & 1 != 0, bits & 2 != 0, bits & 4 != 0))
+    {
+        let parameters = choose_parameters(is_dealt);
+        let cluster = Cluster::start_with_parameters(parameters, DirectoryConfig::default()).await;
+        let deadline = [JOB_DEADLINE, LONG_DEADLINE][usize::from(is_cancelled)];
+        let job = create_large_job(&cluster, (ROW_COUNT, 1), deadline).await;
+        cluster.stop_parties(is_own_party_down.then_some(0));
+        let (client, id) = (&cluster.banks[0], job.get_id());
+        let deadline = client.compute_deadline(LONG_DEADLINE);
+        let cancel_job = async {
+            if is_cancelled {
+                tokio::time::sleep(JOB_DEADLINE).await;
+                cluster.desk.cancel_job(&id, deadline).await.unwrap();
+            }
+        };
+        let submission = client.submit_input(&job, vec![1; ROW_COUNT], false, deadline);
+        let get_size_bytes = |packet: &Packet| Some(find_range(packet)?.1);
+        let steps = async { tokio::join!(submission, cancel_job).0 };
+        let (outcome, duration, _) = cluster
+            .run_with_slow_link(4000, get_size_bytes, steps)
+            .await;
+        assert_eq!(get_refusal(outcome), Refusal::JobClosed(id));
+        assert!(
+            duration < JOB_DEADLINE + Duration::from_secs(3),
+            "{duration:?} with {is_dealt} {is_own_party_down} {is_cancelled}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_two_parties_store_before_the_deadline_does_not_wait_for_a_stopped_one() {
+    let parameters = choose_parameters(true);
+    let cluster = Cluster::start_with_parameters(parameters, DirectoryConfig::default()).await;
+    let job = (cluster.create_job(&build_parameters("daily")).await).unwrap();
+    cluster.stop_parties([3]);
+    // The share of the third party arrives after the deadline.
+    let get_size_bytes = |packet: &Packet| (find_range(packet)?.0 == PartyId(2)).then_some(12);
+    let submission = cluster.submit_input(&job, 0, 5);
+    let (outcome, _, _) = (cluster.run_with_slow_link(1, get_size_bytes, submission)).await;
+    assert_eq!(get_refusal(outcome), Refusal::JobClosed(job.get_id()));
+}
