@@ -65,6 +65,9 @@ pub enum ClientError {
     /// The job has not ended.
     #[error("job {0} has not finished")]
     Unfinished(JobId),
+    /// The deadline passed during this step, which involves no party.
+    #[error("timeout while {0}")]
+    LocalTimeout(&'static str),
     /// Too few parties answered before the deadline. The outcome is unknown.
     #[error(
         "timeout while {activity}: {answer_count} parties answered{}",
@@ -91,7 +94,7 @@ impl ClientError {
             | Self::File(_)
             | Self::NotCustomProgram(_)
             | Self::InvalidInput(_) => 2,
-            Self::Unfinished(_) | Self::Timeout { .. } => 3,
+            Self::Unfinished(_) | Self::LocalTimeout(_) | Self::Timeout { .. } => 3,
             _ => 1,
         }
     }

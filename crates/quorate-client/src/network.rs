@@ -185,15 +185,7 @@ impl Environment for NetworkEnvironment {
         &self,
         compute: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        match tokio::task::spawn_blocking(compute)
-            .await
-            .map_err(|error| error.try_into_panic())
-        {
-            Ok(output) => output,
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            // The runtime is shutting down and is about to drop the caller.
-            Err(Err(_)) => std::future::pending().await,
-        }
+        crate::local_steps::run_blocking(compute).await
     }
 }
 

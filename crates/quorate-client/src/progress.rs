@@ -20,6 +20,10 @@ impl Progress {
         self.extension = Some((timeout, Arc::default()));
     }
 
+    pub(crate) fn has_timeout(&self) -> bool {
+        self.extension.is_some()
+    }
+
     pub(crate) fn set_observer(&mut self, observer: Observer) {
         self.observer = Some(observer);
     }

@@ -43,5 +43,5 @@ pub use report::{OutputFormat, Report, ReportRow, StaleInput, UnknownFormatError
 pub use report_set::{ListFile, ReportDefinition, ResolvedReport};
 pub use table::{
     MAX_FILE_BYTES, MAX_ROW_COUNT, MemoryCell, MemoryColumn, TableLayout, TableSource,
-    matches_column, parse_file, read_file_bytes,
+    matches_column, parse_file, read_file_bytes, read_file_with_progress,
 };

@@ -123,7 +123,7 @@ impl From<ClientError> for ApiError {
             }
             ClientError::JobFailed(..) => ErrorCode::JobFailed,
             ClientError::Unfinished(_) => ErrorCode::Unfinished,
-            ClientError::Timeout { .. } => ErrorCode::Timeout,
+            ClientError::Timeout { .. } | ClientError::LocalTimeout(_) => ErrorCode::Timeout,
             ClientError::ConnectionRefused(_) => ErrorCode::ClusterRefused,
             _ if error.get_exit_status() == 2 => ErrorCode::InvalidInput,
             _ => ErrorCode::Internal,

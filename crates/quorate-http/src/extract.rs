@@ -15,7 +15,7 @@ use crate::api::ApiState;
 use crate::error::{ApiError, ErrorCode};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The job ID in the path.
 #[derive(IntoParams)]
@@ -40,7 +40,7 @@ impl FromRequestParts<ApiState> for JobPath {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct TimeoutQuery {
-    /// The time after which the server answers 504, at most `1h`. Without it, an upload of an input
+    /// The time after which the server answers 504, at most `1h`. Without it, an upload
     /// continues while it makes progress.
     #[serde(default, with = "humantime_serde")]
     #[param(value_type = Option<String>, default = "60s")]

@@ -28,6 +28,8 @@ use crate::{dashboard, guard};
 const MAX_CONNECTION_COUNT: usize = 512;
 /// Also closes a connection that is idle between two requests.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Closes a connection whose client accepts no byte of a response for this time.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the rest of a refused body is discarded.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -131,6 +133,7 @@ impl Server {
                 tokio::spawn(serve_connection(
                     stream,
                     self.router.clone(),
+                    WRITE_TIMEOUT,
                     stop_signal.subscribe(),
                 ));
             } else {
@@ -147,9 +150,12 @@ impl Server {
 async fn serve_connection(
     mut stream: TcpStream,
     router: Router,
+    write_timeout: Duration,
     mut stop_signal: watch::Receiver<()>,
 ) {
     let _ = stream.set_nodelay(true);
+    // Unlike a timer around each write, the kernel notices a reader that frees little of the buffer.
+    let _ = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(write_timeout));
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
@@ -176,4 +182,50 @@ async fn discard_input(mut stream: TcpStream) -> io::Result<()> {
     let mut buffer = vec![0; 64 << 10];
     while stream.read(&mut buffer).await? > 0 {}
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::get;
+    use tokio::task::JoinHandle;
+
+    use super::*;
+
+    const RESPONSE_BYTES: usize = 64 << 20;
+    const TEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+    /// Returns a connection that has requested a large response, and the task that serves it.
+    async fn request_large_response() -> io::Result<(TcpStream, JoinHandle<()>)> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let mut client = TcpStream::connect(listener.local_addr()?).await?;
+        client
+            .write_all(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
+            .await?;
+        let (stream, _) = listener.accept().await?;
+        let router = Router::new().route("/", get(async || vec![0u8; RESPONSE_BYTES]));
+        let task = tokio::spawn(async move {
+            let stop_signal = watch::Sender::new(());
+            serve_connection(stream, router, TEST_TIMEOUT, stop_signal.subscribe()).await;
+        });
+        Ok((client, task))
+    }
+
+    #[tokio::test]
+    async fn an_unread_response_closes_its_connection() -> io::Result<()> {
+        let (_client, task) = request_large_response().await?;
+        Ok(tokio::time::timeout(30 * TEST_TIMEOUT, task).await??)
+    }
+
+    #[tokio::test]
+    async fn a_slow_reader_gets_the_whole_response() -> io::Result<()> {
+        let (mut client, _task) = request_large_response().await?;
+        let mut buffer = vec![0; 128 << 10];
+        for _ in 0..60 {
+            client.read_exact(&mut buffer).await?;
+            tokio::time::sleep(TEST_TIMEOUT / 20).await;
+        }
+        let remaining_bytes = tokio::io::copy(&mut client, &mut tokio::io::sink()).await?;
+        assert!(remaining_bytes as usize + 60 * buffer.len() > RESPONSE_BYTES);
+        Ok(())
+    }
 }

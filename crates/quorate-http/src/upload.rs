@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::extract::Request;
@@ -77,10 +76,11 @@ impl UploadBudget {
     }
 
     /// Reads the body of `request`. A declared length over a limit is refused without reading.
+    /// `on_progress` is called whenever data has arrived.
     pub(crate) async fn read_upload(
         &self,
         request: Request,
-        timeout: Duration,
+        on_progress: impl Fn(),
     ) -> Result<Upload, ApiError> {
         if request.headers().contains_key(header::CONTENT_RANGE) {
             let message =
@@ -95,23 +95,15 @@ impl UploadBudget {
         let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let mut permit = self.reserve_bytes(declared_bytes, 0)?;
         let mut bytes = Zeroizing::new(Vec::with_capacity(declared_bytes));
-        let read_frames = async {
-            while let Some(frame) = body.frame().await {
-                let frame = frame.map_err(|error| {
-                    ApiError::new(ErrorCode::InvalidRequest, format!("{FILE_NAME}: {error}"))
-                })?;
-                let data = frame.into_data().unwrap_or_default();
-                permit.merge(self.reserve_bytes(bytes.len() + data.len(), permit.num_permits())?);
-                bytes.extend_from_slice(&data);
-            }
-            Ok::<_, ApiError>(())
-        };
-        tokio::time::timeout(timeout, read_frames)
-            .await
-            .map_err(|_| {
-                let message = format!("timeout while reading the {FILE_NAME}");
-                ApiError::new(ErrorCode::Timeout, message)
-            })??;
+        while let Some(frame) = body.frame().await {
+            let frame = frame.map_err(|error| {
+                ApiError::new(ErrorCode::InvalidRequest, format!("{FILE_NAME}: {error}"))
+            })?;
+            let data = frame.into_data().unwrap_or_default();
+            permit.merge(self.reserve_bytes(bytes.len() + data.len(), permit.num_permits())?);
+            bytes.extend_from_slice(&data);
+            on_progress();
+        }
         Ok(Upload {
             bytes,
             is_json,
@@ -225,9 +217,7 @@ mod tests {
     async fn parse_json_total(text: &'static str) -> Result<i128, String> {
         let request = Request::builder().header("content-type", "Application/JSON; charset=utf-8");
         let request = request.body(Body::from(text)).unwrap();
-        let upload = UploadBudget::new()
-            .read_upload(request, Duration::MAX)
-            .await;
+        let upload = UploadBudget::new().read_upload(request, || ()).await;
         let exposures = upload.and_then(|upload| upload.parse_exposures(&InputOptions::default()));
         exposures
             .map(|exposures| exposures.get_total())

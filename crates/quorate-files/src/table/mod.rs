@@ -96,13 +96,30 @@ pub fn parse_file<T>(
 
 /// Reads `path`, up to [`MAX_FILE_BYTES`].
 pub fn read_file_bytes(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
+    read_file_with_progress(path, &|| ())
+}
+
+/// Like [`read_file_bytes`], and calls `on_progress` after each read.
+pub fn read_file_with_progress(
+    path: &Path,
+    on_progress: &dyn Fn(),
+) -> Result<Zeroizing<Vec<u8>>, FileError> {
+    struct ObservedFile<'a>(File, &'a dyn Fn());
+
+    impl Read for ObservedFile<'_> {
+        fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+            self.0.read(buffer).inspect(|_| self.1())
+        }
+    }
+
     let read_bytes = || -> Result<_, FileErrorKind> {
         let file = File::open(path)?;
         let size_bytes = file.metadata()?.len() as usize;
         check_file_size(size_bytes)?;
         // A pipe has no size, so the read is limited too.
         let mut bytes = Zeroizing::new(Vec::with_capacity(size_bytes));
-        file.take(MAX_FILE_BYTES as u64 + 1)
+        ObservedFile(file, on_progress)
+            .take(MAX_FILE_BYTES as u64 + 1)
             .read_to_end(&mut bytes)?;
         Ok(bytes)
     };

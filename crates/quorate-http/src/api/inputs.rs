@@ -112,7 +112,8 @@ async fn submit_input(
         ..
     } = parameters;
     let job = input.job.clone().with_restatement_consent(query.restate);
-    let receipt = client.submit_input(&job, input.values, query.replace, deadline);
+    let receipt =
+        (state.submissions).submit_input(&client, &job, input.values, query.replace, deadline);
     Ok(Json(SavedInput {
         receipt: AuditDocument::from_receipt(state.client.get_roster(), &receipt.await?),
         skipped_ids: input.skipped_ids,
@@ -159,24 +160,19 @@ async fn read_input<T>(
     options: InputOptions,
     request: Request,
 ) -> Result<ValidInput, ApiError> {
+    let (client, deadline) = (&parameters.client, parameters.deadline);
     let read_exposures = async {
-        let upload = state
-            .uploads
-            .read_upload(request, parameters.timeout)
-            .await?;
-        (state.run_blocking(move || Ok((upload.parse_exposures(&options)?, upload.into_permit()))))
-            .await
+        let upload = state.read_upload(client, deadline, request).await?;
+        (state.run_blocking(client, deadline, move || {
+            Ok((upload.parse_exposures(&options)?, upload.into_permit()))
+        }))
+        .await
     };
-    let read_job = async {
-        Ok(parameters
-            .client
-            .get_job_as_of(id, as_of, parameters.deadline)
-            .await?)
-    };
+    let read_job = async { Ok(client.get_job_as_of(id, as_of, deadline).await?) };
     let ((exposures, permit), job) = tokio::try_join!(read_exposures, read_job)?;
-    let client = state.client.clone();
+    let owned_client = client.clone();
     let validate_input = move || {
-        let (values, skipped_ids) = client.compute_report_values(&job, &exposures)?;
+        let (values, skipped_ids) = owned_client.compute_report_values(&job, &exposures)?;
         Ok(ValidInput {
             values,
             skipped_ids,
@@ -187,5 +183,5 @@ async fn read_input<T>(
             _permit: permit,
         })
     };
-    state.run_blocking(validate_input).await
+    state.run_blocking(client, deadline, validate_input).await
 }

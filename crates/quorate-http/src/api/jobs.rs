@@ -67,7 +67,7 @@ pub(super) async fn create_job(
     Parameters {
         query,
         deadline,
-        timeout,
+        client,
         ..
     }: Parameters<JobOptions>,
     request: Request,
@@ -75,10 +75,10 @@ pub(super) async fn create_job(
     + Send
     + 'static,
 ) -> Result<Json<JobDescription>, ApiError> {
-    let upload = state.uploads.read_upload(request, timeout).await?;
+    let upload = state.read_upload(&client, deadline, request).await?;
     let parse_upload = move || Ok((build_parameters(query, &upload)?, upload.into_permit()));
-    let (parameters, _permit) = state.run_blocking(parse_upload).await?;
-    let job = state.client.create_job(&parameters, deadline).await?;
+    let (parameters, _permit) = state.run_blocking(&client, deadline, parse_upload).await?;
+    let job = client.create_job(&parameters, deadline).await?;
     Ok(Json(job.build_description(state.client.get_roster())))
 }
 
@@ -93,21 +93,22 @@ pub(super) async fn create_job(
 async fn amend_series(
     State(state): State<ApiState>,
     JobPath(id): JobPath,
-    parameters: Parameters<AmendmentOptions>,
+    Parameters {
+        query,
+        deadline,
+        client,
+        ..
+    }: Parameters<AmendmentOptions>,
     request: Request,
 ) -> Result<Json<JobDescription>, ApiError> {
-    let upload = state
-        .uploads
-        .read_upload(request, parameters.timeout)
-        .await?;
+    let upload = state.read_upload(&client, deadline, request).await?;
     let parse_upload = move || Ok((upload.to_list_source()?, upload.into_permit()));
-    let (list, _permit) = state.run_blocking(parse_upload).await?;
-    // The client parses the list.
-    let _parsing_permit = state.blocking_permits.acquire().await;
-    let job = state
-        .client
-        .amend_series(&id, parameters.query, list, parameters.deadline)
+    let (list, _permit) = state.run_blocking(&client, deadline, parse_upload).await?;
+    let permit = state.amendment_permits.acquire();
+    let _amendment_permit = client
+        .run_local_step("waiting for earlier amendments", deadline, permit)
         .await?;
+    let job = client.amend_series(&id, query, list, deadline).await?;
     Ok(Json(job.build_description(state.client.get_roster())))
 }
 
@@ -170,7 +171,9 @@ async fn get_counterparties(
             format!("job {id} has no counterparty list"),
         )
     })?;
-    let text = state.run_blocking(move || Ok(list.to_csv())).await?;
+    let text = state
+        .run_blocking(&state.client, deadline, move || Ok(list.to_csv()))
+        .await?;
     Ok(build_csv_response(text))
 }
 

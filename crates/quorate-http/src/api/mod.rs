@@ -9,11 +9,13 @@ mod results;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::Request;
 use axum::http::header;
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use quorate_client::NetworkClient;
+use quorate_client::{NetworkClient, SubmissionQueue};
+use quorate_types::time::Timestamp;
 use tokio::sync::Semaphore;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
@@ -22,7 +24,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::error::{ApiError, ErrorCode};
 use crate::monitoring::{self, Metrics};
 use crate::token::Token;
-use crate::upload::UploadBudget;
+use crate::upload::{Upload, UploadBudget};
 
 /// Bounds the memory of parsing, which can be several times that of a body.
 const MAX_BLOCKING_TASK_COUNT: usize = 4;
@@ -58,6 +60,9 @@ pub(crate) struct ApiState {
     pub metrics: Arc<Metrics>,
     uploads: UploadBudget,
     blocking_permits: Arc<Semaphore>,
+    /// An amendment parses its list between two waits for the cluster, so it takes no blocking permit.
+    amendment_permits: Arc<Semaphore>,
+    submissions: SubmissionQueue,
 }
 
 impl ApiState {
@@ -67,20 +72,45 @@ impl ApiState {
             metrics,
             uploads: UploadBudget::new(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
+            amendment_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
+            submissions: SubmissionQueue::default(),
         }
     }
 
-    /// Runs `task`, whose time grows with the size of a file, off the I/O threads.
+    /// Reads the body of `request` until `deadline`. Its arrival is progress of `client`.
+    async fn read_upload(
+        &self,
+        client: &NetworkClient,
+        deadline: Timestamp,
+        request: Request,
+    ) -> Result<Upload, ApiError> {
+        let upload = self
+            .uploads
+            .read_upload(request, || client.record_progress());
+        client
+            .run_local_step("reading the request body", deadline, upload)
+            .await?
+    }
+
+    /// Runs `task`, whose time grows with the size of a file, off the I/O threads. After `deadline`,
+    /// a task that has started keeps its permit until it ends.
     async fn run_blocking<T: Send + 'static>(
         &self,
+        client: &NetworkClient,
+        deadline: Timestamp,
         task: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let permit = self.blocking_permits.clone().acquire_owned().await;
-        let run_task = move || {
-            let _permit = permit;
-            task()
+        let run_task = async {
+            let permit = self.blocking_permits.clone().acquire_owned().await;
+            tokio::task::spawn_blocking(move || {
+                let _permit = permit;
+                task()
+            })
+            .await
         };
-        (tokio::task::spawn_blocking(run_task).await)
+        (client
+            .run_local_step("processing a file", deadline, run_task)
+            .await?)
             .map_err(|_| ApiError::new(ErrorCode::Internal, "the request's task panicked"))?
     }
 }

@@ -71,7 +71,9 @@ async fn get_program(
 ) -> Result<impl IntoResponse, ApiError> {
     let job = state.client.get_job(&id, deadline).await?;
     let encode_program = move || Ok(job.require_custom_program()?.to_json());
-    let text = state.run_blocking(encode_program).await?;
+    let text = state
+        .run_blocking(&state.client, deadline, encode_program)
+        .await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], text))
 }
 
@@ -91,12 +93,12 @@ async fn submit_arrays(
     let Parameters {
         query,
         deadline,
-        timeout,
         client,
+        ..
     } = parameters;
     let as_of = query.as_of.as_deref();
     let read_job = async { Ok(client.get_job_as_of(&id, as_of, deadline).await?) };
-    let (upload, job) = tokio::try_join!(state.uploads.read_upload(request, timeout), read_job)?;
+    let (upload, job) = tokio::try_join!(state.read_upload(&client, deadline, request), read_job)?;
     let owned_client = client.clone();
     let parse_values = move || {
         job.require_custom_program()?;
@@ -104,9 +106,9 @@ async fn submit_arrays(
             owned_client.read_program_values(&job, &upload.parse_input_file(options)?)?;
         Ok((values, job, upload.into_permit()))
     };
-    let (values, job, _permit) = state.run_blocking(parse_values).await?;
-    let receipt = client
-        .submit_input(&job, values, query.replace, deadline)
+    let (values, job, _permit) = state.run_blocking(&client, deadline, parse_values).await?;
+    let receipt = (state.submissions)
+        .submit_input(&client, &job, values, query.replace, deadline)
         .await?;
     Ok(Json(SavedArrays {
         job_id: job.get_id().to_string(),
@@ -139,5 +141,7 @@ async fn get_outputs(
             ResultFormat::Csv => build_csv_response(result.render_csv()),
         })
     };
-    state.run_blocking(render_outputs).await
+    state
+        .run_blocking(&state.client, deadline, render_outputs)
+        .await
 }

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use super::{ApiState, ErrorResponses, build_csv_response};
 use crate::error::{ApiError, ErrorCode};
-use crate::extract::{JobPath, Parameters, TimeoutQuery};
+use crate::extract::{JobPath, MAX_TIMEOUT, Parameters, TimeoutQuery};
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -183,7 +183,9 @@ async fn get_report(
             }
         })
     };
-    state.run_blocking(render_report).await
+    state
+        .run_blocking(&state.client, deadline, render_report)
+        .await
 }
 
 /// Fetch the entries, exits and moves since the previous report of a series
@@ -209,7 +211,9 @@ async fn get_changes(
             ),
         })
     };
-    state.run_blocking(render_changes).await
+    state
+        .run_blocking(&state.client, deadline, render_changes)
+        .await
 }
 
 /// Stream this and each later report until the series ends
@@ -261,7 +265,11 @@ async fn read_result_line(
     };
     let certificate =
         AuditDocument::from_certificate(state.client.get_roster(), &result.certificate);
-    let report = state.run_blocking(move || Ok(result.to_report()?)).await?;
+    // Other requests must not end the stream by their load.
+    let deadline = state.client.compute_deadline(MAX_TIMEOUT);
+    let report = state
+        .run_blocking(&state.client, deadline, move || Ok(result.to_report()?))
+        .await?;
     Ok(Some(ResultLine::Report(Box::new(ReportResult::new(
         report,
         certificate,

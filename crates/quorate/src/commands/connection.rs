@@ -9,7 +9,8 @@ use quorate_types::time::Timestamp;
 
 use super::progress_line::ProgressLine;
 
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout of [`SubmissionOptions`] without `--timeout`, which progress restarts.
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the wait for blocking tasks, such as a name lookup.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -81,8 +82,12 @@ fn run_with_client<T>(
         .build()?;
     let result = runtime.block_on(async {
         let client = connect()?.with_elapsed_time(crate::STARTED_AT.elapsed());
-        let result = operation(&client, client.compute_deadline(timeout)).await;
-        client.close().await;
+        let deadline = client.compute_deadline(timeout);
+        let result = operation(&client, deadline).await;
+        // The outcome does not depend on the remaining uploads.
+        let _ = client
+            .run_local_step("closing", deadline, client.clone().close())
+            .await;
         result
     });
     // A name lookup that is still running must not delay the exit.

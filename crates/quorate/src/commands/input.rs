@@ -8,7 +8,7 @@ use quorate_api::job_id::JobId;
 use quorate_client::{AuditDocument, Job, NetworkClient, ParsingTurn, SubmissionTurn, format_time};
 use quorate_files::{
     CounterpartyList, Exposures, InputFile, InputOptions, TableLayout, format_amount,
-    read_file_bytes,
+    read_file_bytes, read_file_with_progress,
 };
 use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
@@ -16,9 +16,10 @@ use serde::Serialize;
 use tokio::task::spawn_blocking;
 
 use super::audit_file::AuditFile;
-use super::connection::SubmissionOptions;
+use super::connection::{PROGRESS_TIMEOUT, SubmissionOptions};
 use super::exit_status::UnsavedReceiptError;
 use super::file_options::InputArguments;
+use super::file_reading::{read_with_progress_timeout, read_within_timeout};
 use super::output::{print_progress, print_result};
 use super::table::format_record;
 
@@ -216,12 +217,20 @@ fn run_with_input<T>(
     (path, options): (&Path, InputOptions),
     operation: impl AsyncFnOnce(&NetworkClient, Job, ParsedFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
-    let (file_name, bytes) = (path.display().to_string(), read_file_bytes(path)?);
-    let started_at = Instant::now();
-    let _turn = SubmissionTurn::wait_for_turn(connection.timeout.unwrap_or(Duration::MAX) / 2);
+    let (started_at, file_name, path) =
+        (Instant::now(), path.display().to_string(), path.to_owned());
+    let bytes = match connection.timeout {
+        Some(mut timeout) => read_within_timeout(&mut timeout, move || Ok(read_file_bytes(&path)?)),
+        None => read_with_progress_timeout(PROGRESS_TIMEOUT, move |on_progress| {
+            Ok(read_file_with_progress(&path, on_progress)?)
+        }),
+    }?;
+    let compute_timeout =
+        || (connection.timeout).map(|timeout| timeout.saturating_sub(started_at.elapsed()));
+    let _turn = SubmissionTurn::wait_for_turn(compute_timeout().unwrap_or(Duration::MAX) / 2);
     let connection = SubmissionOptions {
         config: connection.config.clone(),
-        timeout: (connection.timeout).map(|timeout| timeout.saturating_sub(started_at.elapsed())),
+        timeout: compute_timeout(),
     };
     connection.run_with_client(async |client, deadline| {
         let has_job = Cell::new(false);
@@ -231,6 +240,11 @@ fn run_with_input<T>(
                 .await??;
             // A turn is not held while the cluster is awaited.
             anyhow::Ok((file, has_job.get().then_some(turn)))
+        };
+        let parsing = async {
+            client
+                .run_local_step("parsing the file", deadline, parsing)
+                .await?
         };
         let (file, job) = tokio::try_join!(parsing, async {
             let job = client.get_job_as_of(id, as_of, deadline).await;

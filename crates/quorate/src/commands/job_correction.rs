@@ -8,6 +8,7 @@ use quorate_files::read_file_bytes;
 
 use super::connection::ConnectionOptions;
 use super::file_options::join_columns;
+use super::file_reading::read_within_timeout;
 use super::job_creation::read_reports;
 use super::output::print_progress;
 
@@ -84,8 +85,19 @@ pub struct RestateCommand {
 
 impl AmendCommand {
     /// Runs the command.
-    pub fn run_command(self) -> anyhow::Result<()> {
+    pub fn run_command(mut self) -> anyhow::Result<()> {
         let changes = self.changes;
+        let (reports, list) = read_within_timeout(&mut self.connection.timeout, move || {
+            let reports = changes.reports.as_deref().map(read_reports).transpose()?;
+            let list = match changes.counterparties {
+                Some(path) => Some(ListSource::File(
+                    path.display().to_string(),
+                    read_file_bytes(&path)?.to_vec().into(),
+                )),
+                None => None,
+            };
+            Ok((reports, list))
+        })?;
         let options = AmendmentOptions {
             deadline: changes.deadline,
             wait_for_deadline: changes.wait_for_deadline,
@@ -94,16 +106,9 @@ impl AmendCommand {
             recipients: changes.recipients,
             top: changes.top,
             round_to: changes.round_to,
-            reports: changes.reports.as_deref().map(read_reports).transpose()?,
+            reports,
             sheet: changes.sheet,
             column: join_columns(&changes.columns),
-        };
-        let list = match changes.counterparties {
-            Some(path) => Some(ListSource::File(
-                path.display().to_string(),
-                read_file_bytes(&path)?.to_vec().into(),
-            )),
-            None => None,
         };
         self.connection.run_with_client(async |client, deadline| {
             let job = client

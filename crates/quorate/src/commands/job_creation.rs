@@ -9,6 +9,7 @@ use quorate_files::{FileError, ReportDefinition, parse_file};
 
 use super::connection::ConnectionOptions;
 use super::file_options::join_columns;
+use super::file_reading::read_within_timeout;
 use super::output::print_progress;
 use super::program::read_program;
 
@@ -93,7 +94,7 @@ pub(super) fn read_reports(path: &Path) -> Result<String, FileError> {
 
 impl CreateCommand {
     /// Runs the command.
-    pub fn run_command(self) -> anyhow::Result<()> {
+    pub fn run_command(mut self) -> anyhow::Result<()> {
         let mut options = JobOptions {
             deadline: self.deadline,
             wait_for_deadline: self.wait_for_deadline,
@@ -108,24 +109,28 @@ impl CreateCommand {
             all_totals: self.report.all_totals,
             round_to: self.report.round_to,
             floor: self.report.floor,
-            reports: self
+            reports: None,
+            sheet: self.report.sheet,
+            column: join_columns(&self.report.columns),
+        };
+        let id = self.id.clone();
+        let parameters = read_within_timeout(&mut self.connection.timeout, move || {
+            options.reports = self
                 .report
                 .reports
                 .as_deref()
                 .map(read_reports)
-                .transpose()?,
-            sheet: self.report.sheet,
-            column: join_columns(&self.report.columns),
-        };
-        let parameters = match (self.program, self.report.counterparties) {
-            (Some(path), _) => options.build_program(self.id.clone(), read_program(&path)?)?,
-            (None, path) => {
-                let list = parse_file(&path.unwrap_or_default(), |name, bytes| {
-                    options.parse_list(name, bytes)
-                })?;
-                options.build_report(self.id.clone(), list)?
-            }
-        };
+                .transpose()?;
+            Ok(match (self.program, self.report.counterparties) {
+                (Some(path), _) => options.build_program(id, read_program(&path)?)?,
+                (None, path) => {
+                    let list = parse_file(&path.unwrap_or_default(), |name, bytes| {
+                        options.parse_list(name, bytes)
+                    })?;
+                    options.build_report(id, list)?
+                }
+            })
+        })?;
         self.connection.run_with_client(async |client, deadline| {
             let job = client.create_job(&parameters, deadline).await?;
             let kind = if self.every.is_some() {

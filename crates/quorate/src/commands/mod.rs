@@ -9,6 +9,7 @@ mod connection;
 mod demo;
 mod exit_status;
 mod file_options;
+mod file_reading;
 mod input;
 mod job;
 mod job_correction;
