@@ -187,7 +187,7 @@ def test_a_report_is_labelled_and_searchable_and_stays_while_jobs_change(page, c
     desk, *banks = clients
 
     def run_report(job_id):
-        counterparties = "counterparty_id,name,group_id\nA,Acme,\nB,Société,G\n".encode()
+        counterparties = "counterparty_id,name,group_id\nA,Acme,\nB,,G\nG,Société,\n".encode()
         desk.create_report(job_id, counterparties, round_to=1000, floor=True)
         for bank in banks:
             bank.submit_exposures(job_id, {"A": 1000, "B": 260})
