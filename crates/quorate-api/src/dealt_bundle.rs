@@ -405,4 +405,54 @@ mod tests {
         );
         assert_eq!(verify_upload(&encode_value(&header), corrections), refusal);
     }
+
+    fn share_integers(length: usize) -> (Roster, Vec<Identity>, DealtBundle) {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let parameters = SharingParameters::new(16, 5).unwrap();
+        let (roster, identities) = Roster::generate_local(parameters, random);
+        let layout = [InputPart {
+            kind: InputKind::Integers,
+            length,
+            is_bank_randomness: false,
+        }];
+        let (bank, binding, values) = (PartyId(0), Digest([1; 32]), [vec![7; 8 * length]]);
+        let bundle = DealtBundle::share_values(
+            &roster,
+            &identities[0],
+            bank,
+            binding,
+            &layout,
+            &values,
+            random,
+        );
+        (roster, identities, bundle.unwrap())
+    }
+
+    /// A known issue: an input that release 0.1.0 saved has no proof.
+    #[test]
+    #[should_panic(expected = "the share of another polynomial is used")]
+    fn a_stored_header_of_version_1_gives_no_share_of_another_polynomial() {
+        let (roster, identities, bundle) = share_integers(1);
+        let (bank, correction) = (PartyId(0), [0; 8]);
+        let mut header = decode_header(&bundle.header).unwrap().0.value;
+        header.corrections[0][0] = Digest::from_bytes(&correction);
+        let header = encode_value(&Signed::new(&identities[0], bank.into(), header));
+        let parts = DealtHeader::decode_parts(&header, roster.get_parameters(), bank).unwrap();
+        let keys = PairwiseKeys::new(&roster, &identities[0], bank);
+        let share = parts[0].decrypt_share(&keys, Some(&correction));
+        assert!(share.is_err(), "the share of another polynomial is used");
+    }
+
+    /// A known issue: a bank on a slow link needs n-t times as long as with PRSS.
+    #[test]
+    #[should_panic(expected = "copies of the input")]
+    fn an_upload_is_about_one_copy_of_the_input() {
+        let (_, _, bundle) = share_integers(1000);
+        let size_bytes: usize = bundle.corrections.iter().flatten().map(Bytes::len).sum();
+        let copy_count = size_bytes / 8000;
+        assert!(
+            copy_count <= 2,
+            "the upload has {copy_count} copies of the input"
+        );
+    }
 }

@@ -138,3 +138,28 @@ fn the_header_matches_its_snapshot() {
         "cc48e2a9fbeb02767e81d9e92d35bd99923f0d2ad3ed061d648fdc10444c02a1"
     );
 }
+
+/// A known issue: a party with an empty disk must open its seeds with its identity alone.
+#[test]
+#[should_panic(expected = "the identity keys have decrypted the input")]
+fn a_stored_input_stays_secret_from_a_thief_of_more_than_t_identity_keys() {
+    let (roster, identities, bundle) = create_bundle();
+    let header =
+        VerifiedHeader::decode_header(&bundle.encode_header(), &roster, BANK, BINDING, &LAYOUT)
+            .unwrap();
+    let shares = [4, 5, 6, 7].map(|index| {
+        let opened = header.open_seeds(&roster, &identities[index], PartyId(index as u8));
+        let part = opened.unwrap().open_part(2, bundle.parts[2].clone());
+        let mut shares = vec![0; bundle.parts[2].len()];
+        part.unwrap().write_shares(0, &mut shares);
+        (index, shares)
+    });
+    let shares = shares
+        .each_ref()
+        .map(|(index, shares)| (*index, &shares[..]));
+    assert_ne!(
+        quorate_math::reconstruct_vector(Field::Prime, 3, &shares).unwrap(),
+        get_values()[2],
+        "the identity keys have decrypted the input"
+    );
+}

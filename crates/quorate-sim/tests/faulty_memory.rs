@@ -59,7 +59,8 @@ fn run_job(simulation: &mut Simulation, id: &str) -> TestResult<u64> {
     simulation.finish_run()?;
     assert_eq!(
         simulation.count_events(|kind| matches!(kind, EventKind::JobFailed { .. })),
-        0
+        0,
+        "the job has failed"
     );
     Ok(count_stopped_attempts(simulation) - initial_count)
 }
@@ -71,21 +72,33 @@ fn get_faulty_parties(simulation: &Simulation) -> PartySet {
         .faulty_parties
 }
 
+fn corrupt_pieces(sender: PartyId, message: &mut Message) {
+    if let Message::Engine(engine::Message::Job {
+        body: Body::Piece(..),
+        payload,
+        ..
+    }) = message
+        && sender == FAULTY_PARTY
+    {
+        *payload = payload.iter().map(|byte| byte ^ 1).collect();
+    }
+}
+
+/// A known issue: locating one wrong share takes 2t+3 shares. Here 2t+1 intact parties respond.
+#[test]
+#[should_panic(expected = "the job has failed")]
+fn a_job_finishes_if_one_of_2t_plus_2_parties_corrupts_every_piece() {
+    let mut simulation = start_variant(8).unwrap();
+    simulation.start_fault(FaultKind::Kill, select_parties([8]));
+    simulation.set_message_filter(corrupt_pieces);
+    run_job(&mut simulation, "job").expect("the job has failed");
+}
+
 #[test]
 fn a_party_that_corrupts_every_piece_is_excluded_unless_the_quorum_needs_it() -> TestResult {
     (0..16).into_par_iter().try_for_each(|seed| {
         let mut simulation = start_variant(seed)?;
-        simulation.set_message_filter(|sender, message| {
-            if let Message::Engine(engine::Message::Job {
-                body: Body::Piece(..),
-                payload,
-                ..
-            }) = message
-                && sender == FAULTY_PARTY
-            {
-                *payload = payload.iter().map(|byte| byte ^ 1).collect();
-            }
-        });
+        simulation.set_message_filter(corrupt_pieces);
         // A small committee need not include the faulty party.
         for index in 0..6 {
             if get_faulty_parties(&simulation).is_empty() {

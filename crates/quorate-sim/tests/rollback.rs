@@ -24,7 +24,7 @@ fn build_config(is_dealt: bool) -> ClusterConfig {
 }
 
 /// Finishes a job with four inputs, and again with the three inputs that the backups have.
-fn run_job_twice(config: ClusterConfig, survivor_count: u8) -> TestResult<History> {
+fn decide_job_twice(config: ClusterConfig, survivor_count: u8) -> TestResult<Simulation> {
     let mut simulation = start_cluster(config, 1)?;
     let parties = select_parties(0..4);
     let restart = simulation.start_fault(FaultKind::Kill, parties);
@@ -46,7 +46,24 @@ fn run_job_twice(config: ClusterConfig, survivor_count: u8) -> TestResult<Histor
     assert_eq!(simulation.count_results(), 1);
     simulation.run_for(DEADLINE);
     simulation.run_until_jobs_end()?;
-    simulation.check_secrecy()
+    Ok(simulation)
+}
+
+fn run_job_twice(config: ClusterConfig, survivor_count: u8) -> TestResult<History> {
+    decide_job_twice(config, survivor_count)?.check_secrecy()
+}
+
+/// A known issue: no disk remembers the first plan.
+#[test]
+#[should_panic(expected = "the job has released two results")]
+fn a_job_releases_one_result_after_a_rollback_of_all_machines() {
+    let mut simulation = decide_job_twice(build_config(false), 0).unwrap();
+    if let Err(RunError::Violations(violations)) = simulation.finish_run() {
+        assert!(
+            (violations.iter()).all(|violation| violation.property != Property::SingleResult),
+            "the job has released two results"
+        );
+    }
 }
 
 fn count_consuming_plans(history: &History) -> usize {

@@ -488,3 +488,21 @@ fn too_few_and_too_many_survivors_give_the_right_result() -> TestResult {
     }
     Ok(())
 }
+
+/// A known issue: only a bank's own client checks the range of its amounts.
+#[test]
+#[should_panic(expected = "the released rows ignore the amount")]
+fn an_amount_beyond_the_limit_gives_no_wrong_report() {
+    let mut job = Job::new(ReportParameters::new(3, 1), 5, 1, |_, row| row as i64, 0).unwrap();
+    job.get_part_mut(InputSource::Bank(0), 0)[..8].copy_from_slice(&(1u64 << 59).to_le_bytes());
+    let decode_rows = |outcome: Outcome| {
+        (job.parameters
+            .decode_output(ReportView::Totals, &outcome.views[0]))
+        .ok()
+    };
+    if let Some(rows) = job.run_phase(Phase::Whole).ok().and_then(decode_rows) {
+        let expected = (0, Some(1 << 59));
+        let actual = (rows[0].counterparty_index, rows[0].total_hundredths);
+        assert_eq!(actual, expected, "the released rows ignore the amount");
+    }
+}

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod conversion_mask;
+mod corrupted_share;
 mod corruption;
 mod dealt_report;
 mod fixture;

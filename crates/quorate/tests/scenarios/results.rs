@@ -1,5 +1,6 @@
 //! Deadlines, status, recipients and certificates.
 
+mod default_policy;
 mod quorum_views;
 mod status;
 
