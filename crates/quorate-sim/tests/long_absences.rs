@@ -32,12 +32,13 @@ fn start_rotating_cluster(is_dealt: bool, seed: u64) -> TestResult<Simulation> {
 }
 
 fn finish_repaired_run(simulation: &mut Simulation, expected_job_count: usize) -> TestResult {
-    simulation.run_until(
+    let repair = simulation.run_until(
         "the parties are repaired",
         DELETION_TIME,
         Simulation::is_repaired,
-    )?;
-    simulation.finish_run()?;
+    );
+    // A violation names the cause of a repair that never ends.
+    simulation.finish_run().and(repair)?;
     assert!(simulation.count_results() >= 2 * expected_job_count);
     Ok(())
 }

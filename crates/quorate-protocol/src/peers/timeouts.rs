@@ -162,8 +162,9 @@ pub(crate) const BALLOT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const BALLOT_QUEUEING_TIME: Duration = Duration::from_millis(400);
 /// The period at which one random peer is asked for new entries.
 pub(crate) const PULL_INTERVAL: Duration = Duration::from_millis(500);
-/// After this time without a page from the streaming peer, another peer may replace it.
-pub(crate) const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this time without a page from the streaming peer, another peer is asked too.
+pub(crate) const PAGE_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(32);
 /// A party that is in contact with a quorum renews the value after it has lacked n-2t holders, or
 /// has been unable to endorse a decided plan that is not bound, for this long.
 pub(crate) const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);

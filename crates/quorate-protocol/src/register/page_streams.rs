@@ -8,11 +8,8 @@ use std::collections::BTreeMap;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
-use crate::peers::timeouts::STREAM_TIMEOUT;
-use crate::retry::{Backoff, DelayRange};
-
-const PAGE_TIMEOUTS: DelayRange =
-    std::time::Duration::from_secs(1)..=STREAM_TIMEOUT.saturating_mul(16);
+use crate::peers::timeouts::PAGE_TIMEOUTS;
+use crate::retry::Backoff;
 
 #[derive(Default)]
 pub(super) struct PageStreams {

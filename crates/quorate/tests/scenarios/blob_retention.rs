@@ -13,7 +13,7 @@ use crate::amendments::{
 };
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::packet_filter::has_job_register;
-use crate::world::LATENCY;
+use crate::world::{LATENCY, Packet};
 
 /// Covers the minute before a party's first deletion, and the minute after a blob's last use.
 const DELETION_SECONDS: u64 = 130;
@@ -107,10 +107,11 @@ async fn party_that_cannot_catch_up_keeps_the_content_of_a_job_that_it_does_not_
         .await;
 }
 
-/// Waits for the next upload, and restarts all parties without its blobs before its proposal arrives.
+/// Waits until a client sends a proposal, and restarts all parties without the blobs that it has uploaded.
 async fn lose_next_upload(cluster: &Cluster) {
     let initial_blobs = list_blobs(cluster, 0);
-    while list_blobs(cluster, 0) == initial_blobs {
+    let is_proposal = |packet: &Packet| matches!(packet, Packet::Request(.., request) if matches!(request.body, RequestBody::CreateJob(_) | RequestBody::AmendSeries { .. }));
+    while !cluster.lock_world().packets.iter().any(is_proposal) {
         tokio::time::sleep(LATENCY / 2).await;
     }
     cluster.stop_parties(0..4);
