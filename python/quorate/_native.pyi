@@ -1,5 +1,6 @@
 import os
 from collections.abc import Iterable, Sequence
+from datetime import timedelta
 from typing import TypeAlias, final
 
 from quorate._tables import CounterpartyTable, ExposureTable, File
@@ -61,7 +62,7 @@ class Client:
     def create_program_job(self, id: str, program: Program, options: str, timeout: str) -> None: ...
     def submit_exposures(
         self,
-        selector: tuple[str, str | None],
+        selector: tuple[str, str | None, timedelta],
         input: tuple[ExposureTable, str],
         is_replacement: bool,
         has_restatement_consent: bool,
@@ -69,7 +70,7 @@ class Client:
     ) -> tuple[str, list[str]]: ...
     def submit_arrays(
         self,
-        selector: tuple[str, str | None],
+        selector: tuple[str, str | None, timedelta],
         program: tuple[Program, bool],
         input: tuple[File | dict[str, bytes], str],
         is_replacement: bool,

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
+from time import monotonic
 from typing import Any, Self, Unpack, cast
 
 from quorate import _native
@@ -158,9 +159,11 @@ class Client:
         A `SkippedIdsWarning` names the IDs that `skip_unknown` has skipped.
         `restate` consents to a restatement, whose recipients can compute this bank's correction.
         """
+        started_at = monotonic()
+        table = convert_exposures(exposures, "column" in options)
         receipt, skipped_ids = self._get_client().submit_exposures(
-            (job_id, _format_time("as_of", as_of)),
-            (convert_exposures(exposures, "column" in options), _encode_options(options)),
+            _select_job(job_id, as_of, started_at),
+            (table, _encode_options(options)),
             replace,
             restate,
             self._format_submission_timeout(timeout),
@@ -189,7 +192,7 @@ class Client:
         The job must run `approved_program`, a copy that the bank has built or reviewed. Without
         it, the bank's policy must list the digest of the job's program.
         """
-        client = self._get_client()
+        client, started_at = self._get_client(), monotonic()
         program = approved_program or self.get_program(job_id, timeout=timeout)
         table: File | dict[str, bytes]
         if isinstance(arrays, str | os.PathLike | bytes):
@@ -199,7 +202,7 @@ class Client:
         else:
             table = program._encode_input(client.get_name(), arrays)
         receipt = client.submit_arrays(
-            (job_id, _format_time("as_of", as_of)),
+            _select_job(job_id, as_of, started_at),
             (program._program, approved_program is not None),
             (table, _encode_options(options)),
             replace,
@@ -347,6 +350,13 @@ class Client:
 
     def _format_submission_timeout(self, timeout: Duration | None) -> tuple[str, bool]:
         return self._format_timeout(timeout), timeout is None and self._timeout is None
+
+
+def _select_job(
+    job_id: str, as_of: datetime | str | None, started_at: float
+) -> tuple[str, str | None, timedelta]:
+    """The ID of a series names its occurrence at the monotonic time `started_at`."""
+    return job_id, _format_time("as_of", as_of), timedelta(seconds=monotonic() - started_at)
 
 
 def _format_duration(duration: Duration) -> str:

@@ -1,6 +1,7 @@
 //! The operations of [`NetworkClient`] as blocking methods. Records cross the boundary as JSON.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use pyo3::prelude::*;
 use quorate_client::{
@@ -27,8 +28,8 @@ type ReportRow = (
     Option<String>,
     Vec<String>,
 );
-/// The job ID, and the time that the amounts refer to.
-type JobSelector = (String, Option<String>);
+/// The job ID, the time that the amounts refer to, and the time since the call started.
+type JobSelector = (String, Option<String>, Duration);
 /// A timeout, and whether it is the default, which progress extends.
 type SubmissionTimeout = (String, bool);
 
@@ -434,7 +435,7 @@ impl Client {
     fn submit_values<T: Send + 'static>(
         &self,
         python: Python<'_>,
-        (id, as_of): JobSelector,
+        (id, as_of, elapsed): JobSelector,
         is_replacement: bool,
         (timeout, is_default): SubmissionTimeout,
         parse_table: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
@@ -443,6 +444,7 @@ impl Client {
         let id = parse_job_id(&id)?;
         let receipt =
             self.run_operation(python, &timeout, async move |mut client, deadline| {
+                client = client.with_elapsed_time(elapsed);
                 if is_default {
                     let timeout = deadline - client.compute_deadline(Default::default());
                     client = client.with_progress_timeout(timeout);

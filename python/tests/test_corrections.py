@@ -1,5 +1,6 @@
 """Amendments, skipped IDs and restatements against real parties."""
 
+import time
 from datetime import UTC, datetime, timedelta
 
 import pandas as pd
@@ -46,3 +47,16 @@ def test_a_bank_skips_an_unlisted_id_and_restates_its_input(cluster, clients):
     clients[1].submit_exposures("corrected", {"C5": 7}, restate=True)
     report = desk.get_report("corrected")
     assert (report.rows[0], report.stale_inputs) == ((1, "C5", "", 10), [])
+
+
+def test_slow_exposures_do_not_go_to_the_next_occurrence(clients):
+    desk, bank, *_ = clients
+    desk.create_report("frequent", ["A"], every="2s")
+
+    def export_rows():
+        time.sleep(3)
+        yield "A", 1
+
+    with pytest.raises(quorate.RefusedError, match="is closed"):
+        bank.submit_exposures("frequent", export_rows())
+    desk.cancel_job("frequent")

@@ -102,12 +102,20 @@ impl Job {
     fn finish_values(
         &self,
         exposures: &Exposures,
-        amounts: Vec<i64>,
+        mut amounts: Vec<i64>,
         groups: Option<Groups>,
     ) -> Result<Vec<i64>, ClientError> {
         let specification = self.instance.get_specification();
         if specification.series.is_some() || specification.get_restatement().is_some() {
             exposures.check_series_values(&amounts)?;
+        }
+        // The encoding floors each value, which for a group would be after its members are netted.
+        if groups.is_some()
+            && matches!(&*self.program, Program::Report(report) if report.is_floored)
+        {
+            amounts
+                .iter_mut()
+                .for_each(|amount| *amount = (*amount).max(0));
         }
         Self::sum_groups(amounts, groups)
     }

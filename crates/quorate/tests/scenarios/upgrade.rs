@@ -62,7 +62,8 @@ impl UpgradedCluster {
         assert!(tar.status().unwrap().success());
         let snapshot = directory.path().join("unfinished");
         let manifest = std::fs::read(snapshot.join("manifest.json")).unwrap();
-        let manifest: Manifest = serde_json::from_slice(&manifest).unwrap();
+        let mut manifest: Manifest = serde_json::from_slice(&manifest).unwrap();
+        apply_counterparty_floor(manifest.reports.get_mut("grouped").unwrap());
 
         let roster = load_membership(&snapshot.join("risk-desk")).roster;
         let identities: Vec<_> = (roster.get_members().iter())
@@ -150,6 +151,26 @@ impl UpgradedCluster {
             self.verify_report(id).await;
         }
     }
+}
+
+/// The manifest floors each group's sum, as the release did for the two saved inputs. The banks that
+/// submit after the upgrade floor each counterparty.
+fn apply_counterparty_floor(report: &mut ExpectedReport) {
+    const GROUP_SIZE: usize = 3;
+    let compute_total = |group: usize| -> i64 {
+        let members = |bank: usize| report.amounts[bank][group * GROUP_SIZE..][..GROUP_SIZE].iter();
+        let saved = (0..2).map(|bank| members(bank).sum::<i64>().max(0));
+        let new = (2..BANK_COUNT)
+            .flat_map(members)
+            .map(|&amount| amount.max(0));
+        saved.chain(new).sum()
+    };
+    let groups = 0..report.amounts[0].len() / GROUP_SIZE;
+    let mut rows =
+        Vec::from_iter(groups.map(|group| (format!("G{group}"), i128::from(compute_total(group)))));
+    rows.sort_by_key(|row| -row.1);
+    rows.truncate(report.rows.len());
+    report.rows = rows;
 }
 
 fn list_rows(result: &JobResult) -> Vec<(String, i128)> {

@@ -7,7 +7,6 @@ use super::{format_rows, parse_id};
 use crate::cluster::Cluster;
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "P=200")]
 async fn a_report_and_a_set_floor_each_counterparty_of_a_group() {
     let cluster = &Cluster::start_default().await;
     let reports = "[[report]]\nname = 'groups'\ngroup_by = 'group_id'\n";
