@@ -104,3 +104,15 @@ fn a_budget_below_one_job_admits_one_job_at_a_time() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume() -> TestResult {
+    for is_dealt in [false, true] {
+        let mut simulation = start_cluster(build_config(is_dealt, 1), 3)?;
+        for index in 0..2 * JOB_COUNT {
+            simulation.start_job(build_job(&format!("job-{index}"), 20, Duration::ZERO));
+        }
+        simulation.finish_run()?;
+    }
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! Requests past a stated limit are refused, and the cluster keeps working.
 
 mod large_payloads;
+mod small_budget;
 
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;

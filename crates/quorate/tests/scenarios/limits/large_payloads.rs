@@ -20,7 +20,7 @@ use crate::world::{LATENCY, MAX_MESSAGE_BYTES, Packet};
 const LENGTH: usize = 1100;
 const PRODUCTS: Array = Array(2);
 
-async fn start_cluster(is_dealt: bool) -> Cluster {
+pub async fn start_cluster(is_dealt: bool) -> Cluster {
     let mut parameters = SharingParameters::new(4, 1).unwrap();
     if is_dealt {
         parameters = parameters.with_dealt_randomness().unwrap();

@@ -1,0 +1,61 @@
+//! One party has a much smaller memory budget than the others.
+
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+
+use super::large_payloads::start_cluster;
+use crate::cluster::{Cluster, build_parameters, get_total, sleep_seconds};
+
+const JOB_COUNT: usize = 16;
+
+/// Restarts the parties with `indices` with `budget_bytes`.
+pub async fn set_budget(cluster: &Cluster, indices: std::ops::Range<usize>, budget_bytes: usize) {
+    cluster.stop_parties(indices.clone());
+    for node in &mut cluster.lock_world().nodes[indices.clone()] {
+        node.config.engine.memory_budget_bytes = budget_bytes;
+    }
+    cluster.start_parties(indices);
+    let readiness = (cluster.desk).wait_until_parties_ready(4, cluster.get_deadline());
+    readiness.await.unwrap();
+}
+
+/// Returns the time from the last submissions, before which `stopped_parties` stop, to the last result.
+async fn measure_jobs(cluster: &Cluster, name: &str, stopped_parties: &[usize]) -> Duration {
+    let mut jobs = Vec::new();
+    for index in 0..JOB_COUNT {
+        let mut parameters = build_parameters(&format!("{name}-{index}"));
+        parameters.deadline = Duration::from_secs(3600);
+        let job = cluster.create_job(&parameters).await.unwrap();
+        cluster.submit_inputs(&job, 1..4, 1).await;
+        jobs.push(job);
+    }
+    cluster.stop_parties(stopped_parties.iter().copied());
+    sleep_seconds(1).await;
+    let (started_at, mut totals) = (tokio::time::Instant::now(), JoinSet::new());
+    for job in jobs {
+        let (bank, desk) = (cluster.banks[0].clone(), cluster.desk.clone());
+        let deadline = cluster.get_deadline();
+        totals.spawn(async move {
+            let submission = bank.submit_input(&job, vec![1, -1, 0], false, deadline);
+            submission.await.unwrap();
+            get_total(&desk.get_result(&job, true, deadline).await.unwrap())
+        });
+    }
+    assert_eq!(totals.join_all().await, [4; JOB_COUNT]);
+    started_at.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quorum_that_needs_a_party_with_a_small_budget_stays_within_three_times_the_job_time() {
+    for is_dealt in [false, true] {
+        let cluster = start_cluster(is_dealt).await;
+        set_budget(&cluster, 3..4, 1).await;
+        let reference = measure_jobs(&cluster, "reference", &[]).await;
+        let duration = measure_jobs(&cluster, "fault", &[1]).await;
+        assert!(
+            duration <= 3 * reference,
+            "is_dealt={is_dealt}: {duration:?} against {reference:?}"
+        );
+    }
+}
