@@ -54,6 +54,8 @@ pub struct PartyStatistics {
     pub responsive_peer_count: usize,
     /// Number of retained jobs whose inputs are deleted.
     pub archived_job_count: usize,
+    /// The estimated memory of the decoded programs.
+    pub program_bytes: usize,
     /// Bytes that this party sent around cut links, its own and those of others.
     pub forwarded_bytes: u64,
     /// Bytes of other banks' inputs that came straight from their clients or parties.
@@ -332,6 +334,7 @@ impl Party {
             is_ready: self.components.resources.directory.is_ready(),
             responsive_peer_count: self.router.get_responsive_peers().len(),
             archived_job_count: (self.components.resources.directory.get_archive()).get_job_count(),
+            program_bytes: self.components.resources.directory.get_program_bytes(),
             forwarded_bytes: self.forwarded_bytes,
             received_upload_bytes: self.components.service.get_uploads().get_received_bytes(),
             clock_error_seconds: self.clocks.get_host_error_seconds(),

@@ -25,6 +25,9 @@ const MAX_INPUT_COUNT: usize = 256;
 /// The most elements of all inputs of one bank, and of all outputs of one recipient.
 const MAX_TRANSFERRED_ELEMENT_COUNT: usize = 1 << 22;
 
+/// About the memory of one operation with its type, or of one task of a plan.
+const PLANNED_STEP_BYTES: usize = 320;
+
 const MAX_OUTPUT_COUNT: usize = 1024;
 const MAX_RECIPIENT_COUNT: usize = 128;
 
@@ -106,6 +109,13 @@ impl CustomProgram {
     pub fn get_vector_bytes(&self) -> u64 {
         (self.get_filtered_plan())
             .map_or(self.plan.get_vector_bytes(), FilteredPlan::get_vector_bytes)
+    }
+
+    /// Returns about the memory of the operations and of their plans, without constants and gates.
+    pub fn estimate_plan_bytes(&self) -> usize {
+        let plan_count = 1 + usize::from(self.filtered_plan.is_some());
+        (self.get_definition().operations.len() + plan_count * self.plan.get_task_count())
+            * PLANNED_STEP_BYTES
     }
 
     /// Returns the zero-based index of the bank with this `name`.

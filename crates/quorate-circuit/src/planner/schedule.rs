@@ -51,6 +51,10 @@ impl StagePlan {
         self.stage_count
     }
 
+    pub fn get_task_count(&self) -> usize {
+        self.planner.get_task_count()
+    }
+
     pub fn get_vector_bytes(&self) -> u64 {
         self.planner.get_total_size_bytes()
     }

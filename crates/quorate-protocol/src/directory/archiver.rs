@@ -176,7 +176,7 @@ mod tests {
         }
         let program = Program::Report(ReportParameters::new(16, 2));
         let jobs = vec![(id.clone(), directory.jobs[&id].digest)];
-        directory.install_program(DecodedProgram(jobs, Ok(program.into())));
+        directory.install_program(DecodedProgram(jobs, Ok(program.into())), usize::MAX);
         // The job ends after any restatement window.
         let ended_at = context.now + Duration::from_secs(365 * 24 * 3600);
         directory.record_outcome(ended_at, &id, None);

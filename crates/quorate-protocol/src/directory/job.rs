@@ -11,6 +11,7 @@ use quorate_api::specification::{JobInstance, get_table_id};
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportSet, SetReport};
 use quorate_types::ids::{Digest, JobDigest, MemberId, PartyId};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 use super::JobRegister;
@@ -40,6 +41,17 @@ pub(super) struct Defaults {
     pub has_refusal: bool,
 }
 
+/// Why a job may lack a program that is valid.
+#[derive(Clone, Copy, Default)]
+struct ProgramState {
+    /// Whether the program was dropped after its validation, until the job needs it.
+    is_deferred: bool,
+    /// Whether it has been validated. It is then no set.
+    was_deferred: bool,
+    /// Whether an upload has waited for it.
+    is_requested: bool,
+}
+
 pub(crate) struct Job {
     pub instance: JobInstance,
     pub digest: JobDigest,
@@ -52,6 +64,7 @@ pub(crate) struct Job {
     closing: Option<Candidate<Closing>>,
     claim: Option<Claim>,
     program: Option<(Arc<Program>, Option<PreparedProgram>)>,
+    program_state: ProgramState,
     /// An invalid program sets it before the job ends.
     failure: Option<JobFailure>,
     referenced_blobs: BTreeSet<Digest>,
@@ -75,6 +88,7 @@ impl Job {
             closing: None,
             claim: None,
             program: None,
+            program_state: ProgramState::default(),
             failure: None,
             referenced_blobs: BTreeSet::new(),
         };
@@ -224,7 +238,36 @@ impl Job {
     /// Returns whether the program is decoded, or is known never to run. Only it tells whether the job
     /// has reports, and so which tables and results belong to the job.
     pub(super) fn is_program_known(&self) -> bool {
-        self.program.is_some() || matches!(self.failure, Some(JobFailure::Execution(_)))
+        self.program.is_some()
+            || self.program_state.was_deferred
+            || matches!(self.failure, Some(JobFailure::Execution(_)))
+    }
+
+    /// Returns whether the job has an upload or an input that has to be checked, or a plan that can run.
+    pub(super) fn needs_program(&self, roster: &Roster) -> bool {
+        match self.get_plan() {
+            Some(plan) => plan.value.check_runnable(roster).is_ok(),
+            None => {
+                let has_input = |slot: &Slot| slot.find_end(Certainty::Probable).record.is_some();
+                self.program_state.is_requested || self.slots.iter().any(has_input)
+            }
+        }
+    }
+
+    pub(super) fn request_program(&mut self) {
+        self.program_state.is_requested = true;
+    }
+
+    pub(super) fn defer_program(&mut self) {
+        let state = &mut self.program_state;
+        (state.is_deferred, state.was_deferred) = (true, true);
+    }
+
+    /// Returns whether the deferred program has to be decoded again now. It returns true only once.
+    pub(super) fn poll_program_load(&mut self, roster: &Roster) -> bool {
+        let is_due = self.program_state.is_deferred && self.needs_program(roster);
+        self.program_state.is_deferred &= !is_due;
+        is_due
     }
 
     /// Returns the program if it is known and a plan may need dealers.

@@ -55,7 +55,7 @@ pub(crate) use self::lifecycle::ProposalKind;
 use self::list_changes::ListChanges;
 pub(crate) use self::list_changes::{ComparedLists, InputMaps};
 pub(crate) use self::programs::DecodedProgram;
-use self::programs::ProgramLoads;
+use self::programs::{ProgramLoads, SharedPrograms};
 use self::retained_blobs::RetainedBlobs;
 pub(crate) use self::retention::Retention;
 use crate::content::Content;
@@ -122,6 +122,7 @@ pub(crate) struct Directory {
     /// The jobs whose state or requests must be evaluated before the current event ends.
     changed_jobs: BTreeSet<JobId>,
     programs: ProgramLoads,
+    shared_programs: SharedPrograms,
     bundles: &'static dyn BundleScheme,
     list_changes: ListChanges,
     retained_blobs: RetainedBlobs,
@@ -152,6 +153,7 @@ impl Directory {
             failure_times: FailureTimes::default(),
             open_jobs: BTreeSet::new(),
             programs: ProgramLoads::default(),
+            shared_programs: SharedPrograms::default(),
             list_changes: ListChanges::default(),
             retained_blobs: RetainedBlobs::default(),
             superseded_jobs: BTreeSet::new(),
@@ -209,23 +211,61 @@ impl Directory {
         self.open_archived_job(context, content, (digest, data));
     }
 
-    pub(crate) fn install_program(&mut self, DecodedProgram(ids, program): DecodedProgram) {
-        let prepared_program = (program.as_ref().ok()).and_then(|program| {
-            PreparedProgram::new(program, self.roster.get_parameters(), self.bundles)
-        });
+    /// Passes a program to its jobs. Those that do not need it yet keep it within a part of `budget_bytes`.
+    pub(crate) fn install_program(
+        &mut self,
+        DecodedProgram(ids, program): DecodedProgram,
+        budget_bytes: usize,
+    ) {
+        let mut prepared_program = None;
         for (id, digest) in ids {
-            match (
-                self.jobs.get_mut(&id).filter(|job| job.digest == digest),
-                &program,
-            ) {
-                (Some(job), Ok(program)) => {
-                    job.set_program(program.clone(), prepared_program.clone())
+            let Some(job) = self.jobs.get_mut(&id).filter(|job| job.digest == digest) else {
+                continue;
+            };
+            let demand = (&*job, job.needs_program(&self.roster));
+            let admit_program =
+                |program| (self.shared_programs).admit_program(demand, program, budget_bytes);
+            match program.as_ref().map(admit_program) {
+                Ok(Some(program)) => {
+                    let prepared = prepared_program.get_or_insert_with(|| {
+                        PreparedProgram::new(&program, self.roster.get_parameters(), self.bundles)
+                    });
+                    job.set_program(program, prepared.clone())
                 }
-                (Some(job), Err(cause)) => job.reject_program(cause.clone()),
-                (None, _) => continue,
+                Ok(None) => job.defer_program(),
+                Err(cause) => job.reject_program(cause.clone()),
             }
             self.changed_jobs.insert(id);
         }
+    }
+
+    /// Records that an upload waits for the program of the job `id`.
+    pub(crate) fn request_program(&mut self, id: &JobId) {
+        if let Some(job) = self.jobs.get_mut(id) {
+            job.request_program();
+            self.changed_jobs.insert(id.clone());
+        }
+    }
+
+    /// Decodes the program of the job `id` again, if it was dropped and is now needed.
+    pub(crate) fn load_needed_program(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+    ) {
+        if let Some(job) = self.jobs.get_mut(id)
+            && job.poll_program_load(&self.roster)
+        {
+            let digest = job.get_program_blob().digest;
+            self.programs.add_job(digest, id.clone());
+            content.load_blob(context, digest, crate::action::CLIENT_PRIORITY);
+        }
+    }
+
+    /// Returns the estimated memory of all decoded programs.
+    pub(crate) fn get_program_bytes(&self) -> usize {
+        self.shared_programs.get_size_bytes()
     }
 
     pub(crate) fn record_outcome(

@@ -265,7 +265,9 @@ impl Components {
                 (resources.preparations).handle_computed(context, content, *output)
             }
             TaskOutput::Lists(lists) => resources.directory.install_list_change(*lists),
-            TaskOutput::Program(program) => resources.directory.install_program(*program),
+            TaskOutput::Program(program) => {
+                (resources.directory).install_program(*program, engine.get_memory_budget_bytes())
+            }
             TaskOutput::Input(output) => match *output {
                 InputOutput::Shares(plan, input, shares) => {
                     engine.provide_input(context, plan, input, Arc::new(shares))
@@ -381,6 +383,7 @@ impl Components {
             runs.defer_old_job(context, resources, id);
         }
         runs.advance_job(context, resources, id, was_closing);
+        (resources.directory).load_needed_program(context, &mut resources.content, id);
         (self.service).serve_job_requests(context, resources, runs, id);
     }
 

@@ -1,0 +1,105 @@
+//! The memory of the programs of jobs that collect inputs.
+
+use std::time::Duration;
+
+use quorate_circuit::Program;
+use quorate_circuit::custom::{
+    Array, BinaryOperator, Definition, Input, Notation, Operation, Output,
+};
+use quorate_client::{Job, JobParameters, compute_program_digest};
+
+use super::large_payloads::start_cluster;
+use super::small_budget::set_budget;
+use crate::cluster::{Cluster, sleep_seconds};
+
+const BUDGET_BYTES: usize = 8 << 20;
+const ADDITION_COUNT: usize = 400;
+
+/// Creates a job whose program adds `addend` to the first bank's input, [`ADDITION_COUNT`] times.
+async fn create_job(cluster: &Cluster, name: &str, addend: i64) -> Job {
+    let banks = cluster.desk.get_bank_names();
+    let constant = Operation::Constant {
+        shape: Vec::new(),
+        values: [addend].into(),
+    };
+    let input = Operation::Input(Input::new("x", [1], 0..=9).with_bank(&banks[0]));
+    let additions = (1..=ADDITION_COUNT).map(|index| Operation::Binary {
+        operator: BinaryOperator::Add,
+        left: Array(index),
+        right: Array(0),
+    });
+    let output = Output {
+        name: "y".to_owned(),
+        array: Array(ADDITION_COUNT + 1),
+        recipients: vec!["risk-desk".to_owned()],
+        notation: Notation::INTEGER,
+    };
+    let definition = Definition {
+        banks,
+        operations: [constant, input].into_iter().chain(additions).collect(),
+        outputs: vec![output],
+    };
+    let program = definition.try_into().unwrap();
+    let digest = compute_program_digest(&program);
+    let mut parameters = JobParameters::new(name.parse().unwrap(), Program::Custom(program));
+    parameters.deadline = Duration::from_secs(3600);
+    let job = cluster.create_job(&parameters).await.unwrap();
+    job.with_approval(digest)
+}
+
+async fn get_program_bytes(cluster: &Cluster) -> usize {
+    sleep_seconds(1).await;
+    let world = cluster.lock_world();
+    let party = world.nodes[0].party.as_ref().unwrap();
+    party.get_statistics().program_bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn programs_of_open_jobs_are_shared_and_bounded_and_every_job_still_ends() {
+    for is_dealt in [false, true] {
+        let cluster = &start_cluster(is_dealt).await;
+        set_budget(cluster, 0..4, BUDGET_BYTES).await;
+        create_job(cluster, "first", 0).await;
+        let size_bytes = get_program_bytes(cluster).await;
+        create_job(cluster, "second", 0).await;
+        assert_eq!(get_program_bytes(cluster).await, size_bytes);
+
+        let mut jobs = Vec::new();
+        for addend in 1..=12 {
+            jobs.push(create_job(cluster, &format!("job-{addend}"), addend).await);
+        }
+        assert!(jobs.len() * size_bytes > BUDGET_BYTES / 4);
+        assert!(get_program_bytes(cluster).await <= BUDGET_BYTES / 8);
+
+        let cancelled_id = jobs.pop().unwrap().get_id();
+        let cancellation = (cluster.desk).cancel_job(&cancelled_id, cluster.get_deadline());
+        cancellation.await.unwrap();
+        assert!(get_program_bytes(cluster).await <= BUDGET_BYTES / 8);
+        // The last party learns of these inputs only from their plans.
+        cluster.stop_parties([3]);
+        for job in &jobs {
+            let bank = &cluster.banks[0];
+            let submission = bank.submit_input(job, vec![7], false, cluster.get_deadline());
+            submission.await.unwrap();
+        }
+        cluster.start_parties([3]);
+        sleep_seconds(10).await;
+        cluster.stop_parties([2]);
+        for (addend, job) in (1..).zip(&jobs) {
+            let outputs = cluster.wait_for_result(job).await.unwrap().to_outputs();
+            let expected = 7 + addend * ADDITION_COUNT as i64;
+            assert_eq!(outputs.unwrap()[0].values, [expected]);
+        }
+        sleep_seconds(180).await;
+        assert!(
+            cluster
+                .desk
+                .get_job(&cancelled_id, cluster.get_deadline())
+                .await
+                .is_ok()
+        );
+        let world = cluster.lock_world();
+        let party = world.nodes[0].party.as_ref().unwrap();
+        assert!(party.is_job_archived(&cancelled_id), "is_dealt={is_dealt}");
+    }
+}
