@@ -1,8 +1,6 @@
 """Build programs for a Quorate cluster, submit inputs and fetch results."""
 
-import atexit
-
-from quorate import _native
+from quorate import _native, _shutdown
 from quorate.array import Array
 from quorate.builder import ProgramBuilder
 from quorate.client import Client
@@ -39,7 +37,7 @@ from quorate.records import (
     RowChange,
 )
 
-atexit.register(_native.stop_runtime)
+_shutdown.register_shutdown()
 
 __version__ = _native.VERSION
 

@@ -9,6 +9,7 @@ import numpy.typing as npt
 
 from quorate import _native
 from quorate._cells import convert_amount, convert_cell, convert_id, iter_values
+from quorate._deadline import iter_until_deadline
 from quorate._labels import get_axes, require_positional_rows
 from quorate.errors import InvalidInputError
 from quorate.records import Counterparty
@@ -56,9 +57,9 @@ def convert_counterparties(table: Any) -> CounterpartyTable:
         for row in _iter_rows(table)
     ]
     return [
-        (_ID_COLUMN, _native.Cells(convert_id(row[0]) for row in rows)),
-        ("name", _native.Cells(convert_cell(row[1]) for row in rows)),
-        ("group_id", _native.Cells(convert_cell(row[2]) for row in rows)),
+        (_ID_COLUMN, _collect_cells(convert_id(row[0]) for row in rows)),
+        ("name", _collect_cells(convert_cell(row[1]) for row in rows)),
+        ("group_id", _collect_cells(convert_cell(row[2]) for row in rows)),
     ][: 3 if any(row[2] is not None for row in rows) else 2]
 
 
@@ -67,7 +68,7 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
     if isinstance(table, str | os.PathLike | bytes):
         return table
     if isinstance(table, np.ndarray) and table.ndim == 1:
-        return None, _native.Cells(map(convert_amount, table))
+        return None, _collect_cells(map(convert_amount, table))
     if _is_series(table) and table.index.nlevels > 1:
         table = table.to_frame("exposure")
     elif _is_series(table) and _may_be_row_numbers(table.index):
@@ -76,8 +77,8 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
             f'if it holds the IDs, pass series.rename_axis("{_ID_COLUMN}")'
         )
     elif _is_series(table):
-        ids = _native.Cells(map(convert_id, iter_values(table.index)))
-        return ids, _native.Cells(map(convert_amount, iter_values(table)))
+        ids = _collect_cells(map(convert_id, iter_values(table.index)))
+        return ids, _collect_cells(map(convert_amount, iter_values(table)))
     if hasattr(table, "columns"):
         columns = _list_columns(table)
         if not has_own_headings:
@@ -89,7 +90,7 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
             raise InvalidInputError("expected pairs of a counterparty ID and an amount")
         keys.append(row[0])
         amounts.append(row[1])
-    return _native.Cells(map(convert_id, keys)), _native.Cells(map(convert_amount, amounts))
+    return _collect_cells(map(convert_id, keys)), _collect_cells(map(convert_amount, amounts))
 
 
 def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
@@ -117,7 +118,7 @@ def _iter_rows(table: Any) -> Iterator[Any]:
     except TypeError:
         raise InvalidInputError(f"a {type(table).__name__} is not a table") from None
     is_empty = True
-    for row in rows:
+    for row in iter_until_deadline(rows):
         is_empty = False
         yield row
     if is_empty and not isinstance(table, Sized):
@@ -126,8 +127,12 @@ def _iter_rows(table: Any) -> Iterator[Any]:
         )
 
 
+def _collect_cells(cells: Iterable[tuple[str, int]]) -> _native.Cells:
+    return _native.Cells(iter_until_deadline(cells))
+
+
 def _convert_columns(columns: Columns) -> list[tuple[str, _native.Cells]]:
-    return [(heading, _native.Cells(map(convert_cell, values))) for heading, values in columns]
+    return [(heading, _collect_cells(map(convert_cell, values))) for heading, values in columns]
 
 
 def _is_series(table: Any) -> bool:

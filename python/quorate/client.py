@@ -13,6 +13,7 @@ from typing import Any, Self, Unpack, cast
 
 from quorate import _native
 from quorate._cells import NUMBER, convert_amount
+from quorate._deadline import CallTimer
 from quorate._tables import (
     Counterparties,
     Exposures,
@@ -91,9 +92,10 @@ class Client:
         `counterparties` is the path or the content of a file, a data frame with the columns of
         that file, a mapping from IDs to names, or a list of IDs.
         """
-        table = convert_counterparties(counterparties)
+        with self._start_timer(timeout) as timer:
+            table = convert_counterparties(counterparties)
         encoded = _encode_options(options)
-        self._get_client().create_report(job_id, table, encoded, self._format_timeout(timeout))
+        self._get_client().create_report(job_id, table, encoded, _format_remaining_time(timer))
 
     def create_program_job(
         self,
@@ -120,9 +122,10 @@ class Client:
 
         The series keeps what the call omits. `counterparties` is as in `create_report`.
         """
-        table = None if counterparties is None else convert_counterparties(counterparties)
+        with self._start_timer(timeout) as timer:
+            table = None if counterparties is None else convert_counterparties(counterparties)
         return self._get_client().amend_series(
-            job_id, table, _encode_options(options), self._format_timeout(timeout)
+            job_id, table, _encode_options(options), _format_remaining_time(timer)
         )
 
     def restate_occurrence(
@@ -159,14 +162,14 @@ class Client:
         A `SkippedIdsWarning` names the IDs that `skip_unknown` has skipped.
         `restate` consents to a restatement, whose recipients can compute this bank's correction.
         """
-        started_at = monotonic()
-        table = convert_exposures(exposures, "column" in options)
+        with self._start_timer(timeout, is_submission=True) as timer:
+            table = convert_exposures(exposures, "column" in options)
         receipt, skipped_ids = self._get_client().submit_exposures(
-            _select_job(job_id, as_of, started_at),
+            _select_job(job_id, as_of, timer.started_at),
             (table, _encode_options(options)),
             replace,
             restate,
-            self._format_submission_timeout(timeout),
+            (_format_remaining_time(timer), timer.is_progress_timeout),
         )
         if skipped_ids:
             warnings.warn(SkippedIdsWarning(job_id, skipped_ids), stacklevel=2)
@@ -192,7 +195,7 @@ class Client:
         The job must run `approved_program`, a copy that the bank has built or reviewed. Without
         it, the bank's policy must list the digest of the job's program.
         """
-        client, started_at = self._get_client(), monotonic()
+        client, timer = self._get_client(), self._start_timer(timeout, is_submission=True)
         program = approved_program or self.get_program(job_id, timeout=timeout)
         table: File | dict[str, bytes]
         if isinstance(arrays, str | os.PathLike | bytes):
@@ -202,11 +205,11 @@ class Client:
         else:
             table = program._encode_input(client.get_name(), arrays)
         receipt = client.submit_arrays(
-            _select_job(job_id, as_of, started_at),
+            _select_job(job_id, as_of, timer.started_at),
             (program._program, approved_program is not None),
             (table, _encode_options(options)),
             replace,
-            self._format_submission_timeout(timeout),
+            (_format_remaining_time(timer), timer.is_progress_timeout),
         )
         return cast("AuditDocument", json.loads(receipt))
 
@@ -222,19 +225,7 @@ class Client:
         rows, fields = self._get_client().get_report(
             job_id, report, wait, self._format_timeout(timeout)
         )
-        report_rows = [
-            ReportRow(rank, counterparty_id, name, None if total is None else Decimal(total))
-            for rank, counterparty_id, name, total, *_ in rows
-        ]
-        limits = {row[1]: Decimal(row[4]) for row in rows if row[4] is not None}
-        missing = {row[1]: row[5] for row in rows if row[5]}
-        return Report(
-            rows=report_rows,
-            limits=limits,
-            report=report,
-            missing_banks=missing,
-            **json.loads(fields),
-        )
+        return _build_report(report, rows, fields)
 
     def get_changes(
         self,
@@ -280,10 +271,11 @@ class Client:
         timeout = self._format_timeout(timeout)
         while step := self._get_client().wait_for_next_result(cursor, timeout):
             cursor, fields = step[0], json.loads(step[1])
-            if "failure" in fields:
-                yield FailedJob(**fields)
-            else:
-                yield self.get_report(**fields, timeout=timeout)
+            yield (
+                FailedJob(**fields)
+                if step[2] is None
+                else _build_report(fields["report"], *step[2])
+            )
 
     def get_outputs(
         self, job_id: str, *, wait: bool = True, timeout: Duration | None = None
@@ -348,8 +340,29 @@ class Client:
         timeout = self._timeout if timeout is None else timeout
         return _format_duration(60 if timeout is None else timeout)
 
-    def _format_submission_timeout(self, timeout: Duration | None) -> tuple[str, bool]:
-        return self._format_timeout(timeout), timeout is None and self._timeout is None
+    def _start_timer(self, timeout: Duration | None, *, is_submission: bool = False) -> CallTimer:
+        seconds = _native.Client.parse_timeout_seconds(self._format_timeout(timeout))
+        return CallTimer(seconds, is_submission and timeout is None and self._timeout is None)
+
+
+def _build_report(report: str | None, rows: Sequence[tuple[Any, ...]], fields: str) -> Report:
+    report_rows = [
+        ReportRow(rank, counterparty_id, name, None if total is None else Decimal(total))
+        for rank, counterparty_id, name, total, *_ in rows
+    ]
+    limits = {row[1]: Decimal(row[4]) for row in rows if row[4] is not None}
+    missing = {row[1]: row[5] for row in rows if row[5]}
+    return Report(
+        rows=report_rows,
+        limits=limits,
+        report=report,
+        missing_banks=missing,
+        **json.loads(fields),
+    )
+
+
+def _format_remaining_time(timer: CallTimer) -> str:
+    return _format_duration(timer.get_remaining_seconds())
 
 
 def _select_job(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use quorate_client::{
     AuditDocument, ClientError, Job, JobId, JobOptions, JobParameters, JobResult, ListOptions,
-    NetworkClient, ResultCursor, compute_program_digest,
+    NetworkClient, ResultCursor, SubmissionQueue, compute_program_digest,
 };
 use quorate_files::{CsvColumns, format_amount};
 use quorate_types::time::Timestamp;
@@ -16,7 +16,7 @@ use crate::error::{
     QuorateError, RefusedError, convert_client_error, convert_input_error, decode_json, encode_json,
 };
 use crate::program::{EncodedOutput, Program, encode_outputs};
-use crate::runtime::{run_blocking, wait_for_future};
+use crate::runtime::{is_runtime_stopped, run_blocking, wait_for_future, wait_for_task};
 use crate::tables::{ArrayTable, CounterpartyTable, ExposureTable};
 
 /// The rank, the ID, the name, the total, the limit and the missing banks.
@@ -28,6 +28,8 @@ type ReportRow = (
     Option<String>,
     Vec<String>,
 );
+/// The rows, and the JSON of the other fields.
+type EncodedReport = (Vec<ReportRow>, String);
 /// The job ID, the time that the amounts refer to, and the time since the call started.
 type JobSelector = (String, Option<String>, Duration);
 /// A timeout, and whether it is the default, which progress extends.
@@ -37,6 +39,7 @@ type SubmissionTimeout = (String, bool);
 #[pyclass(frozen, module = "quorate._native")]
 pub(crate) struct Client {
     client: NetworkClient,
+    submissions: SubmissionQueue,
     process_id: u32,
 }
 
@@ -47,11 +50,15 @@ impl Client {
         let connect = async move { NetworkClient::connect_from_file(&config_path) };
         Ok(Self {
             client: wait_for_future(python, connect)?.map_err(convert_client_error)?,
+            submissions: SubmissionQueue::default(),
             process_id: std::process::id(),
         })
     }
 
     fn drain_uploads(&self, python: Python<'_>) -> PyResult<()> {
+        if is_runtime_stopped() {
+            return Ok(());
+        }
         self.run_operation(python, "0s", async |client, _| {
             client.close().await;
             Ok(())
@@ -160,8 +167,8 @@ impl Client {
     ) -> PyResult<String> {
         let (id, options) = (parse_job_id(id)?, decode_options(options)?);
         self.run_operation(python, timeout, async move |client, deadline| {
-            let list =
-                run_blocking(|| table.map(CounterpartyTable::into_source).transpose()).await?;
+            let read_list = || Ok(table.map(CounterpartyTable::into_source).transpose()?);
+            let list = process_table(&client, deadline, read_list).await?;
             Ok(client
                 .amend_series(&id, options, list, deadline)
                 .await?
@@ -322,19 +329,26 @@ impl Client {
         })
     }
 
+    /// Returns the number of seconds in `timeout`.
+    #[staticmethod]
+    fn parse_timeout_seconds(timeout: &str) -> PyResult<f64> {
+        Ok(parse_timeout(timeout)?.as_secs_f64())
+    }
+
     /// Returns the JSON of the cursor at the job `id`.
     #[staticmethod]
     fn create_cursor(id: &str, report: Option<String>) -> PyResult<String> {
         encode_json(&ResultCursor::new(parse_job_id(id)?, report))
     }
 
-    /// Returns the JSON of the next cursor and of the job, report and failure at `cursor`.
+    /// Returns the JSON of the next cursor and of the failure or the report's name at `cursor`, and
+    /// any result as [`Self::get_report`] does.
     fn wait_for_next_result(
         &self,
         python: Python<'_>,
         cursor: &str,
         timeout: &str,
-    ) -> PyResult<Option<(String, String)>> {
+    ) -> PyResult<Option<(String, String, Option<EncodedReport>)>> {
         let mut cursor: ResultCursor = decode_options(cursor)?;
         let next = self.run_operation(python, timeout, async move |client, deadline| {
             let timeout = deadline - client.compute_deadline(Default::default());
@@ -344,13 +358,19 @@ impl Client {
         let Some((cursor, outcome)) = next else {
             return Ok(None);
         };
-        let fields = match outcome {
+        let (fields, report) = match outcome {
             Ok(result) => {
-                json!({"job_id": result.job.get_id(), "report": result.get_report_name()})
+                let fields = json!({"report": result.get_report_name()});
+                let other_fields = self.encode_result_fields(&result);
+                let rows = wait_for_task(python, move || encode_rows(&result))?;
+                (
+                    fields,
+                    Some((rows.map_err(convert_client_error)?, other_fields)),
+                )
             }
-            Err(failure) => json!(failure),
+            Err(failure) => (json!(failure), None),
         };
-        Ok(Some((encode_json(&cursor)?, fields.to_string())))
+        Ok(Some((encode_json(&cursor)?, fields.to_string(), report)))
     }
 
     /// Returns the outputs, and the JSON of the other fields.
@@ -374,21 +394,8 @@ impl Client {
         report: Option<String>,
         should_wait: bool,
         timeout: &str,
-    ) -> PyResult<(Vec<ReportRow>, String)> {
-        self.fetch_result(python, (id, report), should_wait, timeout, |result| {
-            let rows = result.to_report()?.rows.into_iter().map(|row| {
-                let total = row.total_exposure.map(format_amount);
-                (
-                    row.rank,
-                    row.counterparty_id,
-                    row.name,
-                    total,
-                    row.limit.map(format_amount),
-                    row.missing_banks,
-                )
-            });
-            Ok(rows.collect())
-        })
+    ) -> PyResult<EncodedReport> {
+        self.fetch_result(python, (id, report), should_wait, timeout, encode_rows)
     }
 }
 
@@ -406,9 +413,7 @@ impl Client {
             let message = "the client was created before a fork; create one in this process";
             return Err(QuorateError::new_err(message));
         }
-        let timeout = humantime::parse_duration(timeout).map_err(|cause| {
-            convert_input_error(format!("invalid timeout {timeout:?}: {cause}"))
-        })?;
+        let timeout = parse_timeout(timeout)?;
         let future = operation(self.client.clone(), self.client.compute_deadline(timeout));
         wait_for_future(python, future)?.map_err(convert_client_error)
     }
@@ -426,7 +431,8 @@ impl Client {
         let id = parse_job_id(id)?;
         let options = decode_options(options)?;
         self.run_operation(python, timeout, async move |client, deadline| {
-            let parameters = run_blocking(move || build_parameters(id, options)).await?;
+            let parameters =
+                process_table(&client, deadline, move || build_parameters(id, options)).await?;
             client.create_job(&parameters, deadline).await.map(drop)
         })
     }
@@ -441,7 +447,7 @@ impl Client {
         parse_table: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
         compute_values: impl FnOnce(T, Job) -> PyResult<(Vec<i64>, Job)> + Send + 'static,
     ) -> PyResult<String> {
-        let id = parse_job_id(&id)?;
+        let (id, submissions) = (parse_job_id(&id)?, self.submissions.clone());
         let receipt =
             self.run_operation(python, &timeout, async move |mut client, deadline| {
                 client = client.with_elapsed_time(elapsed);
@@ -450,12 +456,14 @@ impl Client {
                     client = client.with_progress_timeout(timeout);
                 }
                 let (table, job) = tokio::try_join!(
-                    run_blocking(parse_table),
+                    process_table(&client, deadline, parse_table),
                     client.get_job_as_of(&id, as_of.as_deref(), deadline)
                 )?;
-                match run_blocking(move || compute_values(table, job)).await {
-                    Ok((values, job)) => client
-                        .submit_input(&job, values, is_replacement, deadline)
+                match process_table(&client, deadline, move || Ok(compute_values(table, job)))
+                    .await?
+                {
+                    Ok((values, job)) => submissions
+                        .submit_input(&client, &job, values, is_replacement, deadline)
                         .await
                         .map(Ok),
                     Err(error) => Ok(Err(error)),
@@ -484,6 +492,10 @@ impl Client {
                     .await?;
                 run_blocking(move || Ok((decode_result(&result)?, result))).await
             })?;
+        Ok((decoded, self.encode_result_fields(&result)))
+    }
+
+    fn encode_result_fields(&self, result: &JobResult) -> String {
         let certificate =
             AuditDocument::from_certificate(self.client.get_roster(), &result.certificate);
         let fields = json!({
@@ -496,8 +508,39 @@ impl Client {
             "stale_inputs": result.stale_inputs,
             "certificate": certificate,
         });
-        Ok((decoded, fields.to_string()))
+        fields.to_string()
     }
+}
+
+fn encode_rows(result: &JobResult) -> Result<Vec<ReportRow>, ClientError> {
+    let rows = result.to_report()?.rows.into_iter().map(|row| {
+        let total = row.total_exposure.map(format_amount);
+        (
+            row.rank,
+            row.counterparty_id,
+            row.name,
+            total,
+            row.limit.map(format_amount),
+            row.missing_banks,
+        )
+    });
+    Ok(rows.collect())
+}
+
+/// Runs `task`, which reads or parses a table, until `deadline`.
+async fn process_table<T: Send + 'static>(
+    client: &NetworkClient,
+    deadline: Timestamp,
+    task: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
+) -> Result<T, ClientError> {
+    client
+        .run_local_step("reading the table", deadline, run_blocking(task))
+        .await?
+}
+
+fn parse_timeout(text: &str) -> PyResult<Duration> {
+    humantime::parse_duration(text)
+        .map_err(|cause| convert_input_error(format!("invalid timeout {text:?}: {cause}")))
 }
 
 fn parse_job_id(text: &str) -> PyResult<JobId> {

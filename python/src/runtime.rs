@@ -1,11 +1,12 @@
 //! Runs Rust work on other threads while the calling thread stays interruptible.
 
-use std::panic::resume_unwind;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use pyo3::prelude::*;
+pub(crate) use quorate_client::run_blocking;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::error::QuorateError;
@@ -16,6 +17,13 @@ const WORKER_THREAD_COUNT: usize = 2;
 
 /// The runtime with the ID of the process that started it. Its threads do not survive a fork.
 static RUNTIME: Mutex<Option<(u32, Runtime)>> = Mutex::new(None);
+/// Set at exit. Another runtime would have none of the clients' connections, and nothing would stop it.
+static IS_STOPPED: AtomicBool = AtomicBool::new(false);
+
+/// Returns whether the interpreter's exit has ended all connections.
+pub(crate) fn is_runtime_stopped() -> bool {
+    IS_STOPPED.load(Ordering::Relaxed)
+}
 
 /// Locks the runtime of this process, if it has one.
 fn lock_runtime() -> MutexGuard<'static, Option<(u32, Runtime)>> {
@@ -27,6 +35,9 @@ fn lock_runtime() -> MutexGuard<'static, Option<(u32, Runtime)>> {
 
 fn get_runtime() -> PyResult<Handle> {
     let mut slot = lock_runtime();
+    if is_runtime_stopped() {
+        return Err(QuorateError::new_err("the interpreter is exiting"));
+    }
     if let Some((_, runtime)) = &*slot {
         return Ok(runtime.handle().clone());
     }
@@ -44,6 +55,7 @@ fn get_runtime() -> PyResult<Handle> {
 /// Runs at interpreter exit, because a TLS handshake during `exit()` aborts the process.
 #[pyfunction]
 pub(crate) fn stop_runtime(python: Python<'_>) {
+    IS_STOPPED.store(true, Ordering::Relaxed);
     let runtime = lock_runtime().take();
     if let Some((_, runtime)) = runtime {
         python.detach(|| runtime.shutdown_timeout(SHUTDOWN_TIMEOUT));
@@ -73,14 +85,6 @@ pub(crate) fn wait_for_future<T: Send + 'static>(
             }
         }
     })
-}
-
-/// Runs `task` off the runtime's I/O threads.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    task: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    (tokio::task::spawn_blocking(task).await)
-        .unwrap_or_else(|error| resume_unwind(error.into_panic()))
 }
 
 /// Like [`wait_for_future`]. After an interruption, `task` runs to its end in the background.
