@@ -1,5 +1,7 @@
 //! The conditions under which the parties may use an input in a job that its bank has not seen.
 
+mod encoding;
+
 use std::time::Duration;
 
 use quorate_circuit::Program;
@@ -9,15 +11,17 @@ use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use self::encoding::EncodedTerms;
 use crate::limits::MAX_DURATION;
 use crate::list_change::{InputRows, ListChange};
 use crate::plan::{InputRecord, Plan};
-use crate::policy::{FloorRule, Policy, PolicyViolation};
+use crate::policy::{FloorRule, Policy, PolicyViolation, count_report_rows};
 use crate::specification::JobInstance;
 
 /// What a bank signs with its input to a series. It is stored, so a new field of it or of
-/// [`Policy`] takes a new variant in the encoding of [`InputRecord`].
+/// [`Policy`] takes a new variant in its encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedTerms", into = "EncodedTerms")]
 pub struct InputTerms {
     /// The digest of the input's header.
     pub header: Digest,
@@ -25,6 +29,9 @@ pub struct InputTerms {
     pub job: JobDigest,
     /// Its rows, if that job has a counterparty list.
     pub rows: Option<InputRows>,
+    /// The highest rank number in that list that a report may reach, by its length and by the removal
+    /// of other rows. The inputs of release 0.2.0 have none.
+    pub max_rank: Option<usize>,
     /// The bank's policy at that time.
     pub policy: Policy,
 }
@@ -46,6 +53,9 @@ impl InputTerms {
             header,
             job: job.compute_digest(),
             rows: InputRows::from_job(specification, program),
+            // The number of skipped IDs is the bank's secret, so their limit is reserved.
+            max_rank: (policy.compute_skip_limit(program))
+                .map(|limit| policy.max_top_count - limit),
             policy: Policy {
                 floor: if is_floored {
                     FloorRule::Always
@@ -105,7 +115,10 @@ impl InputRecord {
         program: &Program,
         change: Option<&ListChange>,
     ) -> Result<(), PolicyViolation> {
-        let Some(InputTerms { policy, .. }) = self.get_terms() else {
+        let Some(InputTerms {
+            policy, max_rank, ..
+        }) = self.get_terms()
+        else {
             return match job.get_specification().get_amendment() {
                 Some(amendment) if self.occurrence < Some(amendment.first_occurrence) => {
                     Err(PolicyViolation::Unsigned)
@@ -121,7 +134,17 @@ impl InputRecord {
         }
         let has_groups = change.is_some_and(|change| change.has_groups);
         policy.check_job(roster, job, program, has_groups)?;
-        change.map_or(Ok(()), |change| policy.check_list_change(change))
+        change.map_or(Ok(()), |change| policy.check_list_change(change))?;
+        let Some((max_rank, (row_count, top_count))) = max_rank.zip(count_report_rows(program))
+        else {
+            return Ok(());
+        };
+        let rank = change.map_or(top_count.min(row_count), |change| {
+            (top_count + change.removed_count).min(change.old_count)
+        });
+        (rank <= max_rank)
+            .then_some(())
+            .ok_or(PolicyViolation::Rank(rank, max_rank))
     }
 
     /// Returns whether an amendment of the maximum input age can carry this input into the successor of `job`.
@@ -253,6 +276,7 @@ mod tests {
             header: Digest([1; 32]),
             job: JobDigest(Digest([2; 32])),
             rows: None,
+            max_rank: None,
             policy: Policy::default(),
         };
         let names = b"\x01\x09risk-desk";

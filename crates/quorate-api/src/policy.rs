@@ -10,6 +10,8 @@ use crate::names::get_member_name;
 use crate::specification::JobInstance;
 
 const RISK_DESK_NAME: &str = "risk-desk";
+/// The default of [`Policy::max_skipped_percent`] and of [`Policy::max_removed_percent`].
+const DEFAULT_OMITTED_PERCENT: u8 = 1;
 
 /// The `[policy]` table of a bank's `client.toml`. It is checked before any input leaves the bank.
 /// An input to a series also carries it in its [`crate::input_terms::InputTerms`], which parties store.
@@ -75,8 +77,8 @@ impl Default for Policy {
             max_input_age_seconds: None,
             currencies: Vec::new(),
             programs: Vec::new(),
-            max_skipped_percent: 1,
-            max_removed_percent: 1,
+            max_skipped_percent: DEFAULT_OMITTED_PERCENT,
+            max_removed_percent: DEFAULT_OMITTED_PERCENT,
             allow_regrouping: false,
             restatement_window_seconds: 0,
         }
@@ -152,6 +154,16 @@ pub enum PolicyViolation {
         "its list lacks {0} of the input's {1} counterparties, and `max_removed_percent` is {2}"
     )]
     RemovedIds(usize, usize, u8),
+    /// See [`Policy::compute_skip_limit`].
+    #[error(
+        "its list lacks {0} of the file's IDs, and with its number of rows `max_top_count` allows {1}"
+    )]
+    SkippedRanks(usize, usize),
+    /// See [`crate::input_terms::InputTerms::max_rank`].
+    #[error(
+        "its rows and the removed counterparties reach rank {0} of the input's list, and `max_top_count` allows rank {1}"
+    )]
+    Rank(usize, usize),
     /// See [`Policy::allow_regrouping`].
     #[error(
         "its list has {0} of the input's counterparties in another group, and `allow_regrouping` is false"
@@ -165,6 +177,15 @@ pub enum PolicyViolation {
         "it is a restatement, which shows this bank's correction to its recipients; consent with --restate"
     )]
     Restatement,
+}
+
+/// Returns the number of rows of the input and of the result, unless `program` is a user's.
+pub(crate) fn count_report_rows(program: &Program) -> Option<(usize, usize)> {
+    match program {
+        Program::Report(report) => Some((report.counterparty_count, report.get_result_row_count())),
+        Program::ReportSet(set) => Some((set.counterparty_count, set.count_result_rows())),
+        Program::Custom(_) => None,
+    }
 }
 
 impl Policy {
@@ -203,6 +224,39 @@ impl Policy {
                 id_count,
                 percent,
             ))
+    }
+
+    /// Returns how many IDs a file for `program` may skip within `max_top_count`. Each omitted
+    /// counterparty can move a lower one into the report, so skipped IDs get at most half of the rows
+    /// that `program` leaves, and amendments the rest.
+    ///
+    /// Returns `None` if `max_top_count` covers the whole file, or if the policy lets the creator
+    /// choose the rows.
+    pub fn compute_skip_limit(&self, program: &Program) -> Option<usize> {
+        let allows_choice = self.allow_all_totals
+            || self.allow_groups
+            || self.allow_subsets
+            || self.allow_limits
+            || self.max_skipped_percent.max(self.max_removed_percent) > DEFAULT_OMITTED_PERCENT;
+        let (row_count, top_count) = count_report_rows(program).filter(|_| !allows_choice)?;
+        let percent = usize::from(self.max_skipped_percent);
+        let max_skipped_count = row_count * percent / (100 - percent);
+        (row_count + max_skipped_count > self.max_top_count)
+            .then(|| max_skipped_count.min(self.max_top_count.saturating_sub(top_count) / 2))
+    }
+
+    /// Checks `skipped_count` against [`Self::compute_skip_limit`].
+    pub fn check_skipped_ranks(
+        &self,
+        skipped_count: usize,
+        program: &Program,
+    ) -> Result<(), PolicyViolation> {
+        match self.compute_skip_limit(program) {
+            Some(limit) if skipped_count > limit => {
+                Err(PolicyViolation::SkippedRanks(skipped_count, limit))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks that an input may be carried across `change`.

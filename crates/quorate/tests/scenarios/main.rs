@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod amendment_disclosure;
 mod amendments;
 mod archive;
 mod blob_retention;

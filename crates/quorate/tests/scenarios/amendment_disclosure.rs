@@ -1,0 +1,91 @@
+//! How many rows of its list an input discloses through amendments, under the default rules.
+
+use std::collections::BTreeSet;
+
+use quorate_client::{ClientError, Job, Policy, PolicyViolation};
+use quorate_files::{Exposures, InputOptions, TableSource};
+
+use crate::amendments::{amend_list, create_series, submit_inputs};
+use crate::cluster::Cluster;
+
+/// Returns a series of the top 3 of 100 rows, whose first occurrence has all inputs.
+async fn start_series(max_top_count: usize) -> (Cluster, Job) {
+    let mut cluster = Cluster::start_default().await;
+    for bank in 0..4 {
+        let policy = Policy {
+            creators: vec![cluster.desk.get_name().to_owned()],
+            recipients: vec![cluster.desk.get_name().to_owned()],
+            max_top_count,
+            ..Policy::default()
+        };
+        cluster.set_policy(bank, policy);
+    }
+    let series = create_series(&cluster, None).await;
+    submit_inputs(&cluster, &series, 1, 0..4).await;
+    (cluster, series)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_shows_no_rank_of_a_carried_input_beyond_max_top_count() {
+    for (max_top_count, is_allowed) in [(3, false), (4, true)] {
+        let (cluster, series) = start_series(max_top_count).await;
+        let second = amend_list(&cluster, 0..99).await;
+        submit_inputs(&cluster, &series, 2, 0..3).await;
+        match cluster.wait_for_result(&second).await {
+            Ok(_) => assert!(is_allowed, "rank 4 is released"),
+            Err(error) => {
+                assert!(
+                    !is_allowed && error.to_string().contains("reach rank 4"),
+                    "{error}"
+                );
+                let third = second.with_occurrence(3).unwrap();
+                submit_inputs(&cluster, &series, 3, 0..4).await;
+                cluster.wait_for_result(&third).await.unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn skipped_ids_show_no_rank_of_a_file_beyond_max_top_count() {
+    let rows = String::from_iter((0..=100).map(|number| format!("C{number},{number}\n")));
+    let text = "counterparty_id,exposure\n".to_owned() + &rows;
+    let options = InputOptions {
+        skip_unknown: true,
+        ..InputOptions::default()
+    };
+    let exposures =
+        Exposures::parse_table("input", TableSource::Bytes(text.as_bytes()), &options).unwrap();
+    for (max_top_count, is_allowed) in [(3, false), (5, true)] {
+        let (cluster, series) = start_series(max_top_count).await;
+        match cluster.banks[0].compute_report_values(&series, &exposures) {
+            Err(ClientError::Policy(_, PolicyViolation::SkippedRanks(1, 0))) => {
+                assert!(!is_allowed)
+            }
+            outcome => assert!(is_allowed && outcome.is_ok(), "rank 4 is released"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reports have 6 counterparties")]
+async fn banks_that_filter_their_exports_by_the_list_disclose_only_max_top_count_rows() {
+    let (cluster, series) = start_series(3).await;
+    let second = amend_list(&cluster, 0..97).await;
+    submit_inputs(&cluster, &series, 2, 0..4).await;
+    let mut ids = BTreeSet::new();
+    for job in [series, second] {
+        let report = cluster
+            .wait_for_result(&job)
+            .await
+            .unwrap()
+            .to_report()
+            .unwrap();
+        ids.extend(report.rows.into_iter().map(|row| row.counterparty_id));
+    }
+    assert!(
+        ids.len() <= 3,
+        "the reports have {} counterparties",
+        ids.len()
+    );
+}
