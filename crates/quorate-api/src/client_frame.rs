@@ -33,7 +33,7 @@ impl Response {
     /// Returns the pieces of the frame.
     pub fn to_frame(&self) -> Vec<Bytes> {
         match &self.body {
-            ResponseBody::Content(blob) => encode_pieces(self, std::slice::from_ref(blob)),
+            ResponseBody::Content(_, blob) => encode_pieces(self, std::slice::from_ref(blob)),
             _ => encode_pieces(self, &[]),
         }
     }

@@ -93,3 +93,22 @@ pub enum Refusal {
     #[error("the program or the counterparty list of the job is not stored")]
     ContentMissing,
 }
+
+impl Refusal {
+    /// Returns whether the same party may soon serve the same request: once it has caught up with the
+    /// others, its clock has advanced, or it has space.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::UnknownJob(_)
+                | Self::ContentMissing
+                | Self::NotOpen(_)
+                | Self::NotRecipient(_)
+                | Self::NotRestatable(_)
+                | Self::ReportRequired(_)
+                | Self::ClockSkew
+                | Self::TooManyJobs
+                | Self::Storage(_)
+        )
+    }
+}

@@ -3,6 +3,7 @@
 //! Every request is idempotent, so a client repeats it after a reconnect. A party holds a request
 //! until it can answer it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +24,9 @@ use crate::specification::{Definition, JobInstance};
 use crate::statement::Signatures;
 use crate::transfer::{TransferRange, TransferStatus};
 use crate::write_error::WriteError;
+
+/// The size of all chunks of a blob but the last. See [`RequestBody::GetContent`].
+pub const CONTENT_CHUNK_BYTES: usize = 16 << 10;
 
 /// A request from a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,8 +64,9 @@ pub enum RequestBody {
     CreateJob(Box<Signed<Definition>>),
     /// Answered with `Definition`.
     GetDefinition(JobId),
-    /// Reads the program or counterparty list of a job. Answered with `Content`.
-    GetContent(JobId, Digest),
+    /// Reads the chunks with these indices of a job's program, table or counterparty list.
+    /// Answered with one `Content` for each.
+    GetContent(JobId, Digest, Range<u32>),
     /// Reads the client's own slot. Answered with `Slot` when no register is being decided.
     GetSlot(JobId),
     /// Uploads a range of a bundle. Answered with `Transfer`, and again whenever the status changes.
@@ -153,8 +158,8 @@ pub enum ResponseBody {
     Done,
     /// The decided definition.
     Definition(Box<Signed<Definition>>),
-    /// A blob.
-    Content(#[serde(deserialize_with = "deserialize_blob")] Bytes),
+    /// The chunk of a blob with this index.
+    Content(u32, #[serde(deserialize_with = "deserialize_blob")] Bytes),
     /// The client's own slot.
     Slot(SlotStatus),
     /// The progress of an upload, and the storage receipts.

@@ -4,6 +4,7 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 /// One directory of the cache, in which the oldest files give way to new ones.
 #[derive(Clone, Debug)]
@@ -58,11 +59,27 @@ impl DiskCache {
 
     /// Takes the lock for `name`, which lasts until the file is dropped or its process ends.
     pub(crate) fn try_lock(&self, name: &str) -> Result<File, TryLockError> {
-        let path = self.directory.join(format!("{name}.lock"));
+        let path = self.get_lock_path(name);
         let create_file = |_| self.create_directory().and_then(|()| File::create(&path));
         let file = File::open(&path).or_else(create_file);
         let file = file.map_err(TryLockError::Error)?;
         file.try_lock().map(|()| file)
+    }
+
+    /// Shows the processes that wait for `lock` that its holder makes progress.
+    pub(crate) fn update_progress_marker(lock: &File) {
+        if let Err(error) = lock.set_modified(SystemTime::now()) {
+            tracing::debug!(%error, "cannot set the modification time of a lock file");
+        }
+    }
+
+    /// Returns a value that changes while the holder of the lock for `name` makes progress.
+    pub(crate) fn read_progress_marker(&self, name: &str) -> Option<SystemTime> {
+        self.get_lock_path(name).metadata().ok()?.modified().ok()
+    }
+
+    fn get_lock_path(&self, name: &str) -> PathBuf {
+        self.directory.join(format!("{name}.lock"))
     }
 
     fn create_directory(&self) -> io::Result<()> {

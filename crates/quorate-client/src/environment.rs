@@ -23,11 +23,6 @@ pub trait Environment: Send + Sync {
     /// Dials the parties whose dial was deferred.
     fn dial_all_parties(&self) {}
 
-    /// Returns the bytes that have arrived, incomplete messages included, or 0 if they are not counted.
-    fn get_received_bytes(&self) -> u64 {
-        0
-    }
-
     /// Returns the monotonic time, which all deadlines use.
     fn get_time(&self) -> Timestamp;
 

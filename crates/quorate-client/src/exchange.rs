@@ -14,7 +14,10 @@ use crate::error::ClientError;
 use crate::relay::Relay;
 
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// An unanswered request is repeated after this time plus [`estimate_transfer_time`], because an
+/// A transient refusal is followed by another request after this delay plus [`estimate_upload_time`].
+/// It exceeds a round trip, so that no request is under way when a quorum's refusal ends the exchange.
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// An unanswered request is repeated after this time plus [`estimate_upload_time`], because an
 /// overflowing send queue drops messages without closing the connection.
 const RESEND_INTERVAL: Duration = Duration::from_secs(10);
 const SLOW_LINK_BYTES_PER_MILLISECOND: u64 = 2_000;
@@ -29,6 +32,8 @@ pub(crate) struct Exchange<'a, E: Environment> {
     body: RequestBody,
     /// A smaller request, and the parties that get it because they have not asked for `body`.
     offer: Option<(RequestBody, PartySet)>,
+    /// The requests that single parties get in place of `body`.
+    individual_bodies: BTreeMap<PartyId, RequestBody>,
     activity: &'static str,
     deadline: Timestamp,
     /// The parties that owe a final answer, with the time at which the request is repeated.
@@ -54,6 +59,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             channel: client.environment.open_channel(),
             body,
             offer: None,
+            individual_bodies: BTreeMap::new(),
             activity,
             deadline: client.progress.extend_deadline(deadline),
             resend_times: BTreeMap::new(),
@@ -98,8 +104,6 @@ impl<'a, E: Environment> Exchange<'a, E> {
     pub(crate) fn record_progress(&mut self) {
         (self.client.progress).record_activity(self.client.environment.get_time());
         self.deadline = self.client.progress.extend_deadline(self.deadline);
-        let resend_at = self.client.compute_deadline(RESEND_INTERVAL);
-        (self.resend_times.values_mut()).for_each(|time| *time = resend_at);
     }
 
     pub(crate) fn get_deadline(&self) -> Timestamp {
@@ -107,18 +111,35 @@ impl<'a, E: Environment> Exchange<'a, E> {
     }
 
     pub(crate) fn send_request(&mut self, mut parties: PartySet) {
-        let upload_bytes =
-            self.body.get_upload_size_bytes() * self.client.roster.get_parties().len();
-        let resend_at = self
-            .client
-            .compute_deadline(RESEND_INTERVAL + estimate_transfer_time(upload_bytes as u64));
+        let upload_time = estimate_upload_time(self.client, &self.body);
+        let resend_at = self.client.compute_deadline(RESEND_INTERVAL + upload_time);
         self.resend_times
             .extend(parties.iter().map(|party| (party, resend_at)));
         if let Some((offer, receivers)) = &self.offer {
             self.channel.send_request(parties & *receivers, offer);
             parties = parties - *receivers;
         }
-        self.channel.send_request(parties, &self.body);
+        for (&party, body) in &self.individual_bodies {
+            if parties.contains(party) {
+                self.channel
+                    .send_request(PartySet::from_iter([party]), body);
+                parties = parties.without_party(party);
+            }
+        }
+        if !parties.is_empty() {
+            self.channel.send_request(parties, &self.body);
+        }
+    }
+
+    /// Replaces the request to `party` by `body`, which is never relayed.
+    pub(crate) fn send_individual_request(&mut self, party: PartyId, body: RequestBody) {
+        self.individual_bodies.insert(party, body);
+        self.send_request(PartySet::from_iter([party]));
+    }
+
+    /// Stops repeating the request to `party`, and ignores its further answers.
+    pub(crate) fn end_request(&mut self, party: PartyId) {
+        self.resend_times.remove(&party);
     }
 
     fn dial_all_parties(&mut self) {
@@ -163,9 +184,16 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 None if wake_at == time => return Ok(None),
                 None if Some(wake_at) == self.dial_at => self.dial_all_parties(),
                 None if wake_at == self.relay.next_attempt_at => {
-                    let parties = self.resend_times.keys().copied().collect();
-                    self.relay
-                        .relay_request(self.client, &mut self.channel, parties, &self.body);
+                    let parties = (self.resend_times.keys().copied())
+                        .filter(|party| !self.individual_bodies.contains_key(party))
+                        .collect();
+                    let refusing_parties = self.refusals.keys().copied().collect();
+                    self.relay.relay_request(
+                        self.client,
+                        &mut self.channel,
+                        (parties, refusing_parties),
+                        &self.body,
+                    );
                 }
                 None => {
                     let overdue = self
@@ -261,9 +289,13 @@ impl<'a, E: Environment> Exchange<'a, E> {
             }
             ChannelEvent::Response(party, ResponseBody::Refused(refusal)) => {
                 self.dial_all_parties();
-                // A party that lags learns of the job or gets its content soon, and a quorum may need its answer.
-                if matches!(refusal, Refusal::UnknownJob(_) | Refusal::ContentMissing) {
-                    self.repeat_request(party, BUSY_RETRY_DELAY);
+                // A quorum may need the party's answer once the cause has passed.
+                if refusal.is_transient() {
+                    let delay = match refusal {
+                        Refusal::UnknownJob(_) | Refusal::ContentMissing => BUSY_RETRY_DELAY,
+                        _ => REFUSAL_RETRY_DELAY + estimate_upload_time(self.client, &self.body),
+                    };
+                    self.repeat_request(party, delay);
                 } else {
                     self.resend_times.remove(&party);
                 }
@@ -280,6 +312,14 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 {
                     return Err(refusal.into());
                 }
+            }
+            // Further chunks follow, and show that the request has not been lost.
+            ChannelEvent::Response(party, answer @ ResponseBody::Content(..)) => {
+                let resend_at = self.client.compute_deadline(RESEND_INTERVAL);
+                self.resend_times.insert(party, resend_at);
+                self.refusals.remove(&party);
+                self.answered_parties.insert(party);
+                return Ok(Some((party, answer)));
             }
             ChannelEvent::Response(party, answer) => {
                 if !matches!(
@@ -310,14 +350,51 @@ impl<E: Environment> Drop for Exchange<'_, E> {
     }
 }
 
-/// Returns the most frequent one of `refusals`.
+/// Returns the most frequent one of `refusals`, unless one says that the job is closed. That makes the
+/// others irrelevant. In a tie, a final refusal precedes a transient one.
 pub(crate) fn find_common_refusal(refusals: &BTreeMap<PartyId, Refusal>) -> Option<Refusal> {
     let count_equal =
         |refusal: &&Refusal| refusals.values().filter(|other| other == refusal).count();
-    refusals.values().max_by_key(count_equal).cloned()
+    let get_rank = |refusal: &&Refusal| {
+        let is_closed = matches!(refusal, Refusal::JobClosed(_));
+        (is_closed, count_equal(refusal), !refusal.is_transient())
+    };
+    refusals.values().max_by_key(get_rank).cloned()
 }
 
 /// Returns how long `size_bytes` take on a slow link.
 pub(crate) fn estimate_transfer_time(size_bytes: u64) -> Duration {
     Duration::from_millis(size_bytes / SLOW_LINK_BYTES_PER_MILLISECOND)
+}
+
+/// Returns how long a copy of `body` for each party takes on a slow link.
+pub(crate) fn estimate_upload_time<E: Environment>(
+    client: &Client<E>,
+    body: &RequestBody,
+) -> Duration {
+    let size_bytes = body.get_upload_size_bytes() * client.roster.get_parties().len();
+    estimate_transfer_time(size_bytes as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closed_job_is_reported_before_full_disks() {
+        let closed = Refusal::JobClosed("daily".parse().unwrap());
+        let full = Refusal::Storage("the disk is full".to_owned());
+        for full_count in 1..3 {
+            let refusals = (0..=full_count).map(|index| {
+                (
+                    PartyId(index),
+                    [&full, &closed][usize::from(index == 0)].clone(),
+                )
+            });
+            assert_eq!(
+                find_common_refusal(&refusals.collect()),
+                Some(closed.clone())
+            );
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! Reads a job's definition, program and counterparty list from the cluster.
 
+mod download;
+
 use std::fs::TryLockError;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,24 +16,18 @@ use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_files::CounterpartyList;
 use quorate_types::ids::{Digest, PartyId};
-use quorate_types::time::Timestamp;
+use quorate_types::time::{Timestamp, scale_timeout};
 
+use self::download::download_blob;
 use crate::client::Client;
+use crate::disk_cache::DiskCache;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
 use crate::status::format_time;
 
-/// A download is also requested from further parties after each such interval without progress.
-const HEDGE_DELAY: Duration = Duration::from_millis(800);
-/// Fewer bytes in one interval are no progress.
-const MIN_PROGRESS_BYTES: u64 = 8 << 10;
-/// Small content is requested from enough parties that one responds, while the copies take at most
-/// this size: for a bank, whose link may be slow, and for another member.
-const MAX_BANK_COPY_BYTES: u64 = 16 << 10;
-const MAX_COPY_BYTES: u64 = 512 << 10;
-/// Another process's download is awaited for as long as it takes at this rate.
-const SLOWEST_BYTES_PER_MILLISECOND: u64 = 100;
+/// Another process's download is awaited until it makes no progress for this long.
+const LOCK_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The public description of one job. Clones are cheap, and any client can use them.
@@ -300,31 +296,43 @@ pub(crate) async fn download_through_cache<E: Environment>(
         let is_intact = move |data: &Vec<u8>| ContentId::from_bytes(data) == content;
         (client.environment).run_blocking(move || disk.read_file(&name).filter(is_intact))
     };
-    // The process that holds the lock may be frozen.
-    let max_wait =
-        HEDGE_DELAY + Duration::from_millis(content.size_bytes / SLOWEST_BYTES_PER_MILLISECOND);
-    let wait_until = client.compute_deadline(max_wait);
-    let mut lock = None;
+    // The process that holds a lock may be stopped. Its waiters then compete for the next lock.
+    let (mut lock_name, mut lock_count, mut lock) = (name.clone(), 0, None);
+    let (mut marker, mut progressed_at) = (None, client.environment.get_time());
     loop {
         if let Some(data) = read_file().await {
             return Ok(data.into());
         }
-        if lock.is_some() {
+        let now = client.environment.get_time();
+        let deadline = client.progress.extend_deadline(deadline);
+        if lock.is_some() || now >= deadline {
             break;
         }
-        let now = client.environment.get_time();
-        match disk.try_lock(&name) {
+        match disk.try_lock(&lock_name) {
             Ok(file) => lock = Some(file),
-            Err(TryLockError::WouldBlock)
-                if now < wait_until.min(client.progress.extend_deadline(deadline)) =>
-            {
-                client.progress.record_activity(now);
+            Err(TryLockError::WouldBlock) => {
+                let latest_marker = disk.read_progress_marker(&lock_name);
+                if marker
+                    .replace(latest_marker)
+                    .is_some_and(|old| old != latest_marker)
+                {
+                    progressed_at = now;
+                    client.progress.record_activity(now);
+                }
+                let timeout =
+                    scale_timeout(LOCK_PROGRESS_TIMEOUT, client.roster.get_parties().len());
+                if now - progressed_at > timeout.min((deadline - progressed_at) / 2) {
+                    lock_count += 1;
+                    (lock_name, marker, progressed_at) =
+                        (format!("{name}.{lock_count}"), None, now);
+                }
                 client.sleep_until(now + LOCK_POLL_INTERVAL).await;
             }
             Err(_) => break,
         }
     }
-    let data = download_content(client, job, content, first_party, deadline).await?;
+    let report_progress = || lock.iter().for_each(DiskCache::update_progress_marker);
+    let data = download_blob(client, job, content, first_party, deadline, report_progress).await?;
     let (disk, copy) = (disk.clone(), data.clone());
     client
         .environment
@@ -340,49 +348,7 @@ pub(crate) async fn download_content<E: Environment>(
     first_party: PartyId,
     deadline: Timestamp,
 ) -> Result<Bytes, ClientError> {
-    let request = RequestBody::GetContent(job.clone(), content.digest);
-    let mut exchange = Exchange::new(client, "downloading the job's content", request, deadline);
-    let others = client.roster.get_parties().without_party(first_party);
-    let mut parties = std::iter::once(first_party).chain(others.iter());
-    let is_bank = client.roster.get_party(client.member).is_some();
-    let max_bytes = if is_bank {
-        MAX_BANK_COPY_BYTES
-    } else {
-        MAX_COPY_BYTES
-    };
-    let max_count = client.roster.get_parties().len() - client.get_quorum_size() + 1;
-    let mut party_count = ((max_bytes / content.size_bytes.max(1)) as usize).clamp(1, max_count);
-    let mut previous_bytes = client.environment.get_received_bytes();
-    loop {
-        let received_bytes = client.environment.get_received_bytes();
-        if received_bytes - std::mem::replace(&mut previous_bytes, received_bytes)
-            >= MIN_PROGRESS_BYTES
-        {
-            exchange.record_progress();
-            // Only a bank's link may be slow, so for another member it is the first party's.
-            if party_count == 2 && !is_bank {
-                exchange.send_request(parties.by_ref().take(1).collect());
-                party_count += 1;
-            }
-        } else {
-            // The number of parties doubles, so that a run of unresponsive ones costs few delays.
-            exchange.send_request(parties.by_ref().take(party_count).collect());
-            party_count = (2 * party_count).min(others.len());
-        }
-        let hedge_at = client.compute_deadline(HEDGE_DELAY);
-        match exchange.receive_answer_before(hedge_at).await? {
-            Some((_, ResponseBody::Content(data))) => {
-                let verify = move || (ContentId::from_bytes(&data) == content).then_some(data);
-                if let Some(data) = client.environment.run_blocking(verify).await {
-                    return Ok(data);
-                }
-            }
-            None if hedge_at >= exchange.get_deadline() => {
-                return Err(exchange.build_timeout_error());
-            }
-            _ => {}
-        }
-    }
+    download_blob(client, job, content, first_party, deadline, || {}).await
 }
 
 pub(crate) fn build_as_of_error(instance: &JobInstance, as_of: Timestamp) -> ClientError {

@@ -160,10 +160,6 @@ impl Environment for NetworkEnvironment {
         self.endpoint.dial_all_parties();
     }
 
-    fn get_received_bytes(&self) -> u64 {
-        self.endpoint.get_traffic().received_bytes
-    }
-
     fn get_time(&self) -> Timestamp {
         // All clients of a process share the origin, and so their deadlines.
         static ORIGIN: OnceLock<(Instant, Timestamp)> = OnceLock::new();
@@ -205,7 +201,7 @@ impl Channel for NetworkChannel {
         let frame = request.to_frame();
         let endpoint = &self.environment.endpoint;
         (self.environment.channels.has_sent_upload)
-            .fetch_or(request.is_upload(), Ordering::Relaxed);
+            .fetch_or(body.get_upload_size_bytes() > 0, Ordering::Relaxed);
         for party in parties.iter() {
             if request.is_upload() {
                 endpoint.send_upload(party, self.id, frame.clone());

@@ -9,13 +9,16 @@ use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 use crate::environment::{Channel, ChannelEvent, Environment};
-use crate::exchange::estimate_transfer_time;
+use crate::exchange::{estimate_transfer_time, estimate_upload_time};
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// With 2t+1 usable connections the interval doubles up to this. A party keeps a relayed request for 10 s.
+const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The relaying of one request.
 pub(crate) struct Relay {
     pub(crate) next_attempt_at: Timestamp,
+    started_at: Timestamp,
     attempt_count: usize,
     nonce: Option<u64>,
 }
@@ -24,6 +27,7 @@ impl Relay {
     pub(crate) fn new(now: Timestamp) -> Self {
         Self {
             next_attempt_at: now + ATTEMPT_INTERVAL,
+            started_at: now,
             attempt_count: 0,
             nonce: None,
         }
@@ -33,31 +37,43 @@ impl Relay {
         self.attempt_count > 0
     }
 
-    /// Relays `body` to the unconnected ones of `parties`, if the connected ones are no quorum.
-    /// Each attempt uses the next connected party.
+    /// Relays `body` to the unconnected ones of `parties`, which owe an answer. A connection does not
+    /// prove that its party can answer, so 2t+1 of them only delay this. Each attempt uses the next one.
     pub(crate) fn relay_request<E: Environment>(
         &mut self,
         client: &Client<E>,
         channel: &mut E::Channel,
-        parties: PartySet,
+        (parties, refusing_parties): (PartySet, PartySet),
         body: &RequestBody,
     ) {
         self.next_attempt_at = client.compute_deadline(ATTEMPT_INTERVAL);
         let connected = client.environment.get_connected_parties();
         let targets = parties - connected;
-        if connected.is_empty() || connected.len() >= client.get_quorum_size() || targets.is_empty()
-        {
+        let has_quorum = (connected - refusing_parties).len() >= client.get_quorum_size();
+        let upload_time = u32::from(has_quorum) * estimate_upload_time(client, body);
+        let elapsed = client.environment.get_time() - self.started_at;
+        if connected.is_empty() || targets.is_empty() || elapsed < upload_time {
             return;
         }
         let generate_nonce = || Digest(client.environment.generate_seed()).to_prefix();
         let nonce = *self.nonce.get_or_insert_with(generate_nonce);
-        let relay = connected.iter().nth(self.attempt_count % connected.len());
+        // The parties that have given their final answer are the likeliest to work.
+        let mut relays = (connected - parties)
+            .iter()
+            .chain((connected & parties).iter());
+        let relay = relays.nth(self.attempt_count % connected.len());
         self.attempt_count += 1;
         let request = RelayedRequest {
             nonce,
             body: encode_value(body).into(),
         };
-        self.next_attempt_at = client.compute_scaled_deadline(ATTEMPT_INTERVAL)
+        let interval = match has_quorum {
+            true => elapsed.clamp(ATTEMPT_INTERVAL, MAX_ATTEMPT_INTERVAL),
+            false => ATTEMPT_INTERVAL,
+        };
+        self.next_attempt_at = (client.compute_scaled_deadline(ATTEMPT_INTERVAL))
+            .max(client.compute_deadline(interval))
+            + upload_time
             + estimate_transfer_time(request.body.len() as u64);
         let request = Box::new(Signed::new(&client.identity, client.member, request));
         channel.send_request(

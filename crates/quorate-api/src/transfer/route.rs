@@ -1,7 +1,8 @@
 //! Chooses between a copy for each party and one copy for a forwarder.
 //!
 //! The first bundle goes to the two nearest parties. If either receives it fast, so is the sender's
-//! link. If neither does, the link that they have in common is taken to be slow.
+//! link. If neither does, the link that they have in common is taken to be slow, unless a short sample
+//! reaches another party much faster.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,13 @@ const MAX_FAST_PROBE_DURATION: Duration = Duration::from_millis(400);
 const MAX_UNPROBED_BYTES: u64 = 32 << 10;
 /// A smaller sample of an incomplete copy may be a burst after a retransmission.
 const MIN_SAMPLE_BYTES: u64 = 256 << 10;
+/// While a forwarder receives below this rate, further parties get a sample of a large bundle.
+const MAX_SAMPLED_FORWARDER_MBIT: u64 = 4;
+const MIN_SAMPLED_BUNDLE_BYTES: u64 = 128 << 10;
+/// With the probed parties, these are more than the four that may be slow among eleven.
+const SAMPLED_PARTY_COUNT: usize = 3;
+/// A sample ends with the range that crosses this offset.
+pub(super) const SAMPLE_BYTES: u64 = 32_000;
 /// One copy that arrives at this rate selects direct copies.
 const FAST_COPY_MBIT: u64 = 64;
 /// Direct copies end when together they fall [`DIRECT_TOLERANCE`] behind this rate.
@@ -93,6 +101,10 @@ pub(super) struct RouteSelector {
     /// When each party last answered, or owed no answer.
     heard_at: BTreeMap<PartyId, Timestamp>,
     rates: BTreeMap<PartyId, RateSample>,
+    /// The parties whose samples are incomplete, once they have been chosen.
+    sampled_parties: Option<PartySet>,
+    /// The rate of the forwarder while it shared the link with the other probed party.
+    probe_rate: RateSample,
     silence_timeout: Duration,
     fast_copy_mbit: u64,
     saturated_until: Timestamp,
@@ -110,6 +122,8 @@ impl RouteSelector {
             silent_parties: PartySet::default(),
             heard_at: BTreeMap::new(),
             rates: BTreeMap::new(),
+            sampled_parties: None,
+            probe_rate: RateSample::default(),
             silence_timeout: MIN_SILENCE_TIMEOUT,
             fast_copy_mbit: FAST_COPY_MBIT,
             saturated_until: Timestamp::default(),
@@ -140,6 +154,9 @@ impl RouteSelector {
         if status.outcomes.iter().any(|(signer, _)| *signer != party) {
             self.silent_parties = self.silent_parties.without_party(party);
         }
+        if status.received_bytes >= SAMPLE_BYTES && self.get_sampled_parties().contains(party) {
+            self.record_sample(party, status.rate);
+        }
         if !status.can_forward {
             self.failed_forwarders.insert(party);
         }
@@ -149,6 +166,61 @@ impl RouteSelector {
         {
             answered_at.get_or_insert(now);
         }
+    }
+
+    /// Returns the parties that get the first [`SAMPLE_BYTES`] of the oldest unfinished bundle.
+    pub(super) fn get_sampled_parties(&self) -> PartySet {
+        self.sampled_parties.unwrap_or_default()
+    }
+
+    /// A fast sample shows that the slow copies were limited by their receivers, which must not forward.
+    fn record_sample(&mut self, party: PartyId, rate: RateSample) {
+        let mut remaining_parties = self.get_sampled_parties().without_party(party);
+        if rate.size_bytes >= SAMPLE_BYTES / 2
+            && rate.duration <= compute_transmission_time(rate.size_bytes, SATURATION_MBIT)
+        {
+            let slow_rates = self.rates.iter().filter(|(_, rate)| is_very_slow(rate));
+            self.failed_forwarders =
+                self.failed_forwarders | slow_rates.map(|(&party, _)| party).collect();
+            remaining_parties = PartySet::default();
+        }
+        self.sampled_parties = Some(remaining_parties);
+    }
+
+    /// Chooses the sampled parties, spread over all distances, if the forwarder may limit the rate.
+    fn start_sampling(&mut self, transfer: &Outgoing, candidates: &[PartyId]) {
+        if let Mode::Forwarding(forwarder) = self.mode
+            && self.sampled_parties.is_none()
+            && transfer.get_size_bytes() >= MIN_SAMPLED_BUNDLE_BYTES
+            && self.may_forwarder_limit_rate(forwarder)
+        {
+            let mut parties = candidates.to_vec();
+            parties.retain(|&party| self.is_usable(party) && !self.rates.contains_key(&party));
+            let step = (parties.len() / SAMPLED_PARTY_COUNT).max(1);
+            let spread = parties.into_iter().rev().step_by(step);
+            self.sampled_parties = Some(spread.take(SAMPLED_PARTY_COUNT).collect());
+        }
+    }
+
+    /// Returns whether `forwarder` receives very slowly, and alone has not got the rate that the probed
+    /// parties had together. It would have if the sender's link limited them.
+    fn may_forwarder_limit_rate(&self, forwarder: PartyId) -> bool {
+        let total = self.rates.get(&forwarder).copied().unwrap_or_default();
+        let rate = RateSample {
+            size_bytes: total.size_bytes.saturating_sub(self.probe_rate.size_bytes),
+            duration: total.duration.saturating_sub(self.probe_rate.duration),
+        };
+        // A missing sample proves nothing, so it counts as fast.
+        let to_speed = |rate: &RateSample| match rate.size_bytes {
+            0 => f64::INFINITY,
+            size_bytes => size_bytes as f64 / rate.duration.as_secs_f64(),
+        };
+        let others = self.rates.iter().filter(|(party, _)| **party != forwarder);
+        let other_speed = others.map(|(_, rate)| to_speed(rate)).reduce(f64::max);
+        let probe_speed = to_speed(&self.probe_rate) + other_speed.unwrap_or(f64::INFINITY);
+        rate.size_bytes >= SAMPLE_BYTES
+            && is_very_slow(&rate)
+            && probe_speed > 1.5 * to_speed(&rate)
     }
 
     /// Records the rate of a copy that has grown.
@@ -233,6 +305,7 @@ impl RouteSelector {
                 self.mode = successor.map_or(start_probe(now), Mode::Forwarding);
             }
             self.advance_probe(now, oldest, candidates);
+            self.start_sampling(oldest, candidates);
         }
         match &self.mode {
             Mode::Direct { .. } => Route::Direct,
@@ -377,6 +450,7 @@ impl RouteSelector {
         self.mode = match leader.filter(|_| is_decided) {
             Some(party) => {
                 self.heard_at.insert(party, now);
+                self.probe_rate = self.rates.get(&party).copied().unwrap_or_default();
                 Mode::Forwarding(party)
             }
             None => Mode::Probing {
@@ -385,6 +459,10 @@ impl RouteSelector {
             },
         };
     }
+}
+
+fn is_very_slow(rate: &RateSample) -> bool {
+    rate.duration > compute_transmission_time(rate.size_bytes, MAX_SAMPLED_FORWARDER_MBIT)
 }
 
 fn start_probe(now: Timestamp) -> Mode {

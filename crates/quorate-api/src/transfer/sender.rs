@@ -10,7 +10,7 @@ use quorate_types::time::Timestamp;
 use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
 use super::outgoing::Outgoing;
 use super::route::{
-    Route, RouteSelector, SATURATION_MBIT, Strategy, compute_forwarding_timeout,
+    Route, RouteSelector, SAMPLE_BYTES, SATURATION_MBIT, Strategy, compute_forwarding_timeout,
     compute_transmission_time,
 };
 
@@ -256,10 +256,29 @@ impl Sender {
             {
                 parties.insert(transfer.get_id().bank);
             }
+            let sampled_parties = match self.route {
+                Route::Through(_) if Some(index) == oldest_index => {
+                    self.selector.get_sampled_parties() - parties
+                }
+                _ => PartySet::default(),
+            };
             let mut ranges = Vec::new();
-            for party in (parties & reachable & transfer.get_receivers()).iter() {
+            for party in ((parties | sampled_parties) & reachable & transfer.get_receivers()).iter()
+            {
                 let used_bytes = &mut window_usage[party.to_index()];
-                fill_window(now, self.route, transfer, party, used_bytes, &mut ranges);
+                let end = if parties.contains(party) {
+                    u64::MAX
+                } else {
+                    SAMPLE_BYTES
+                };
+                fill_window(
+                    now,
+                    self.route,
+                    transfer,
+                    (party, end),
+                    used_bytes,
+                    &mut ranges,
+                );
             }
             let sends = ranges
                 .into_iter()
@@ -375,13 +394,13 @@ fn cancel_copies(transfer: &mut Outgoing, parties: PartySet, outputs: &mut Vec<O
     }
 }
 
-/// Adds the ranges for `party` to `ranges`, in which parties share equal ones. `used_bytes` counts
-/// the unconfirmed bytes of this transfer and the older ones.
+/// Adds the ranges for `party` that start before `end` to `ranges`, in which parties share equal ones.
+/// `used_bytes` counts the unconfirmed bytes of this transfer and the older ones.
 fn fill_window(
     now: Timestamp,
     route: Route,
     transfer: &mut Outgoing,
-    party: PartyId,
+    (party, end): (PartyId, u64),
     used_bytes: &mut u64,
     ranges: &mut Vec<(PartySet, TransferRange)>,
 ) {
@@ -393,7 +412,7 @@ fn fill_window(
     };
     *used_bytes += transfer.get_unconfirmed_bytes(party);
     while let Some(range) = transfer.take_range(now, party, |offset| match route {
-        _ if *used_bytes >= window_bytes => 0,
+        _ if *used_bytes >= window_bytes || offset >= end => 0,
         Route::Direct if is_shared => FAST_RANGE_BYTES,
         Route::Direct => SHARE_RANGE_BYTES_PER_PARTY * payload_count,
         _ => offset.clamp(FIRST_RANGE_BYTES, SLOW_RANGE_BYTES),

@@ -32,7 +32,9 @@ use self::held_inputs::AwaitedInputs;
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
 use self::proposals::{cancel_job, commit_input, create_job, is_first_proposer};
-use self::reads::{Outcome, load_content, read_definition, read_occurrence, read_slot};
+use self::reads::{
+    Outcome, load_content, read_definition, read_occurrence, read_slot, send_chunks,
+};
 pub(crate) use self::relay::RelayMessage;
 use self::relay::{Relay, forward_request};
 use self::release::Releases;
@@ -40,6 +42,7 @@ pub(crate) use self::release::ViewShare;
 pub(crate) use self::status::HostStatus;
 use self::status::{get_party_status, is_unfinished, list_jobs, read_status};
 use self::upload::{Uploads, VerifiedUpload};
+use crate::content::BlobCache;
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::runs::{Resources, Runs};
@@ -59,6 +62,8 @@ pub(crate) struct Service {
     uploads: Uploads,
     awaited_inputs: AwaitedInputs,
     releases: Releases,
+    /// The blobs that clients are downloading in several requests.
+    downloaded_blobs: BlobCache,
     host: HostStatus,
 }
 
@@ -76,6 +81,7 @@ impl Service {
             uploads: Uploads::new(party, roster, identity.clone(), upload_strategy),
             awaited_inputs: AwaitedInputs::default(),
             releases: Releases::new(identity.clone(), random),
+            downloaded_blobs: BlobCache::default(),
             host: HostStatus::default(),
             identity,
         }
@@ -111,6 +117,7 @@ impl Service {
 
     pub(crate) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
         (self.uploads).handle_tick(context, resources);
+        self.downloaded_blobs.expire_blobs(context.now);
         self.awaited_inputs.handle_tick(context, resources);
         for origin in self.relay.take_expired_origins(context.now) {
             self.requests.remove_origin(origin);
@@ -188,7 +195,7 @@ impl Service {
             | RequestBody::AmendSeries { job, .. }
             | RequestBody::GetAmendmentRegister(job)
             | RequestBody::GetDefinition(job)
-            | RequestBody::GetContent(job, _)
+            | RequestBody::GetContent(job, ..)
             | RequestBody::GetSlot(job)
             | RequestBody::CommitInput { job, .. }
             | RequestBody::CancelJob(job)
@@ -249,13 +256,21 @@ impl Service {
         let requesters: Vec<_> = (self.requests.iter_requests())
             .filter(|(_, request)| {
                 request.is_started
-                    && matches!(request.body, RequestBody::GetContent(_, blob) if blob == digest)
+                    && matches!(request.body, RequestBody::GetContent(_, blob, _) if blob == digest)
             })
             .map(|(requester, _)| requester)
             .collect();
         for requester in requesters {
-            self.requests.remove_request(requester);
-            requester.send_response(context, ResponseBody::Content(data.clone()));
+            if let Some(request) = self.requests.remove_request(requester)
+                && let RequestBody::GetContent(_, _, indices) = request.body
+                && send_chunks(context, requester, data, indices) < data.len()
+                && self
+                    .downloaded_blobs
+                    .get_blob(context.now, digest)
+                    .is_none()
+            {
+                (self.downloaded_blobs).insert_blob(context.now, digest, data.clone());
+            }
         }
     }
 
@@ -305,8 +320,15 @@ impl Service {
                 read_occurrence(&resources.directory, id, *requires_final)
             }
             RequestBody::GetDefinition(_) => read_definition(&resources.directory, id),
-            RequestBody::GetContent(_, digest) => {
-                load_content(context, resources, id, *digest, is_started)
+            RequestBody::GetContent(_, digest, indices) => {
+                let cache = &mut self.downloaded_blobs;
+                match load_content(context, resources, cache, (id, *digest), is_started) {
+                    Ok(Some(data)) => {
+                        send_chunks(context, requester, &data, indices.clone());
+                        return;
+                    }
+                    outcome => outcome.map(|_| None),
+                }
             }
             RequestBody::GetSlot(_) => read_slot(resources, context.get_wall_time(), member, id),
             RequestBody::CommitInput {

@@ -1,13 +1,18 @@
 //! The client requests that read a job's definition, content or slot.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::ResponseBody;
+use quorate_api::request::{CONTENT_CHUNK_BYTES, ResponseBody};
 use quorate_types::ids::{Digest, MemberId, PartyId};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
+use super::Requester;
 use crate::action::CLIENT_PRIORITY;
+use crate::content::BlobCache;
 use crate::context::Context;
 use crate::directory::{Directory, JobRegister, JobRegisters};
 use crate::runs::Resources;
@@ -41,13 +46,14 @@ pub(super) fn read_occurrence(directory: &Directory, id: &JobId, requires_final:
     Ok(found.map(|(instance, _)| ResponseBody::Definition(Box::new(instance.definition))))
 }
 
+/// Returns the blob `digest` of the job `id` if it is in `cache`, and otherwise starts to load it.
 pub(super) fn load_content(
     context: &mut Context,
     resources: &mut Resources,
-    id: &JobId,
-    digest: Digest,
+    cache: &mut BlobCache,
+    (id, digest): (&JobId, Digest),
     is_started: &mut bool,
-) -> Outcome {
+) -> Result<Option<Bytes>, Refusal> {
     let directory = &resources.directory;
     directory.check_not_deleted(id)?;
     let Some((instance, is_final)) = directory.find_instance(id) else {
@@ -67,12 +73,33 @@ pub(super) fn load_content(
         let cause = format!("job {id} has no content {digest}");
         return Err(Refusal::InvalidRequest(cause));
     }
-    if !std::mem::replace(is_started, true) {
+    let data = cache.get_blob(context.now, digest);
+    if data.is_none() && !std::mem::replace(is_started, true) {
         resources
             .content
             .load_blob(context, digest, CLIENT_PRIORITY);
     }
-    Ok(None)
+    Ok(data)
+}
+
+/// Sends the chunks of `data` that have these `indices`, and returns their total size.
+pub(super) fn send_chunks(
+    context: &mut Context,
+    requester: Requester,
+    data: &Bytes,
+    indices: Range<u32>,
+) -> usize {
+    let chunk_count = data.len().div_ceil(CONTENT_CHUNK_BYTES).max(1);
+    let send_chunk = |index: u32| {
+        let start = index as usize * CONTENT_CHUNK_BYTES;
+        let chunk = data.slice(start..data.len().min(start + CONTENT_CHUNK_BYTES));
+        let size_bytes = chunk.len();
+        requester.send_response(context, ResponseBody::Content(index, chunk));
+        size_bytes
+    };
+    (indices.start..indices.end.min(chunk_count as u32))
+        .map(send_chunk)
+        .sum()
 }
 
 pub(super) fn read_slot(

@@ -337,6 +337,22 @@ fn frozen_slow_or_cut_off_neighbours_do_not_hold_up_a_bank() {
 }
 
 #[test]
+fn slow_neighbours_are_not_taken_for_a_slow_link_of_the_bank() {
+    for slow_count in 2..=4 {
+        let mut network = Network::new(FAST_MBIT);
+        (network.nodes[1..=slow_count].iter_mut()).for_each(|node| node.bandwidth_mbit = 1);
+        network.start_transfers(1);
+        // One copy for a slow party takes 2.7 s.
+        network.run_for(Duration::from_millis(1500));
+        assert_eq!(
+            network.list_stored_transfers(QUORUM_SIZE),
+            [0],
+            "{slow_count}"
+        );
+    }
+}
+
+#[test]
 fn a_transfer_continues_after_lost_ranges_without_repeating_the_received_ones() {
     let mut network = Network::new(1);
     network.start_transfers(1);

@@ -563,10 +563,10 @@ async fn a_list_can_still_be_downloaded_after_an_amendment_has_replaced_it() {
     amend_list(cluster, 0..102).await;
     for (job, id) in [(first, "hourly@2"), (second, "hourly@3")] {
         let list = job.instance.get_specification().counterparties.unwrap();
-        let request = RequestBody::GetContent(parse_id(id), list.digest);
+        let request = RequestBody::GetContent(parse_id(id), list.digest, 0..1);
         assert!(matches!(
             cluster.send_request(4, request).await,
-            ResponseBody::Content(_)
+            ResponseBody::Content(..)
         ));
     }
 }

@@ -1,5 +1,7 @@
 //! A client's requests, downloads and uploads end while a quorum is there.
 
+mod downloads;
+mod requests;
 mod uploads;
 
 use std::collections::VecDeque;

@@ -1,0 +1,146 @@
+//! A download leaves a slow, stopped or faulty party, and crosses a slow link of the client about once.
+
+use std::fs::File;
+use std::time::Duration;
+
+use quorate_api::request::ResponseBody;
+use quorate_client::{Client, Job};
+use quorate_types::ids::{PartyId, encode_value};
+
+use super::{LONG_DEADLINE, create_large_job};
+use crate::cluster::{Cluster, sleep_seconds};
+use crate::world::{LATENCY, Packet, TestEnvironment};
+
+/// 1 Mbit/s.
+const SLOW_BYTES_PER_SECOND: usize = 125_000;
+const DESK: usize = 4;
+
+/// Starts a job whose list has about 2 MB.
+async fn start_large_job() -> (Cluster, Job) {
+    let cluster = Cluster::start_default().await;
+    let job = create_large_job(&cluster, (10_000, 200), LONG_DEADLINE).await;
+    sleep_seconds(1).await;
+    (cluster, job)
+}
+
+/// Returns a client without a cached list.
+fn build_client(cluster: &Cluster, member: usize) -> Client<TestEnvironment> {
+    let (roster, identity) = (cluster.roster.clone(), cluster.identities[member].clone());
+    let environment = cluster.build_environment(member);
+    Client::new(environment, roster, identity, Default::default()).unwrap()
+}
+
+async fn download_list(cluster: &Cluster, client: &Client<TestEnvironment>, job: &Job) {
+    let downloaded = client.get_job(&job.get_id(), cluster.get_deadline()).await;
+    assert!(downloaded.unwrap().counterparties == job.counterparties);
+}
+
+/// Returns the sender and the size of a response with content.
+fn find_content(packet: &Packet) -> Option<(PartyId, usize)> {
+    match packet {
+        Packet::Response(party, response) if matches!(response.body, ResponseBody::Content(..)) => {
+            Some((*party, encode_value(response).len()))
+        }
+        _ => None,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_leaves_a_slow_or_silent_first_party() {
+    let (cluster, job) = start_large_job().await;
+    for member in [0, 1, DESK] {
+        for bytes_per_second in [SLOW_BYTES_PER_SECOND, 1] {
+            let client = build_client(&cluster, member);
+            let get_size_bytes = |packet: &Packet| {
+                find_content(packet).and_then(|(party, size)| (party == PartyId(0)).then_some(size))
+            };
+            let download = download_list(&cluster, &client, &job);
+            let ((), duration, _) =
+                (cluster.run_with_slow_link(bytes_per_second, get_size_bytes, download)).await;
+            assert!(duration < Duration::from_millis(1500), "{duration:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_link_of_the_client_carries_a_list_about_once() {
+    let (cluster, job) = start_large_job().await;
+    let list = job.instance.get_specification().counterparties.unwrap();
+    for member in [1, DESK] {
+        let client = build_client(&cluster, member);
+        let get_size_bytes = |packet: &Packet| Some(find_content(packet)?.1);
+        let download = download_list(&cluster, &client, &job);
+        let ((), _, size_bytes) =
+            (cluster.run_with_slow_link(SLOW_BYTES_PER_SECOND, get_size_bytes, download)).await;
+        let copy_count = size_bytes as f64 / list.size_bytes as f64;
+        assert!(copy_count < 1.1, "{copy_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_party_reads_a_list_once_for_all_ranges() {
+    let (cluster, job) = start_large_job().await;
+    let count_reads = || cluster.lock_world().nodes[0].blob_read_count;
+    let initial_count = count_reads();
+    download_list(&cluster, &build_client(&cluster, DESK), &job).await;
+    // The other one is the program.
+    assert_eq!(count_reads() - initial_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_outlasts_a_party_that_corrupts_its_chunks() {
+    let (cluster, job) = start_large_job().await;
+    let corrupt_chunks = async {
+        loop {
+            for packet in &mut cluster.lock_world().packets {
+                if let Packet::Response(PartyId(0), response) = packet
+                    && let ResponseBody::Content(.., data) = &mut response.body
+                {
+                    *data = vec![0; data.len()].into();
+                }
+            }
+            tokio::time::sleep(LATENCY / 2).await;
+        }
+    };
+    let client = build_client(&cluster, DESK);
+    tokio::select! {
+        () = download_list(&cluster, &client, &job) => {}
+        () = corrupt_chunks => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopped_holder_of_the_cache_lock_delays_a_download_only_briefly() {
+    let (cluster, job) = start_large_job().await;
+    let list = job.instance.get_specification().counterparties.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let lists = directory.path().join("lists");
+    std::fs::create_dir(&lists).unwrap();
+    let lock = File::create(lists.join(format!("{}.lock", list.digest))).unwrap();
+    lock.lock().unwrap();
+    let client = build_client(&cluster, DESK).with_cache_directory(directory.path());
+    let download = download_list(&cluster, &client, &job);
+    (tokio::time::timeout(Duration::from_secs(4), download).await).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_share_a_cache_wait_for_a_slow_download() {
+    let (cluster, job) = start_large_job().await;
+    let list = job.instance.get_specification().counterparties.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second] =
+        [0, 1].map(|_| build_client(&cluster, DESK).with_cache_directory(directory.path()));
+    let downloads = async {
+        tokio::join!(
+            download_list(&cluster, &first, &job),
+            download_list(&cluster, &second, &job),
+        )
+    };
+    let get_size_bytes = |packet: &Packet| Some(find_content(packet)?.1);
+    let (_, _, size_bytes) =
+        (cluster.run_with_slow_link(SLOW_BYTES_PER_SECOND, get_size_bytes, downloads)).await;
+    assert!(
+        (size_bytes as u64) < list.size_bytes * 11 / 10,
+        "{size_bytes}"
+    );
+}
