@@ -7,10 +7,10 @@
 
 mod downloads;
 mod offers;
+mod repetitions;
 #[cfg(test)]
 mod tests;
 
-use bytes::Bytes;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 
 pub(crate) use self::downloads::Downloads;
@@ -20,9 +20,9 @@ use super::message::{Body, Offer, PayloadId, PieceKind};
 
 /// The largest payload of a message, and the size of the chunks that follow an offer without a request.
 const MAX_PAYLOAD_BYTES: usize = 8 << 20;
-/// The same limit for a payload that any party can supply. Its receiver asks another party after a
-/// timeout, and would otherwise get one copy from each.
-const MAX_SHARED_PAYLOAD_BYTES: usize = 256 << 10;
+/// The same limit for a payload that any party can supply, and for one that is repeated. On a slow link,
+/// each retry would otherwise start again from the first byte.
+const MAX_RETRIED_PAYLOAD_BYTES: usize = 256 << 10;
 
 /// A message of a job without its payload.
 #[derive(Clone)]
@@ -45,12 +45,4 @@ impl Head {
 /// Returns whether all parties send the same chunks for `body`.
 fn is_shared(body: &Body) -> bool {
     matches!(body, Body::Snapshot | Body::Piece(_, PieceKind::Value))
-}
-
-/// Returns whether a message with `body` and `payload` is sent in chunks.
-fn needs_chunks(body: &Body, payload: &Bytes) -> bool {
-    match is_shared(body) {
-        true => payload.len() > MAX_SHARED_PAYLOAD_BYTES,
-        false => payload.len() > MAX_PAYLOAD_BYTES,
-    }
 }

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
-use super::{Head, MAX_PAYLOAD_BYTES, needs_chunks};
+use super::repetitions::Repetitions;
+use super::{Head, MAX_PAYLOAD_BYTES, MAX_RETRIED_PAYLOAD_BYTES, is_shared};
 use crate::action::{Action, Delivery, Outbox, SendTag};
 use crate::context::Context;
 use crate::engine::attempt::Attempt;
@@ -20,6 +21,7 @@ use crate::retry::{CHUNK_BYTES, count_chunks, get_byte_range};
 #[derive(Default)]
 pub(crate) struct Offers {
     entries: BTreeMap<(PayloadId, PartyId), Entry>,
+    repetitions: Repetitions,
 }
 
 struct Entry {
@@ -33,15 +35,15 @@ struct Entry {
 }
 
 impl Offers {
-    /// Returns `action` of the party `sender`, unless it sends a large payload, whose offer and first
-    /// chunks are then queued in `outbox`. A cancellation also withdraws the offers that it names.
+    /// Returns `action` of the party `sender`, without the receivers that get its payload in chunks. Their
+    /// offers and first chunks are queued in `outbox`. A cancellation also withdraws the offers that it names.
     pub(crate) fn convert_action(
         &mut self,
         outbox: &mut Outbox,
         sender: PartyId,
-        action: Action,
+        mut action: Action,
     ) -> Option<Action> {
-        match &action {
+        match &mut action {
             Action::Send {
                 receivers,
                 message,
@@ -53,7 +55,7 @@ impl Offers {
                     body,
                     payload,
                 }) = message.get_engine_message()
-                    && needs_chunks(body, payload)
+                    && payload.len() > MAX_RETRIED_PAYLOAD_BYTES
                 {
                     let head = Head {
                         sender,
@@ -61,8 +63,15 @@ impl Offers {
                         attempt: *attempt,
                         body: body.clone(),
                     };
-                    self.offer_payload(outbox, *receivers, (head, payload), *delivery);
-                    return None;
+                    let selected = match is_shared(body) || payload.len() > MAX_PAYLOAD_BYTES {
+                        true => *receivers,
+                        false => self.repetitions.record_message(&head, *receivers),
+                    };
+                    if !selected.is_empty() {
+                        self.offer_payload(outbox, selected, (head, payload), *delivery);
+                    }
+                    *receivers = *receivers - selected;
+                    return (!receivers.is_empty()).then_some(action);
                 }
             }
             Action::CancelSends {
@@ -136,6 +145,7 @@ impl Offers {
     /// Ends the offers whose receivers have stopped requesting chunks.
     pub(crate) fn expire_offers(&mut self, context: &mut Context) {
         let (now, responsive_peers) = (context.now, context.responsive_peers);
+        self.repetitions.expire_messages(now);
         let expired = self.entries.extract_if(.., |&(_, receiver), entry| {
             let timeout = match responsive_peers.contains(receiver) {
                 true => CHUNKED_TRANSFER_TIMEOUT,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use quorate_math::Field;
 use quorate_types::ids::PartySet;
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
@@ -33,6 +34,7 @@ struct Network {
     outbox: Outbox,
     is_obsolete: bool,
     received_bytes: usize,
+    whole_piece_count: usize,
     payloads: Vec<Bytes>,
 }
 
@@ -62,6 +64,7 @@ impl Network {
             outbox: Outbox::default(),
             is_obsolete: false,
             received_bytes: 0,
+            whole_piece_count: 0,
             payloads: Vec::new(),
         }
     }
@@ -170,6 +173,11 @@ impl Network {
                 let message = (self.downloads).add_chunk(context, sender, (id, index), payload);
                 self.payloads.extend(message.map(|(_, payload)| payload));
             }
+            // The sender cancels a whole piece before its end has arrived.
+            Message::Job {
+                body: Body::Piece(..),
+                ..
+            } => self.whole_piece_count += 1,
             Message::Chunks(id, ChunkControl::Unavailable) => {
                 self.downloads.remove_source(self.now, id, sender)
             }
@@ -187,6 +195,21 @@ fn a_payload_that_is_cancelled_and_repeated_more_often_than_it_can_arrive_is_rec
         network.send_piece(1, PieceKind::Shares, &payload);
         network.run_ticks(40, &[1]);
     }
+    assert!(network.payloads == [payload.clone()]);
+    assert_eq!(network.received_bytes, payload.len());
+}
+
+#[test]
+fn a_piece_below_the_limit_is_sent_whole_once_and_in_chunks_when_it_is_repeated() {
+    let (mut network, payload) = (Network::new(), build_payload(2 << 20));
+    for _ in 0..6 {
+        if network.payloads.is_empty() {
+            network.cancel_piece(1);
+            network.send_piece(1, PieceKind::Shares, &payload);
+            network.run_ticks(10, &[1]);
+        }
+    }
+    assert_eq!(network.whole_piece_count, 1);
     assert!(network.payloads == [payload.clone()]);
     assert_eq!(network.received_bytes, payload.len());
 }
