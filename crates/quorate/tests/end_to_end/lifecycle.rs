@@ -41,7 +41,9 @@ fn an_interrupted_or_killed_demo_leaves_no_party_running() {
             .unwrap()
             .map(|entry| entry.unwrap().path());
         let cluster = LocalCluster::open_cluster(
-            &paths.find(|path| path.is_dir()).unwrap(),
+            &paths
+                .find(|path| path.join("cluster.toml").exists())
+                .unwrap(),
             get_executable(),
         )
         .unwrap();
