@@ -4,6 +4,8 @@
 //! chain, and the occurrence has the last amendment, or else the definition of its predecessor. No party
 //! proposes an input or a closing before the chain has ended, so all of them belong to one definition.
 
+mod catch_up;
+
 use std::collections::BTreeSet;
 
 use quorate_api::job_id::JobId;
@@ -24,6 +26,8 @@ enum ChainValue {
     End,
     Amendment(Box<AmendmentProposal>),
     Request(Box<AmendmentRequest>),
+    /// The end of a chain whose occurrence takes no input, because its period had elapsed.
+    Missed,
 }
 
 /// The decided amendment registers of one occurrence.
@@ -68,7 +72,7 @@ pub(super) fn read_amendments(registers: &Registers, instance: &JobInstance) -> 
         && let Ok(value) = postcard::from_bytes(value)
     {
         let (is_end, amendment) = match value {
-            ChainValue::End => (true, None),
+            ChainValue::End | ChainValue::Missed => (true, None),
             ChainValue::Amendment(amendment) => (false, Some(*amendment)),
             ChainValue::Request(request) => (false, request.amendment),
         };
@@ -116,6 +120,11 @@ impl Directory {
     }
 }
 
+/// Returns whether the successor of `instance` is scheduled to have opened at the wall time `now`.
+fn has_period_elapsed(instance: &JobInstance, now: Timestamp) -> bool {
+    instance.definition.value.find_occurrence(now) > instance.occurrence
+}
+
 /// The undecided amendment registers for which this party has proposed the end of the chain.
 #[derive(Default)]
 pub(super) struct ChainEnds(BTreeSet<RegisterKey>);
@@ -159,7 +168,8 @@ impl ChainEnds {
         self.0.retain(|key| registers.is_pending(key));
         for instance in instances {
             if instance.get_amendment_deadline() <= Some(now) {
-                self.propose_end(registers, &instance, ProposalKind::Default);
+                let is_missed = has_period_elapsed(&instance, now);
+                self.propose_end(registers, &instance, ProposalKind::Default, is_missed);
             }
         }
     }
@@ -169,6 +179,7 @@ impl ChainEnds {
         registers: &mut Registers,
         instance: &JobInstance,
         kind: ProposalKind,
+        is_missed: bool,
     ) {
         let AmendmentChain {
             position,
@@ -181,7 +192,12 @@ impl ChainEnds {
         if has_ended || self.0.contains(&key) {
             return;
         }
-        let value = encode_value(&ChainValue::End).into();
+        let value = encode_value(&if is_missed {
+            ChainValue::Missed
+        } else {
+            ChainValue::End
+        })
+        .into();
         let result = match kind {
             ProposalKind::Requested => registers.propose_value(key.clone(), value),
             ProposalKind::Default => registers.propose_default(key.clone(), value),
@@ -233,10 +249,10 @@ mod tests {
         }
         let key = get_job_id().to_register_key(JobRegister::Amendment { position: 0 });
         let mut ends = ChainEnds::default();
-        ends.propose_end(registers, instance, ProposalKind::Requested);
+        ends.propose_end(registers, instance, ProposalKind::Requested, false);
         assert!(!registers.is_pending(&key));
         registers.delete_group(group, vec![0].into()).unwrap();
-        ends.propose_end(registers, instance, ProposalKind::Requested);
+        ends.propose_end(registers, instance, ProposalKind::Requested, false);
         assert!(registers.is_pending(&key));
     }
 }

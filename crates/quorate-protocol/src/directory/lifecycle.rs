@@ -58,6 +58,7 @@ impl Directory {
         self.apply_amendments(context.now, content, id);
         if !self.jobs.contains_key(id) {
             self.open_job(context, content, id);
+            self.propose_missed_occurrences(context.get_confirmed_time(), id);
         }
         let Some(job) = self
             .jobs
@@ -66,15 +67,23 @@ impl Directory {
         else {
             return false;
         };
-        if job.get_decided_closing().is_some() {
-            self.changed_jobs.extend(id.get_successor());
-        }
+        let has_closing = job.get_decided_closing().is_some();
         match id.get_report() {
             Some(_) => self.follow_set(id),
             None => job.advance_phase(context, content),
         }
         let job = &self.jobs[id];
         let is_decided = job.get_plan().is_some();
+        // A successor that has voted in every slot needs nothing from an undecided job.
+        let has_all_votes = |job: &Job| {
+            let mut slots = job.get_slots().iter();
+            job.is_closing() && slots.all(|slot| slot.find_end(Certainty::Probable).is_closed)
+        };
+        let is_waiting = |id: &JobId| is_decided || !self.jobs.get(id).is_some_and(has_all_votes);
+        (self.changed_jobs).extend(
+            id.get_successor()
+                .filter(|id| has_closing && is_waiting(id)),
+        );
         if let Some(plan) = job.get_plan().map(|plan| plan.value.clone()) {
             self.retained_blobs
                 .add_blobs(context.now, content, id, iter_carried_lists(&plan));
@@ -85,6 +94,7 @@ impl Directory {
                 (self.retained_blobs).add_blobs(context.now, content, id, expired_lists);
             }
             self.open_jobs.remove(id);
+            self.propose_missed_occurrences(context.get_confirmed_time(), id);
         } else if job.is_closing() && id.get_report().is_none() {
             self.propose_closing(context, content, id);
         }
@@ -248,7 +258,16 @@ impl Directory {
             self.propose_value(context, content, (id, JobRegister::Closing), &closing, kind);
         }
         for bank in 0..self.roster.get_parties().len() {
-            if let Some((position, value)) = self.find_slot_default(id, bank) {
+            // The search for a carried input can pass many missed occurrences.
+            let first = JobRegister::Slot { bank, position: 0 };
+            let is_proposed = self.jobs.get_mut(id).is_some_and(|job| {
+                let has_input = job.get_slots()[bank].find_end(Certainty::Probable).position > 0;
+                !has_input
+                    && job
+                        .get_defaults()
+                        .is_some_and(|defaults| defaults.proposed_registers.contains(&first))
+            });
+            if !is_proposed && let Some((position, value)) = self.find_slot_default(id, bank) {
                 let register = JobRegister::Slot { bank, position };
                 self.propose_value(context, content, (id, register), &value, kind);
             }
@@ -373,6 +392,7 @@ impl Directory {
                 &mut self.registers,
                 &job.instance,
                 ProposalKind::Requested,
+                false,
             );
         }
     }

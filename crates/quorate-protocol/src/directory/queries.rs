@@ -235,6 +235,9 @@ impl Directory {
         let id = instance.get_id();
         let predecessors = std::iter::successors(id.get_predecessor(), JobId::get_predecessor);
         for predecessor in predecessors.map_while(|id| self.jobs.get(&id)) {
+            if predecessor.get_plan().is_none() && self.is_missed(&predecessor.get_id()) {
+                continue;
+            }
             let plan = &predecessor.get_plan()?.value;
             let record = (plan.inputs.get(bank)?.as_ref())
                 .or(predecessor.get_slots().get(bank)?.get_expired_record());

@@ -150,7 +150,8 @@ pub(super) fn commit_input(
         ProposalState::Undecided => {}
     }
     // A closing party still supports an input that a peer has proposed, through the register.
-    if !job.is_collecting() || job.should_close(context.get_wall_time()) {
+    if !job.is_collecting() || job.should_close(context.get_wall_time()) || directory.is_missed(id)
+    {
         return Ok(None);
     }
     let was_started = std::mem::replace(is_started, true);
@@ -253,6 +254,11 @@ pub(super) fn cancel_job(
     }
     let is_series = definition.value.specification.series.is_some();
     let ends_series = is_series && id.get_occurrence().is_none();
+    let (directory, now) = (&mut resources.directory, context.get_confirmed_time());
+    if ends_series && directory.end_lagging_series(now, id) == Some(true) {
+        return Ok(Some(ResponseBody::Done));
+    }
+    let directory = &resources.directory;
     let job = match directory.find_job(id) {
         _ if ends_series => directory
             .iter_occurrences(id)

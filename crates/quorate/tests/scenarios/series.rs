@@ -1,6 +1,7 @@
 //! Recurring jobs: opening on time, carrying inputs forward, and ending.
 
 mod carry;
+mod catch_up;
 mod clocks;
 mod ending;
 
