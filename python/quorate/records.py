@@ -101,6 +101,7 @@ class JobStatus(TypedDict):
     stale_inputs: list[StaleInput]
     absent_banks: list[str]
     lost_banks: list[str]
+    unavailable_banks: list[str]
     plan_digest: str | None
     opened_at: str
     deadline_at: str

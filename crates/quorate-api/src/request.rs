@@ -92,6 +92,9 @@ pub enum RequestBody {
     ListJobs(JobFilter),
     /// Answered with `PartyStatus`, also below quorum.
     GetPartyStatus,
+    /// Like `GetPartyStatus`, for a client that waits until the party is complete. The party fetches its
+    /// oldest missing inputs at once, also over a link that its bank's uploads have reserved.
+    ExpediteRepair,
     /// Passes a request on to parties that the client cannot reach. Answered with `Relayed`.
     Relay(PartySet, Box<Signed<RelayedRequest>>),
     /// Reads an occurrence's definition, which may be an amendment. Answered with `Definition`.
@@ -342,6 +345,8 @@ pub struct JobView {
     pub input_times: Vec<Option<Timestamp>>,
     /// The banks whose saved inputs the party has found lost, until the job ends.
     pub lost_banks: PartySet,
+    /// The banks whose saved inputs the party can get only with the help of unresponsive parties.
+    pub unavailable_banks: PartySet,
     /// When the job opened.
     pub opened_at: Timestamp,
     /// Its deadline.
@@ -365,6 +370,10 @@ pub struct PartyStatus {
     pub active_job_count: usize,
     /// The number of blobs, input shares and results that it still has to fetch.
     pub missing_blob_count: usize,
+    /// It holds everything that was decided longer ago than this.
+    pub complete_age: Option<Duration>,
+    /// The number of open jobs whose dealt randomness it lacks until they change their epoch.
+    pub recovering_job_count: usize,
     /// The error that a write would get now.
     pub disk_error: Option<WriteError>,
     /// The parties whose shares t+1 parties have found wrong.

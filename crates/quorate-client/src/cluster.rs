@@ -63,10 +63,15 @@ pub struct PartyHealth {
     pub active_job_count: Option<usize>,
     /// The number of blobs, input shares and results that it still has to fetch.
     pub missing_blob_count: Option<usize>,
+    /// The number of open jobs whose dealt randomness it lacks until they change their epoch.
+    pub recovering_job_count: Option<usize>,
 }
 
+/// A party counts toward "safe to stop" if it holds everything that was decided before `waiting_since`,
+/// or without that time before this call.
 pub(crate) async fn get_cluster_status<E: Environment>(
     client: &Client<E>,
+    waiting_since: Option<Timestamp>,
     deadline: Timestamp,
 ) -> Result<ClusterStatus, ClientError> {
     let started_at = client.environment.get_time();
@@ -80,7 +85,7 @@ pub(crate) async fn get_cluster_status<E: Environment>(
     let mut exchange = Exchange::start_request(
         client,
         "reading the cluster's status",
-        RequestBody::GetPartyStatus,
+        waiting_since.map_or(RequestBody::GetPartyStatus, |_| RequestBody::ExpediteRepair),
         deadline,
     );
     let answers = exchange
@@ -102,7 +107,10 @@ pub(crate) async fn get_cluster_status<E: Environment>(
             || (is_paused && status.is_ready && available_parties.contains(*party))
     });
     let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
-    let complete = ready.filter(|(_, (status, _))| status.missing_blob_count == 0);
+    let complete = ready.filter(|(_, (status, _))| {
+        (status.complete_age)
+            .is_some_and(|age| age <= started_at - waiting_since.unwrap_or(started_at))
+    });
     let complete_links: BTreeMap<PartyId, PartySet> = complete
         .map(|(party, (status, _))| (*party, status.links.direct_peers))
         .collect();
@@ -141,6 +149,7 @@ pub(crate) async fn get_cluster_status<E: Environment>(
             clock_error_seconds: status.map(|status| status.links.clock_error_seconds),
             active_job_count: status.map(|status| status.active_job_count),
             missing_blob_count: status.map(|status| status.missing_blob_count),
+            recovering_job_count: status.map(|status| status.recovering_job_count),
         }
     };
     Ok(ClusterStatus {

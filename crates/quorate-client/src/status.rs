@@ -59,6 +59,8 @@ pub struct JobStatus {
     pub absent_banks: Vec<String>,
     /// The banks whose saved inputs are lost. The job fails unless they replace them in time.
     pub lost_banks: Vec<String>,
+    /// The banks whose saved inputs too few responsive parties hold. The job waits until more return.
+    pub unavailable_banks: Vec<String>,
     /// The digest of the decided plan, in hexadecimal.
     pub plan_digest: Option<String>,
     /// When the job opened.
@@ -249,11 +251,13 @@ fn merge_views<E: Environment>(
         };
         get_bank_names(&client.roster, banks.clone().filter(has_kind))
     };
-    let is_lost = |&bank: &usize| {
-        let reports = views
-            .iter()
-            .filter(|view| view.lost_banks.contains(PartyId(bank as u8)));
-        reports.count() > client.roster.get_parameters().threshold
+    let find_reported_banks = |get_banks: fn(&JobView) -> PartySet| {
+        let is_reported = |&bank: &usize| {
+            let reports =
+                (views.iter()).filter(|view| get_banks(view).contains(PartyId(bank as u8)));
+            reports.count() > client.roster.get_parameters().threshold
+        };
+        get_bank_names(&client.roster, banks.clone().filter(is_reported))
     };
     let describe_input = |bank| {
         let view = views
@@ -293,7 +297,8 @@ fn merge_views<E: Environment>(
         stale_banks: find_banks(Participation::Stale),
         stale_inputs: banks.clone().filter_map(describe_input).collect(),
         absent_banks: get_bank_names(&client.roster, banks.clone().filter(is_absent)),
-        lost_banks: get_bank_names(&client.roster, banks.clone().filter(is_lost)),
+        lost_banks: find_reported_banks(|view| view.lost_banks),
+        unavailable_banks: find_reported_banks(|view| view.unavailable_banks),
         plan_digest: views
             .iter()
             .find_map(|view| view.plan)
@@ -324,6 +329,7 @@ mod tests {
     fn build_view(layer: u32, member_count: u8) -> JobView {
         JobView {
             lost_banks: PartySet::default(),
+            unavailable_banks: PartySet::default(),
             id: "job".parse().unwrap(),
             state: JobState::Running,
             failure: None,

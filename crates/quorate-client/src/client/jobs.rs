@@ -190,7 +190,18 @@ impl<E: Environment> Client<E> {
         &self,
         deadline: Timestamp,
     ) -> Result<ClusterStatus, ClientError> {
-        cluster::get_cluster_status(self, deadline).await
+        cluster::get_cluster_status(self, None, deadline).await
+    }
+
+    /// Like [`Self::get_cluster_status`], for a check that has been repeated since `started_at`. It is safe
+    /// to stop a party once the others hold everything that was decided before that time. A later input
+    /// has 2t+1 holders of its own, like one that is saved after the check. The parties expedite their repair.
+    pub async fn recheck_cluster_status(
+        &self,
+        started_at: Timestamp,
+        deadline: Timestamp,
+    ) -> Result<ClusterStatus, ClientError> {
+        cluster::get_cluster_status(self, Some(started_at), deadline).await
     }
 
     /// Waits until 2t+1 parties are ready, so that the cluster accepts and runs jobs.

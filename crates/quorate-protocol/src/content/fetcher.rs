@@ -35,6 +35,8 @@ enum Phase {
 struct MissingBlob {
     urgency: Urgency,
     sequence: u64,
+    /// The blob had no reference before this time. It is zero if the party has held the blob.
+    referenced_at: Timestamp,
     phase: Phase,
     data: PartialData,
     /// Allocated on first use, because a party with an empty disk queues every blob.
@@ -104,6 +106,29 @@ impl Fetcher {
         self.lost_blobs.contains(&digest)
     }
 
+    /// Returns whether every responsive peer has answered that it has no copy.
+    pub(super) fn is_unavailable(&self, digest: Digest) -> bool {
+        let sources = self
+            .blobs
+            .get(&digest)
+            .and_then(|blob| blob.sources.as_ref());
+        sources.is_some_and(|sources| sources.is_unavailable())
+    }
+
+    /// Records that a queued blob had no reference before `time`.
+    pub(super) fn set_reference_time(&mut self, digest: Digest, time: Timestamp) {
+        if let Some(blob) = self.blobs.get_mut(&digest) {
+            blob.referenced_at = time;
+        }
+    }
+
+    /// Returns the missing blobs that are not lost, each with a time before which it had no reference.
+    pub(super) fn iter_reference_times(&self) -> impl Iterator<Item = (Digest, Timestamp)> {
+        (self.blobs.iter())
+            .filter(|(digest, _)| !self.is_lost(**digest))
+            .map(|(digest, blob)| (*digest, blob.referenced_at))
+    }
+
     pub(super) fn set_paused_urgency(&mut self, urgency: Option<Urgency>) {
         self.paused_urgency = urgency;
     }
@@ -120,6 +145,7 @@ impl Fetcher {
         let blob = MissingBlob {
             urgency,
             sequence: self.blob_count,
+            referenced_at: Timestamp::default(),
             phase: Phase::DelayedUntil(not_before),
             data: PartialData::new(id.size_bytes),
             sources: None,

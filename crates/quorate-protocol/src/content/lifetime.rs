@@ -1,11 +1,13 @@
 //! How long a blob is kept: references, pins and the sweep.
 
+use itertools::Itertools;
 use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
 
-use super::{Content, ContentId, Event, FileState, Urgency};
-use crate::action::Action;
+use super::{Content, ContentId, EXPEDITED_ITEM_COUNT, Event, FileState, Urgency};
+use crate::action::{Action, CLIENT_PRIORITY};
 use crate::context::Context;
+use crate::peers::timeouts::REPAIR_DELAY;
 use crate::storage::BlobName;
 
 impl Content {
@@ -23,6 +25,11 @@ impl Content {
                 repair_at
             };
             self.fetcher.add_blob(id, Urgency::LOWEST, not_before);
+            if entry.reference_count == 1 {
+                let earliest_time =
+                    Timestamp::default() + (repair_at - (Timestamp::default() + REPAIR_DELAY));
+                self.fetcher.set_reference_time(id.digest, earliest_time);
+            }
         }
     }
 
@@ -39,6 +46,33 @@ impl Content {
             self.events.push_back(Event::Released(digest));
             self.fetcher.remove_blob(context, digest);
         }
+    }
+
+    /// Returns a time before which no blob of [`Self::get_missing_count`] had a reference, if there is any.
+    pub(crate) fn find_oldest_missing_time(&self) -> Option<Timestamp> {
+        let blobs = self.fetcher.iter_reference_times();
+        let referenced = blobs.filter(|(digest, _)| !self.volatile_fetches.contains(digest));
+        let times = Vec::from_iter(referenced.map(|(_, time)| time));
+        // The files that are being written or checked may be of any age.
+        let has_others = self.get_missing_count() > times.len();
+        (times.into_iter().chain(has_others.then(Timestamp::default))).min()
+    }
+
+    /// Fetches the oldest missing blobs like those that a client waits for.
+    pub(crate) fn expedite_repair(&mut self) {
+        let blobs = self.fetcher.iter_reference_times().filter(|&(digest, _)| {
+            !self.volatile_fetches.contains(&digest) && !self.is_unavailable(digest)
+        });
+        let oldest =
+            blobs.k_smallest_by_key(EXPEDITED_ITEM_COUNT, |&(digest, time)| (time, digest));
+        for (digest, _) in Vec::from_iter(oldest) {
+            (self.fetcher).raise_urgency(digest, Urgency::Needed(CLIENT_PRIORITY));
+        }
+    }
+
+    /// Returns whether no responsive peer has a missing blob.
+    pub(crate) fn is_unavailable(&self, digest: Digest) -> bool {
+        self.fetcher.is_unavailable(digest)
     }
 
     /// Returns whether the blob has a reference.

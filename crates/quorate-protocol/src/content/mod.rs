@@ -30,9 +30,9 @@ pub(crate) use self::cache::BlobCache;
 use self::check::FileCheck;
 use self::fetcher::Fetcher;
 use self::logged_copies::LoggedCopies;
-pub use self::message::Message;
 use self::message::PeerRequest;
-pub(crate) use self::message::{Urgency, cancel_chunks};
+pub(crate) use self::message::cancel_chunks;
+pub use self::message::{Message, Urgency};
 pub(crate) use self::sources::LOSS_ROUND_COUNT;
 use crate::action::Action;
 use crate::context::Context;
@@ -44,6 +44,8 @@ use crate::storage::{
     BlobName, DiskCondition, ReadError, ReadResult, StoredState, WriteError, WriteId,
 };
 
+/// The most blobs, and the most shares, whose repair goes ahead of uploads and jobs for a waiting client.
+pub(crate) const EXPEDITED_ITEM_COUNT: usize = 8;
 /// One stored blob is read per interval, so that corruption is found before the blob is needed.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 /// For this long after a start with a damaged disk, missing blobs were lost and are not in flight.

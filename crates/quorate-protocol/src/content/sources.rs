@@ -26,6 +26,8 @@ pub(super) struct Sources {
     backoff: Backoff,
     /// The number of consecutive rounds in which all parties were `lacking`.
     lacking_round_count: u8,
+    /// Whether all responsive peers were `lacking` in the last round.
+    is_unavailable: bool,
 }
 
 impl Sources {
@@ -50,13 +52,17 @@ impl Sources {
         self.holders.is_none() && self.lacking_round_count >= LOSS_ROUND_COUNT
     }
 
+    pub(super) fn is_unavailable(&self) -> bool {
+        self.is_unavailable
+    }
+
     pub(super) fn record_request(&mut self, peer: PartyId) {
         self.contributors.insert(peer);
     }
 
     pub(super) fn record_chunk(&mut self, peer: PartyId) {
         self.contributors.insert(peer);
-        self.lacking_round_count = 0;
+        (self.lacking_round_count, self.is_unavailable) = (0, false);
     }
 
     pub(super) fn record_failure(&mut self, peer: PartyId, is_lacking: bool) {
@@ -76,6 +82,7 @@ impl Sources {
 
     /// Makes all peers candidates again, and returns the delay before the next round.
     pub(super) fn finish_round(&mut self, context: &Context) -> Duration {
+        self.is_unavailable = (context.responsive_peers - self.lacking).is_empty();
         self.lacking_round_count = match std::mem::take(&mut self.lacking) == context.peers {
             true => self.lacking_round_count.saturating_add(1),
             false => 0,

@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use quorate_api::dealt_bundle::{DealtHeader, DealtPart};
 use quorate_api::input_shares::InputShares;
 use quorate_api::pairwise_keys::PairwiseKeys;
@@ -21,13 +23,19 @@ use super::dealt_headers::DealtHeaders;
 use super::retries::InputRetries;
 use super::share_repair::{ChunkId, RepairMessage, RepairOutput, ShareRepair};
 use super::{BlobRanks, BundleOpener, BundleVerifier, InputOutput, InputRequest, InputStore};
-use crate::content::{BlobCache, CHUNK_BYTES, Content, Urgency, cancel_chunks};
+use crate::action::CLIENT_PRIORITY;
+use crate::content::{
+    BlobCache, CHUNK_BYTES, Content, EXPEDITED_ITEM_COUNT, Urgency, cancel_chunks,
+};
 use crate::context::Context;
 use crate::directory::{Directory, Job};
 use crate::retry::Backoff;
 
 /// The most parts that are repaired at a time although no unended job reads them.
 const MAX_UNRANKED_PART_COUNT: usize = 4096;
+
+/// A client that still waits repeats its request within this time.
+const EXPEDITED_REPAIR_DURATION: Duration = Duration::from_secs(5);
 
 /// Names one sharing: a part of the input with this header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +62,8 @@ pub(crate) struct DealtInputs {
     /// The corrections that peers' repairs read chunk by chunk.
     cache: BlobCache,
     repair: ShareRepair,
+    /// The parts that a client waits for, and until when.
+    expedited_parts: (Vec<PartId>, Timestamp),
 }
 
 impl InputStore for DealtInputs {
@@ -108,7 +118,30 @@ impl InputStore for DealtInputs {
     fn count_missing_shares(&self, content: &Content) -> usize {
         let missing = self.iter_missing_parts(content);
         missing.filter(|&(id, ..)| !self.repair.is_lost(id)).count()
-            + self.headers.count_undecoded(content)
+            + self.headers.iter_undecoded(content).count()
+    }
+
+    fn find_oldest_missing_time(&self, content: &Content) -> Option<Timestamp> {
+        let missing =
+            (self.iter_missing_parts(content)).filter(|&(id, ..)| !self.repair.is_lost(id));
+        let headers =
+            (missing.map(|(id, ..)| id.header)).chain(self.headers.iter_undecoded(content));
+        headers
+            .map(|header| self.headers.get_reference_time(header))
+            .min()
+    }
+
+    fn expedite_repair(&mut self, now: Timestamp, content: &Content) {
+        let missing =
+            (self.iter_missing_parts(content)).filter(|&(id, ..)| !self.repair.is_unavailable(id));
+        let oldest = (missing.map(|(id, ..)| id)).k_smallest_by_key(EXPEDITED_ITEM_COUNT, |id| {
+            (self.headers.get_reference_time(id.header), *id)
+        });
+        self.expedited_parts = (oldest.collect(), now + EXPEDITED_REPAIR_DURATION);
+    }
+
+    fn is_unavailable(&self, header: Digest) -> bool {
+        (self.iter_corrections(header)).any(|(id, ..)| self.repair.is_unavailable(id))
     }
 
     fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
@@ -117,8 +150,8 @@ impl InputStore for DealtInputs {
     }
 
     /// Retains the corrections of the headers that `job` references.
-    fn handle_job_changed(&mut self, job: &Job) {
-        (job.iter_input_blobs()).for_each(|header| self.headers.add_header(header));
+    fn handle_job_changed(&mut self, now: Timestamp, job: &Job) {
+        (job.iter_input_blobs()).for_each(|header| self.headers.add_header(now, header));
     }
 
     fn handle_released(&mut self, context: &Context, content: &mut Content, digest: Digest) {
@@ -181,6 +214,16 @@ impl InputStore for DealtInputs {
                     let urgency = self.find_job_urgency(id);
                     missing_parts.insert(id, (part, urgency.unwrap_or(Urgency::Repair(rank))));
                 }
+            }
+        }
+        let (expedited_parts, expires_at) = &self.expedited_parts;
+        for &id in expedited_parts.iter().filter(|_| context.now < *expires_at) {
+            if let Some(part) = self.get_part(id)
+                && part
+                    .correction
+                    .is_some_and(|digest| !content.is_stored(digest))
+            {
+                missing_parts.insert(id, (part, Urgency::Needed(CLIENT_PRIORITY)));
             }
         }
         let mut unranked_count = 0;
@@ -291,6 +334,7 @@ impl DealtInputs {
             readers: BTreeMap::new(),
             retries: InputRetries::default(),
             cache: BlobCache::default(),
+            expedited_parts: Default::default(),
         }
     }
 
@@ -305,7 +349,7 @@ impl DealtInputs {
     ) {
         (self.readers.entry(id).or_default()).insert(reader, (priority, backoff));
         if self.get_part(id).is_none() && content.is_referenced(id.header) {
-            self.headers.add_header(id.header);
+            self.headers.add_header(Timestamp::default(), id.header);
             content.load_blob(context, id.header, priority);
         }
         self.start_read(context, content, id);

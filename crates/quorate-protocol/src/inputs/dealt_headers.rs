@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use quorate_api::dealt_bundle::{DealtHeader, DealtPart};
 use quorate_math::SharingParameters;
 use quorate_types::ids::Digest;
+use quorate_types::time::Timestamp;
 
 use crate::content::Content;
 use crate::context::Context;
@@ -17,6 +18,8 @@ pub(super) struct DealtHeaders {
     parts: BTreeMap<Digest, Vec<DealtPart>>,
     /// Each correction with a header that names it.
     corrections: BTreeSet<(Digest, Digest)>,
+    /// When a job first referenced each header.
+    reference_times: BTreeMap<Digest, Timestamp>,
     undecoded: BTreeSet<Digest>,
     /// The undecoded headers that have not been requested from the content store.
     unrequested: VecDeque<Digest>,
@@ -35,11 +38,13 @@ impl DealtHeaders {
         self.corrections.range(range).map(|&(_, header)| header)
     }
 
-    /// Returns the number of durable headers that are not decoded yet.
-    pub(super) fn count_undecoded(&self, content: &Content) -> usize {
-        (self.undecoded.iter())
-            .filter(|&&header| content.is_durable(header))
-            .count()
+    /// Returns the durable headers that are not decoded yet.
+    pub(super) fn iter_undecoded(&self, content: &Content) -> impl Iterator<Item = Digest> {
+        (self.undecoded.iter().copied()).filter(|&header| content.is_durable(header))
+    }
+
+    pub(super) fn get_reference_time(&self, header: Digest) -> Timestamp {
+        (self.reference_times.get(&header).copied()).unwrap_or_default()
     }
 
     /// Returns whether a stored blob may be a correction whose header is not decoded yet.
@@ -52,7 +57,8 @@ impl DealtHeaders {
             })
     }
 
-    pub(super) fn add_header(&mut self, header: Digest) {
+    pub(super) fn add_header(&mut self, now: Timestamp, header: Digest) {
+        self.reference_times.entry(header).or_insert(now);
         if !self.parts.contains_key(&header) && self.undecoded.insert(header) {
             self.unrequested.push_back(header);
         }
@@ -65,6 +71,7 @@ impl DealtHeaders {
         header: Digest,
     ) {
         self.undecoded.remove(&header);
+        self.reference_times.remove(&header);
         let parts = self.parts.remove(&header).unwrap_or_default();
         for correction in parts.iter().filter_map(|part| part.correction) {
             self.corrections.remove(&(correction, header));

@@ -98,7 +98,7 @@ pub(crate) trait InputStore: Send {
 
     fn handle_run_ended(&mut self, plan: PlanDigest) {}
 
-    fn handle_job_changed(&mut self, job: &Job) {}
+    fn handle_job_changed(&mut self, now: Timestamp, job: &Job) {}
 
     fn handle_blob(
         &mut self,
@@ -142,6 +142,9 @@ pub(crate) trait InputStore: Send {
     ) {
     }
 
+    /// Repairs the oldest missing shares like those that a client waits for.
+    fn expedite_repair(&mut self, now: Timestamp, content: &Content) {}
+
     /// Returns the number of retained shares that are neither durable nor lost.
     fn count_missing_shares(&self, content: &Content) -> usize {
         0
@@ -155,6 +158,17 @@ pub(crate) trait InputStore: Send {
 
     /// Returns whether a stored blob may be a share that nothing retains yet.
     fn is_loading(&self, content: &Content) -> bool {
+        false
+    }
+
+    /// Returns a time before which no share of [`Self::count_missing_shares`] was retained, if there is any.
+    fn find_oldest_missing_time(&self, content: &Content) -> Option<Timestamp> {
+        None
+    }
+
+    /// Returns whether this party lacks a share of the input with this `header`, and too few responsive
+    /// parties have theirs to restore it.
+    fn is_unavailable(&self, header: Digest) -> bool {
         false
     }
 

@@ -127,7 +127,7 @@ impl Runs {
             }
         }
         resources.directory.advance_set(context.now, id);
-        self.repair_order.update_job(resources, id);
+        self.repair_order.update_job(context.now, resources, id);
         if was_closing && id.get_report().is_none() {
             randomness::endorse_plan(&mut resources.directory, id);
         }
@@ -204,6 +204,8 @@ impl Runs {
 
     pub(crate) fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {
         (self.register_lag).handle_tick(context, &mut resources.directory);
+        let jobs = self.repair_order.iter_scanned_jobs(&resources.directory);
+        (self.register_lag).take_sample(context.now, &resources.directory, jobs);
         (self.repair_order).handle_tick(context, resources, &self.backlog);
     }
 
@@ -281,14 +283,37 @@ impl Runs {
     /// Returns the number of blobs, input shares and results that the party must keep, and has neither
     /// verified nor proven lost. Registers that may lag count as one, since they can name any number.
     pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
+        self.repair_order.count_missing_blobs(context, resources)
+            + self.count_old_items(context, resources)
+    }
+
+    /// Returns an age such that the party holds everything that was decided longer ago, if it knows one.
+    pub(crate) fn find_complete_age(
+        &self,
+        context: &Context,
+        resources: &Resources,
+    ) -> Option<Duration> {
+        if self.count_old_items(context, resources) > 0 {
+            return None;
+        }
+        match self
+            .repair_order
+            .find_oldest_missing_time(context, resources)
+        {
+            Some(time) => Some(context.now - self.register_lag.find_known_time(time)?),
+            None => Some(Duration::ZERO),
+        }
+    }
+
+    /// Returns the part of [`Self::count_missing_blobs`] that may have been decided at any time.
+    fn count_old_items(&self, context: &Context, resources: &Resources) -> usize {
         let discarded_results = self
             .iter_discarded_results(resources)
             .filter(|&(plan, id)| {
                 !resources.directory.get_archive().contains_job(id)
                     && resources.engine.may_lack_result(context, plan)
             });
-        (self.repair_order).count_missing_blobs(context, resources)
-            + discarded_results.count()
+        discarded_results.count()
             + self.archive_repair.count_jobs()
             + self.result_check.count_plans()
             + usize::from(!(self.register_lag).has_caught_up(context, &resources.directory))

@@ -1,15 +1,30 @@
 //! Whether this party may have missed decisions, and so cannot know what it must keep.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use quorate_types::time::Timestamp;
 
 use crate::context::Context;
-use crate::directory::Directory;
+use crate::directory::{Directory, Job};
 use crate::peers::timeouts::REGISTER_LAG_TIMEOUT;
+
+/// The samples cover about an hour.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAMPLE_COUNT: usize = 4096;
+
+/// At `taken_at`, the party referenced everything that was decided before `caught_up_at`.
+struct Sample {
+    taken_at: Timestamp,
+    caught_up_at: Timestamp,
+}
 
 #[derive(Default)]
 pub(super) struct RegisterLag {
     /// When the current contact with a quorum began, and its last tick.
     contact: Option<(Timestamp, Timestamp)>,
+    /// Oldest first.
+    samples: VecDeque<Sample>,
 }
 
 impl RegisterLag {
@@ -22,6 +37,38 @@ impl RegisterLag {
             for peer in context.responsive_peers.iter() {
                 (directory.get_registers_mut()).handle_peer_returned(context, peer);
             }
+        }
+    }
+
+    /// Returns the latest time whose decisions had all their references before `time`.
+    pub(super) fn find_known_time(&self, time: Timestamp) -> Option<Timestamp> {
+        let sample = self.samples.iter().rfind(|sample| sample.taken_at < time)?;
+        Some(sample.caught_up_at)
+    }
+
+    /// Records what the party knows, once per interval. `unended_jobs` must reflect all decisions.
+    pub(super) fn take_sample<'a>(
+        &mut self,
+        now: Timestamp,
+        directory: &Directory,
+        mut unended_jobs: impl Iterator<Item = &'a Job>,
+    ) {
+        let is_due =
+            (self.samples.back()).is_none_or(|last| now - last.taken_at >= SAMPLE_INTERVAL);
+        // Only its program names the reports and the tables of a set.
+        let is_known = |job: &Job| job.get_program().is_some() || job.get_failure().is_some();
+        if is_due
+            && let Some(caught_up_at) = directory.get_registers().get_caught_up_time()
+            && directory.is_synced()
+            && unended_jobs.all(is_known)
+        {
+            if self.samples.len() == MAX_SAMPLE_COUNT {
+                self.samples.pop_front();
+            }
+            self.samples.push_back(Sample {
+                taken_at: now,
+                caught_up_at,
+            });
         }
     }
 

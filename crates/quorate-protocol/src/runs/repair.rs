@@ -41,6 +41,8 @@ struct UnendedJob {
     reported_banks: PartySet,
     /// Since when this party has had proof of a loss.
     lost_since: Option<Timestamp>,
+    /// When this party learned the plan.
+    planned_at: Option<Timestamp>,
 }
 
 /// The unended jobs, in the order of their repair.
@@ -54,12 +56,12 @@ pub(super) struct RepairOrder {
 
 impl RepairOrder {
     /// Applies a change of the job `id`, which may have been deleted.
-    pub(crate) fn update_job(&mut self, resources: &mut Resources, id: &JobId) {
+    pub(crate) fn update_job(&mut self, now: Timestamp, resources: &mut Resources, id: &JobId) {
         if let Some(job) = self.jobs.get(id) {
             self.order.remove(&(job.rank, id.clone()));
         }
         let job = resources.directory.get_job(id);
-        job.inspect(|job| resources.inputs.handle_job_changed(job));
+        job.inspect(|job| resources.inputs.handle_job_changed(now, job));
         // An archived job has no inputs, and the archive repair counts its results.
         let is_archived = resources.directory.get_archive().contains_job(id);
         let Some(job) = job.filter(|job| !job.has_ended() && !is_archived) else {
@@ -74,12 +76,18 @@ impl RepairOrder {
             rank,
             reported_banks: PartySet::default(),
             lost_since: None,
+            planned_at: None,
         };
-        self.jobs.entry(id.clone()).or_insert(new_job).rank = rank;
+        let entry = self.jobs.entry(id.clone()).or_insert(new_job);
+        entry.rank = rank;
+        entry.planned_at = entry.planned_at.or(job.get_plan().map(|_| now));
         self.order.insert((rank, id.clone()));
     }
 
-    fn iter_scanned_jobs<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = &'a Job> {
+    pub(super) fn iter_scanned_jobs<'a>(
+        &self,
+        directory: &'a Directory,
+    ) -> impl Iterator<Item = &'a Job> {
         let scanned = self.order.iter().take(MAX_SCANNED_JOB_COUNT);
         scanned.filter_map(|(_, id)| directory.get_job(id))
     }
@@ -122,16 +130,46 @@ impl RepairOrder {
     }
 
     pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
-        let (directory, content) = (&resources.directory, &resources.content);
-        let plans = self
-            .iter_scanned_jobs(directory)
-            .filter(|job| job.get_report_set().is_none())
-            .filter_map(Job::get_plan);
-        let results = plans.filter(|plan| resources.engine.may_lack_result(context, plan.digest));
-        content.get_missing_count()
-            + resources.inputs.count_missing_shares(content)
-            + results.count()
+        resources.content.get_missing_count()
+            + resources.inputs.count_missing_shares(&resources.content)
+            + self.iter_missing_results(context, resources).count()
             + self.jobs.len().saturating_sub(MAX_SCANNED_JOB_COUNT)
+    }
+
+    /// Returns a time before which the party knew of nothing that [`Self::count_missing_blobs`] counts,
+    /// if that is anything.
+    pub(crate) fn find_oldest_missing_time(
+        &self,
+        context: &Context,
+        resources: &Resources,
+    ) -> Option<Timestamp> {
+        let results = self.iter_missing_results(context, resources);
+        (results.map(|job| job.planned_at.unwrap_or_default()))
+            .chain(resources.content.find_oldest_missing_time())
+            .chain(
+                resources
+                    .inputs
+                    .find_oldest_missing_time(&resources.content),
+            )
+            .chain((self.jobs.len() > MAX_SCANNED_JOB_COUNT).then(Timestamp::default))
+            .min()
+    }
+
+    /// Returns the scanned jobs of which peers may have a result.
+    fn iter_missing_results(
+        &self,
+        context: &Context,
+        resources: &Resources,
+    ) -> impl Iterator<Item = &UnendedJob> {
+        let may_lack_result = |job: &&Job| {
+            job.get_report_set().is_none()
+                && (job.get_plan())
+                    .is_some_and(|plan| resources.engine.may_lack_result(context, plan.digest))
+        };
+        (self
+            .iter_scanned_jobs(&resources.directory)
+            .filter(may_lack_result))
+        .filter_map(|job| self.jobs.get(&job.get_id()))
     }
 
     /// Returns the cause of the failure of the job `id`, if inputs of it were reported as lost.
@@ -241,7 +279,7 @@ mod tests {
         let resources = &mut create_resources(context);
         let mut order = RepairOrder::default();
         let mut count_jobs = |resources: &mut Resources| {
-            order.update_job(resources, &id);
+            order.update_job(Timestamp::default(), resources, &id);
             order.iter_scanned_jobs(&resources.directory).count()
         };
         assert_eq!(count_jobs(resources), 1);
@@ -257,7 +295,7 @@ mod tests {
         let context = &mut create_context(&mut outbox);
         let resources = &mut create_resources(context);
         let (mut order, lost) = (RepairOrder::default(), PartySet::from_iter([PartyId(1)]));
-        order.update_job(resources, &id);
+        order.update_job(context.now, resources, &id);
         let verdicts = [lost, PartySet::default(), lost, lost].map(|banks| {
             context.now = context.now + LOSS_ANNOUNCEMENT_DURATION;
             order.update_loss(context.now, &id, banks)

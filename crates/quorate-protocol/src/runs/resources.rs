@@ -42,11 +42,26 @@ impl Resources {
 
     /// Returns the banks whose saved inputs to an unended `job` are proven to be gone.
     pub(crate) fn find_lost_banks(&self, job: &Job) -> PartySet {
-        let is_lost = |record: &InputRecord| self.is_input_lost(&record.bundle);
+        self.find_banks(job, |bundle| self.is_input_lost(bundle))
+    }
+
+    /// Returns the banks whose saved inputs to an unended `job` this party lacks, and can get only
+    /// with the help of parties that are unresponsive.
+    pub(crate) fn find_unavailable_banks(&self, context: &Context, job: &Job) -> PartySet {
+        self.find_banks(job, |bundle| {
+            let is_unavailable = (bundle.iter_content())
+                .any(|id| self.content.is_unavailable(id.digest))
+                || self.inputs.is_unavailable(bundle.header.digest);
+            is_unavailable && self.directory.has_quorum(context) && !self.is_input_lost(bundle)
+        })
+    }
+
+    fn find_banks(&self, job: &Job, is_selected: impl Fn(&BundleId) -> bool) -> PartySet {
+        let is_selected = |record: &InputRecord| is_selected(&record.bundle);
         let records = (self.directory.get_input_owner(job).get_slots().iter())
             .map(|slot| slot.find_end(Certainty::Decided).record);
         ((0..).zip(records))
-            .filter(|(_, record)| !job.has_ended() && record.is_some_and(is_lost))
+            .filter(|(_, record)| !job.has_ended() && record.is_some_and(is_selected))
             .map(|(bank, _)| PartyId(bank))
             .collect()
     }

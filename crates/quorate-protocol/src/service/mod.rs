@@ -183,7 +183,13 @@ impl Service {
                 let time = (!context.wall_clock.is_unconfirmed).then(|| context.get_wall_time());
                 return requester.send_response(context, ResponseBody::Time(time));
             }
-            RequestBody::GetPartyStatus => {
+            RequestBody::GetPartyStatus | RequestBody::ExpediteRepair => {
+                if matches!(body, RequestBody::ExpediteRepair) {
+                    resources.content.expedite_repair();
+                    resources
+                        .inputs
+                        .expedite_repair(context.now, &resources.content);
+                }
                 let status = get_party_status(context, resources, runs, &self.host);
                 return requester.send_response(context, status);
             }

@@ -38,11 +38,15 @@ impl StatusCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
             let party_index = self.find_party_index(client)?;
+            let started_at = client.compute_deadline(Duration::ZERO);
             let mut status = client.get_cluster_status(deadline).await?;
             while self.wait && self.check_status(&status, party_index).is_err() {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 let remaining_time = deadline - client.compute_deadline(Duration::ZERO);
-                let next_status = client.get_cluster_status(deadline).await;
+                let next_status = match self.safe_to_stop {
+                    Some(_) => client.recheck_cluster_status(started_at, deadline).await,
+                    None => client.get_cluster_status(deadline).await,
+                };
                 let is_last_poll = client.compute_deadline(Duration::ZERO) >= deadline;
                 // An answer that the deadline cut short would understate the slack. After a longer
                 // poll, the previous status is outdated.
@@ -145,6 +149,12 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
         if party.is_faulty {
             text += &format!(
                 "{} has sent corrupted shares. Test its memory.\n",
+                party.name
+            );
+        }
+        if let Some(count @ 1..) = party.recovering_job_count {
+            text += &format!(
+                "{} still recovers the randomness of {count} open jobs.\n",
                 party.name
             );
         }

@@ -15,6 +15,8 @@ pub(crate) struct Holders {
     lacking: PartySet,
     /// The number of consecutive queries after which too few parties could be holders.
     lacking_round_count: u8,
+    /// Whether too few responsive peers could be holders after the last query.
+    is_unavailable: bool,
     backoff: Backoff,
     next_query_at: Timestamp,
 }
@@ -26,6 +28,10 @@ impl Holders {
 
     pub(crate) fn is_lost(&self) -> bool {
         self.lacking_round_count >= LOSS_ROUND_COUNT
+    }
+
+    pub(crate) fn is_unavailable(&self) -> bool {
+        self.is_unavailable
     }
 
     pub(crate) fn record_offer(&mut self, peer: PartyId) {
@@ -53,6 +59,7 @@ impl Holders {
             return false;
         }
         let possible_holders = context.peers - std::mem::take(&mut self.lacking);
+        self.is_unavailable = (possible_holders & context.responsive_peers).len() <= threshold;
         self.lacking_round_count = match possible_holders.len() <= threshold {
             true => self.lacking_round_count.saturating_add(1),
             false => 0,

@@ -113,6 +113,11 @@ impl ShareRepair {
         (self.missing_parts.get(&id)).is_some_and(|missing| missing.holders.is_lost())
     }
 
+    /// Returns whether at most t responsive parties can have a share.
+    pub(super) fn is_unavailable(&self, id: PartId) -> bool {
+        (self.missing_parts.get(&id)).is_some_and(|missing| missing.holders.is_unavailable())
+    }
+
     /// Replaces the parts to repair, and looks for their holders.
     pub(super) fn set_missing_parts(
         &mut self,

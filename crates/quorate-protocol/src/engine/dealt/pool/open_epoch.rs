@@ -82,6 +82,11 @@ impl OpenEpoch {
         }
     }
 
+    /// Returns whether `party`, which is this one, lacks a claimed dealing of an unresponsive dealer.
+    pub(super) fn is_recovering(&self, party: PartyId) -> bool {
+        (self.reports.get(&party)).is_some_and(|(report, _)| !report.missing_dealers.is_empty())
+    }
+
     /// Returns whether a quorum is known to be in the attempt.
     pub(super) fn may_claim(&self) -> bool {
         self.base != BaseState::Unproposed
@@ -224,6 +229,23 @@ mod tests {
     #[test]
     fn one_party_that_lacks_a_dealing_moves_all_to_the_next_attempt() {
         assert_eq!(list_proposals(3, 0), [Some(Attempt(1)); 3]);
+    }
+
+    #[test]
+    fn party_is_recovering_while_it_lacks_a_dealing_of_an_unresponsive_dealer() {
+        for (responsive_count, expected) in [(3, true), (4, false)] {
+            let (mut epoch, party) = (OpenEpoch::default(), PartyId(0));
+            epoch.poll_report(Observation {
+                now: Timestamp(0),
+                parameters: SharingParameters::new(4, 1).unwrap(),
+                party,
+                responsive_parties: PartySet::with_all(responsive_count),
+                missing_dealers: PartySet::from_iter([PartyId(3)]),
+                is_outdated: false,
+                is_admitted: true,
+            });
+            assert_eq!(epoch.is_recovering(party), expected);
+        }
     }
 
     #[test]

@@ -30,6 +30,12 @@ impl OpenJobs {
         pools.map(|(_, pool)| pool.get_sizes_bytes().0).sum()
     }
 
+    /// Returns the number of open jobs whose claimed segments this party cannot obtain.
+    pub(crate) fn count_recovering_jobs(&self, context: &Context) -> usize {
+        let pools = self.pools.values();
+        (pools.filter(|(_, pool)| pool.open_epoch.is_recovering(context.party))).count()
+    }
+
     /// Replaces the empty `pool` of the new `plan` with that of its job. Returns the job's digest.
     pub(crate) fn hand_over_pool(&mut self, pool: &mut SegmentPool, plan: PlanDigest) -> JobDigest {
         if let Some((open_job, filled_pool)) = self.pools.remove(&pool.state.job) {
