@@ -53,6 +53,8 @@ pub struct Machine {
     pub stop_count: u32,
     pub freeze_count: u32,
     pub corruption_count: u32,
+    /// Each compute task of the engine takes this much longer.
+    pub task_delay: Duration,
     /// The incarnation that started from a restored backup last.
     pub restored_incarnation: Option<u64>,
     /// The process's last count of each [`DealingFault`].
@@ -76,6 +78,7 @@ impl Machine {
             stop_count: 0,
             freeze_count: 0,
             corruption_count: 0,
+            task_delay: Duration::ZERO,
             restored_incarnation: None,
             dealing_fault_counts: Default::default(),
             deferred_events: Vec::new(),
@@ -281,6 +284,11 @@ impl Simulation {
         }
     }
 
+    /// Adds `delay` to each later compute task of the engine of `party`.
+    pub fn set_task_delay(&mut self, party: PartyId, delay: Duration) {
+        self.machines[party.to_index()].task_delay = delay;
+    }
+
     fn access_disk(&mut self, party: PartyId, operation: DiskOperation) {
         let disk = &mut self.machines[party.to_index()].disk;
         if let Some(event) = disk.start_operation(&mut self.queue, operation) {
@@ -289,11 +297,14 @@ impl Simulation {
     }
 
     fn schedule_completion(&mut self, party: PartyId, event: ProcessEvent) {
-        let max_delay = match event {
-            ProcessEvent::Computed(TaskOutput::Engine(_)) => self.config.max_evaluation_time,
-            _ => MAX_TASK_TIME,
+        let (added_delay, max_delay) = match event {
+            ProcessEvent::Computed(TaskOutput::Engine(_)) => (
+                self.machines[party.to_index()].task_delay,
+                self.config.max_evaluation_time,
+            ),
+            _ => (Duration::ZERO, MAX_TASK_TIME),
         };
-        let delay = self.random.random_range(Duration::ZERO..max_delay);
+        let delay = added_delay + self.random.random_range(Duration::ZERO..max_delay);
         let incarnation = self.machines[party.to_index()].incarnation;
         self.queue
             .schedule_after(delay, Event::Process(party, incarnation, event));

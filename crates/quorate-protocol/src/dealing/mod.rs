@@ -5,9 +5,11 @@ mod recovery;
 mod replacement;
 mod section;
 mod segment;
+mod slow_dealers;
 
 pub use recovery::ShareRecovery;
 pub(crate) use replacement::ReplacementTimer;
 pub use section::Section;
 pub(crate) use section::ShareParts;
 pub use segment::{Demand, PartId, Segment, SegmentId};
+pub(crate) use slow_dealers::{SlowDealerBackoff, SlowDealerTimer};

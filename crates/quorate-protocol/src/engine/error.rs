@@ -31,7 +31,7 @@ pub(crate) enum AttemptError {
     #[error("an input is lost")]
     InputLost,
     /// Enough peers have started a later attempt.
-    #[error("another party detected corrupted shares")]
+    #[error("other parties stopped it, and their logs name the cause")]
     StoppedByPeer,
 }
 

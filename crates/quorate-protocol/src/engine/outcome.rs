@@ -12,7 +12,7 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::action::Outbox;
-use crate::peers::timeouts::OUTCOME_RETRY_INTERVAL;
+use crate::peers::timeouts::{FAILURE_CAUSE_TIMEOUT, OUTCOME_RETRY_INTERVAL};
 use crate::storage::{RecordKey, StoredState, WriteId};
 
 /// The module's prefix and the kind of record. The plan follows.
@@ -55,6 +55,8 @@ enum State {
 pub(crate) struct OutcomeAgreement {
     state: State,
     retry_at: Timestamp,
+    /// Since when this party could have proposed a failure whose cause it does not know.
+    awaits_cause_since: Option<Timestamp>,
 }
 
 impl OutcomeAgreement {
@@ -92,6 +94,11 @@ impl OutcomeAgreement {
             true => (State::Abandoned, now),
             false => (State::Unrecorded, now + OUTCOME_RETRY_INTERVAL),
         };
+    }
+
+    /// Returns whether the peers that know the cause of the failure have had their time to propose it.
+    pub(crate) fn poll_cause_timeout(&mut self, now: Timestamp) -> bool {
+        now - *self.awaits_cause_since.get_or_insert(now) >= FAILURE_CAUSE_TIMEOUT
     }
 
     /// Returns whether a proposal is due, and if so schedules its repetition.

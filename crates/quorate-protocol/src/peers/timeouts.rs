@@ -68,6 +68,9 @@ pub(crate) const SPARE_HOLDER_TIMEOUT: HopTimeout = HopTimeout(200, 3);
 pub(crate) const PROPOSER_TIMEOUT: HopTimeout = HopTimeout(100, 2);
 /// Until a party asks a dealer for a missing correction.
 pub(crate) const CORRECTION_TIMEOUT: HopTimeout = HopTimeout(800, 6);
+/// How long the last claimed dealers may take after the others, per 16 parties.
+pub(crate) const SLOW_DEALER_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(1024);
 /// Until a job without an unblocked quorum starts the next epoch.
 pub(crate) const BLOCKED_EPOCH_TIMEOUT: HopTimeout = HopTimeout(150, 2);
 
@@ -139,12 +142,14 @@ pub(crate) const PREPARATION_PROGRESS_LIFETIME: Duration = Duration::from_secs(5
 pub(crate) const AUDIT_SHARE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval at which a failed write or an undecided proposal is repeated.
 pub(crate) const OUTCOME_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A party that has only followed its peers to a job's failure waits this long for them to propose the cause.
+pub(crate) const FAILURE_CAUSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a message waits for the plan of its job.
 pub(crate) const EARLY_MESSAGE_LIFETIME: Duration = Duration::from_secs(3);
 /// Changes are announced on the next tick; everything is repeated at this interval.
 pub(crate) const FULL_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The first job starts an epoch after standing still for this long with a quorum, whatever the
-/// parties report. The time doubles with each epoch.
+/// parties report. The time doubles with each epoch that ends in such a stall.
 pub(crate) const STALLED_EPOCH_TIMEOUTS: RangeInclusive<Duration> =
     Duration::from_secs(15)..=Duration::from_secs(960);
 /// Changes are announced at once. Everything is repeated at the first interval while a generation

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::bundle::BundleError;
@@ -18,6 +19,7 @@ use super::holdings::{Holding, Holdings};
 use super::spare_dealers::SpareDealers;
 use crate::content::Content;
 use crate::context::Context;
+use crate::dealing::SlowDealerTimer;
 use crate::job_order::Priority;
 
 /// The output of a compute task of one generation.
@@ -40,6 +42,10 @@ enum BundleState {
 pub(super) struct Generation {
     codec: BundleCodec,
     pub spare_dealers: SpareDealers,
+    slow_dealers: SlowDealerTimer,
+    created_at: Timestamp,
+    /// The time from `created_at` until the claim.
+    claim_duration: Duration,
     priority: Priority,
     /// `None` once this party has dealt.
     entropy: Option<Entropy>,
@@ -62,6 +68,9 @@ impl Generation {
         Self {
             codec,
             spare_dealers: SpareDealers::new(now),
+            slow_dealers: SlowDealerTimer::default(),
+            created_at: now,
+            claim_duration: Duration::ZERO,
             priority,
             entropy: Some(entropy),
             is_claimed: false,
@@ -143,6 +152,7 @@ impl Generation {
     ) {
         self.priority = priority;
         if !std::mem::replace(&mut self.is_claimed, true) {
+            self.claim_duration = context.now - self.created_at;
             self.drop_bundles(context, content, |offer| !offers.contains(offer));
         }
         for offer in offers {
@@ -150,6 +160,25 @@ impl Generation {
             self.locate_blob(holdings, offer);
             self.fetch_bundle(context, content, holdings, offer, priority);
         }
+    }
+
+    /// Returns [`Self::has_slow_dealers`]. The last claimed bundles may take `timeout`, plus as long as
+    /// the claim took, which grows with the load.
+    pub(crate) fn poll_slow_dealers(&mut self, context: &Context, timeout: Duration) -> bool {
+        let is_missing = |state: &BundleState| matches!(state, BundleState::Fetching);
+        let missing_dealers = (self.bundles.iter())
+            .filter(|(_, (_, state))| is_missing(state))
+            .map(|(&dealer, _)| dealer)
+            .collect();
+        let quorum_size = self.codec.roster.get_parameters().get_quorum_size();
+        let timeout = timeout + self.claim_duration;
+        (self.slow_dealers).poll_expiry(context, missing_dealers, quorum_size, timeout);
+        self.has_slow_dealers()
+    }
+
+    /// Returns whether the job is due, and this party has waited too long for its last bundles.
+    fn has_slow_dealers(&self) -> bool {
+        self.priority.is_due() && self.slow_dealers.is_expired()
     }
 
     /// Returns whether every bundle is held.
@@ -183,6 +212,7 @@ impl Generation {
                 .map(|(offer, _)| offer.get_fingerprint())
                 .collect(),
             is_optional: self.is_optional && !self.is_claimed,
+            has_slow_dealers: self.has_slow_dealers(),
         }
     }
 

@@ -26,6 +26,8 @@ pub(super) struct Holding {
     pub fingerprints: Vec<u64>,
     /// Whether the bundles of an earlier generation are still usable in its own view.
     pub is_optional: bool,
+    /// Whether its due job has waited too long for the claimed bundles that it lacks.
+    pub has_slow_dealers: bool,
 }
 
 /// Announces the generations that the sender takes part in.
@@ -158,6 +160,14 @@ impl Holdings {
                 .is_some_and(|holding| holding.fingerprints.contains(&offer.get_fingerprint()))
         };
         parties.iter().filter(is_holder).collect()
+    }
+
+    /// Returns those of `parties` that wait for slow dealers of `generation`.
+    pub(crate) fn find_delayed_parties(&self, parties: PartySet, generation: Digest) -> PartySet {
+        let is_delayed = |&party: &PartyId| {
+            (self.get_holding(party, generation)).is_some_and(|holding| holding.has_slow_dealers)
+        };
+        parties.iter().filter(is_delayed).collect()
     }
 
     /// Returns those of `parties` that have announced nothing yet.

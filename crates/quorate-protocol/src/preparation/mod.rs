@@ -34,7 +34,7 @@ use self::holdings::Holdings;
 pub(crate) use self::holdings::Message;
 use crate::content::Content;
 use crate::context::Context;
-use crate::dealing::ReplacementTimer;
+use crate::dealing::{ReplacementTimer, SlowDealerBackoff};
 use crate::job_order::Priority;
 use crate::register::ContinuityValue;
 
@@ -76,6 +76,7 @@ struct JobState {
     /// The preparations whose check has failed.
     rejected: Vec<PreparationId>,
     replacement_timer: ReplacementTimer,
+    slow_dealer_backoff: SlowDealerBackoff,
 }
 
 /// The preparations of one party.
@@ -238,6 +239,12 @@ impl Preparations {
             .filter(|(_, id)| !job.rejected.contains(id));
         let preparation = usable.map(|(claim, id)| self.complete_claim(pass, demand, claim, id));
         self.publish_preparation(demand.position.job, job, preparation);
+        if let Some((claim, _)) = usable.filter(|_| has_private_blobs) {
+            self.detect_slow_dealers(pass.context, claim, &mut job.slow_dealer_backoff);
+        }
+        let counts_slow_parties = has_private_blobs && demand.position.priority.is_due();
+        let is_lost =
+            |claim, leavers| self.is_lost(pass.context, claim, leavers, counts_slow_parties);
 
         let next = GenerationId {
             job: demand.position.job,
@@ -248,8 +255,7 @@ impl Preparations {
         let usable = usable.filter(|&(claim, id)| {
             let is_reusable = claim.attempt >= demand.state.first_reusable_attempt
                 && next.attempt == demand.state.attempt;
-            (demand.accepts_claim(claim, id) || is_reusable)
-                && !self.is_lost(pass.context, claim, PartySet::default())
+            (demand.accepts_claim(claim, id) || is_reusable) && !is_lost(claim, PartySet::default())
         });
         let is_incomplete = has_private_blobs
             && !demand.position.priority.is_due()
@@ -264,9 +270,8 @@ impl Preparations {
         let leavers =
             (self.holdings).find_members(pass.context.responsive_peers, next.compute_digest());
         // Without `leavers`, the filter of `usable` has made the same check.
-        let kept = usable.filter(|(claim, _)| {
-            !is_replaced && (leavers.is_empty() || !self.is_lost(pass.context, claim, leavers))
-        });
+        let kept = usable
+            .filter(|(claim, _)| !is_replaced && (leavers.is_empty() || !is_lost(claim, leavers)));
         let proposal = match kept {
             Some((claim, id)) if demand.accepts_claim(claim, id) => None,
             Some((claim, _)) => {
@@ -320,6 +325,20 @@ impl Preparations {
         }
     }
 
+    fn detect_slow_dealers(
+        &mut self,
+        context: &Context,
+        claim: &Claim,
+        backoff: &mut SlowDealerBackoff,
+    ) {
+        let timeout = backoff.get_timeout(claim.attempt, context.peers.len() + 1);
+        if let Some(generation) = self.generations.get_mut(&claim.generation.compute_digest())
+            && generation.poll_slow_dealers(context, timeout)
+        {
+            backoff.record_expiry(claim.attempt);
+        }
+    }
+
     fn collect_offers(
         &mut self,
         pass: &mut Pass,
@@ -368,10 +387,23 @@ impl Preparations {
     }
 
     /// Returns whether a quorum responds, but without `leavers` cannot count on the bundles of `claim`.
-    fn is_lost(&self, context: &Context, claim: &Claim, leavers: PartySet) -> bool {
+    /// With `counts_slow_parties`, a slow party does not make up for one that cannot get them.
+    fn is_lost(
+        &self,
+        context: &Context,
+        claim: &Claim,
+        leavers: PartySet,
+        counts_slow_parties: bool,
+    ) -> bool {
         let quorum_size = self.roster.get_parameters().get_quorum_size();
-        let users = self.find_users(context, claim) - leavers;
-        context.responsive_peers.len() + 1 >= quorum_size && users.len() < quorum_size
+        let (mut users, responsive) = (
+            self.find_users(context, claim),
+            context.get_responsive_parties(),
+        );
+        if counts_slow_parties && users != responsive {
+            users = users & context.peer_view.healthy_parties;
+        }
+        responsive.len() >= quorum_size && (users - leavers).len() < quorum_size
     }
 
     /// Returns whether a quorum responds, and one of its parties waits in vain for a bundle of `claim`.
@@ -388,7 +420,7 @@ impl Preparations {
         let quorum_size = parameters.get_quorum_size();
         let responsive = context.get_responsive_parties();
         let binding = claim.generation.compute_digest();
-        let mut users = responsive;
+        let mut users = responsive - self.holdings.find_delayed_parties(responsive, binding);
         for offer in &claim.offers {
             let holders = self.holdings.find_holders(responsive, binding, offer)
                 | self.holdings.find_unknown(context.responsive_peers);

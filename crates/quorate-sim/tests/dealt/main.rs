@@ -4,11 +4,14 @@ mod bundles;
 mod committees;
 #[path = "../common/mod.rs"]
 mod common;
+mod convergence;
 mod dealers;
 mod epochs;
 mod filter_first;
+mod job_order;
 mod open_jobs;
 mod overload;
+mod slow_dealers;
 mod slow_recovery;
 mod stalls;
 

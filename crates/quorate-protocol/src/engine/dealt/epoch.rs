@@ -18,7 +18,9 @@ use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
-use crate::peers::timeouts::{BLOCKED_EPOCH_TIMEOUT, PROPOSER_TIMEOUT, STALLED_EPOCH_TIMEOUTS};
+use crate::peers::timeouts::{
+    BLOCKED_EPOCH_TIMEOUT, LATE_PIECE_TIMEOUT, PROPOSER_TIMEOUT, STALLED_EPOCH_TIMEOUTS,
+};
 use crate::retry::{Backoff, ProposerDelay};
 
 /// The decided bases of a job's epochs, and the timers of the current one.
@@ -27,6 +29,8 @@ pub(crate) struct Epochs {
     bases: BTreeMap<Attempt, Base>,
     /// The digests of the snapshots that this party has held.
     own_digests: BTreeMap<Position, Digest>,
+    /// The number of epochs that have ended in a long stall. Each doubles the last resort's timeout.
+    stall_count: u32,
     current: Epoch,
 }
 
@@ -53,6 +57,11 @@ struct Epoch {
     is_blocked: bool,
     /// The leading layer, and since when a quorum has not moved it.
     leading_layer: Option<(u32, Timestamp)>,
+    /// The leading layer, and since when it has not moved for any reason.
+    pending_layer: Option<(u32, Timestamp)>,
+    /// Whether the job has stood still for half of the last resort's timeout. Parties that follow
+    /// the first ones to the next epoch then count the stall too.
+    is_stalled: bool,
     /// The blocked parties and the responsive peers, and since when neither set has grown.
     blocked: Option<(PartySet, PartySet, Timestamp)>,
 }
@@ -159,7 +168,8 @@ impl Epochs {
     }
 
     /// Counts that the current epoch ends.
-    pub(crate) fn count_change(&self, context: &mut JobContext, job: &JobState) {
+    pub(crate) fn count_change(&mut self, context: &mut JobContext, job: &JobState) {
+        self.stall_count += u32::from(self.current.is_stalled);
         let base = self.get_base(job.attempt).and_then(Base::get_position);
         let base_layer = base.map_or(0, |base| base.layer);
         let leading_layer = (job.reports).get_leading_layer(context.peers, self.get_progress(job));
@@ -194,11 +204,15 @@ impl Epochs {
         }
         let moved_at =
             (epoch.leading_layer).map_or(now, |(_, time)| time.max(pool.get_active_time()));
-        let backoff = Backoff::from_failure_count(job.numbering.count_epochs(job.attempt));
+        let timeout =
+            Backoff::from_failure_count(self.stall_count).get_delay(STALLED_EPOCH_TIMEOUTS);
+        epoch.is_stalled = now - moved_at > timeout / 2;
+        let is_overdue = now - moved_at > timeout;
+        if is_overdue {
+            tracing::warn!(plan = ?job.assignment.plan, layer, ?timeout, "the job has stalled with a quorum");
+        }
         let mut attempt = job.reports.find_corroborated_attempt(context, own);
-        if (self.is_quorum_blocked(context, job) && !is_waiting)
-            || now - moved_at > backoff.get_delay(STALLED_EPOCH_TIMEOUTS)
-        {
+        if (self.is_quorum_blocked(context, job) && !is_waiting) || is_overdue {
             attempt = attempt.get_next();
         }
         (attempt > job.attempt).then_some(attempt)
@@ -212,9 +226,18 @@ impl Epochs {
     /// corrections in flight, so the failure of a further member takes effect at once.
     fn is_quorum_blocked(&mut self, context: &JobContext, job: &JobState) -> bool {
         let (now, own) = (context.now, self.get_progress(job));
+        let layer = job.reports.get_leading_layer(context.responsive_peers, own);
+        (self.current.pending_layer).take_if(|(known, _)| *known != layer);
+        let (_, pending_since) = *self.current.pending_layer.get_or_insert((layer, now));
+        let is_late = now - pending_since > context.engine.health.get_timeout(LATE_PIECE_TIMEOUT);
         let blocked_parties = job.reports.find_parties(context, own, |party| {
-            party.readiness == Readiness::Blocked
-                && (party.attempt == job.attempt || party.get_result().is_some())
+            let is_blocked = party.readiness == Readiness::Blocked;
+            match party.get_result() {
+                Some(result) => is_blocked && !is_result_expected(context, job, own, result),
+                // A blocked party may be the first to leave.
+                None if party.attempt == job.attempt.get_next() => is_late,
+                None => is_blocked && party.attempt == job.attempt,
+            }
         });
         let members = (job.reports).find_parties(context, own, |party| {
             party.is_member && party.readiness != Readiness::Unprepared
@@ -229,6 +252,12 @@ impl Epochs {
             _ => now,
         };
         self.current.blocked = Some((blocked_parties, peers, since));
+        // A slow member cannot replace a blocked one. Suspicion outlasts its cause, so it counts only
+        // while a layer is late.
+        let members = match is_late {
+            true => members & context.peer_view.healthy_parties,
+            false => members,
+        };
         !blocked_parties.is_empty()
             && !context.is_quorum(members - blocked_parties)
             && now - since > context.engine.health.get_timeout(BLOCKED_EPOCH_TIMEOUT)
@@ -280,6 +309,27 @@ impl Epochs {
     }
 }
 
+/// Returns whether t+1 responsive parties hold `result`, or have opened its last layer and only need time
+/// to verify and encode it. One that cannot do so reports that it is blocked.
+fn is_result_expected(
+    context: &JobContext,
+    job: &JobState,
+    own: Progress,
+    result: Position,
+) -> bool {
+    let holders = job
+        .reports
+        .find_parties(context, own, |party| match party.get_result() {
+            Some(other) => other == result,
+            None => {
+                (party.attempt, party.readiness) == (result.attempt, Readiness::Ready)
+                    && party.is_member
+                    && party.layer >= result.layer
+            }
+        });
+    holders.len() > context.parameters.threshold
+}
+
 /// Returns the latest snapshot of this retry that t+1 responsive parties hold.
 pub(super) fn find_probable_base(context: &JobContext, job: &JobState) -> Option<Position> {
     // An attempt gets a preparation of its own if the bundles that the snapshots need are lost.
@@ -295,4 +345,29 @@ pub(super) fn find_probable_base(context: &JobContext, job: &JobState) -> Option
         .filter(|&base| !base.is_result && (!has_own_preparation || is_stored(base)))
         .filter(|base| job.numbering.is_same_retry(base.attempt, job.attempt))
         .max()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::engine::mode::ModeEvent;
+    use crate::engine::tests::components::run_test;
+    use crate::engine::tests::tentative_plan::Mode;
+
+    #[test]
+    fn only_epochs_that_end_in_a_stall_double_the_last_resort() {
+        run_test(Mode::Dealt, |job, context| {
+            for attempt in 1..=3 {
+                job.apply_transition(context, Transition::Follow(Attempt(attempt)));
+            }
+            let attempts = [0, 14, 2, 0, 29, 2].map(|delay_s| {
+                context.now = context.now + Duration::from_secs(delay_s);
+                job.notify_mode(context, ModeEvent::Tick { is_first: true });
+                job.state.attempt.0
+            });
+            assert_eq!(attempts, [3, 3, 4, 4, 4, 5]);
+        });
+    }
 }

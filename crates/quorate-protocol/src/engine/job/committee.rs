@@ -259,11 +259,19 @@ impl Committee {
             context.now,
             context.engine.health.get_timeout(LATE_PIECE_TIMEOUT),
         );
+        // A member with a slow uplink has its own piece early, and can open the layer before all others.
+        let count_leading_peers = |layer| {
+            let is_ahead =
+                |peer: &Progress| peer.attempt == job.channel.attempt && peer.layer > layer;
+            job.reports
+                .find_peers(context.responsive_peers, is_ahead)
+                .len()
+        };
         if !job.is_background
             && let Some(opening) = layers.get_opening(layers.get_opened_count())
             && let (senders, Some(majority_time)) = opening.get_pending_hop()
             && now - majority_time > timeout
-            && self.leading_layer.0 == opening.header.layer
+            && count_leading_peers(opening.header.layer) <= context.parameters.threshold
         {
             // A member that has just joined is not late, however long the layer has waited.
             let initial_members = (job.reports)

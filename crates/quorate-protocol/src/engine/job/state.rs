@@ -173,12 +173,22 @@ impl JobState {
         let run = self.phase.get_run();
         let stage_bytes = run.map_or(0, |run| run.executor.get_stage_size_bytes() as u64);
         let size_rank = stage_bytes * self.rank_per_layer / RANK_BYTES_PER_LAYER;
+        // Jobs that do not interleave keep their order also if they are due at the same time. Each takes
+        // two ranks, for its openings and its corrections.
+        let order_rank = match self.rank_per_layer {
+            0 => 2 * u64::from(self.assignment.position.job.0.0[0]),
+            _ => 0,
+        };
         Channel {
             plan: self.assignment.plan,
             attempt: self.attempt,
             first_rank: match self.is_spare_copy() {
                 true => u64::MAX,
-                false => self.assignment.due_at.0.saturating_add(size_rank),
+                false => self
+                    .assignment
+                    .due_at
+                    .0
+                    .saturating_add(size_rank + order_rank),
             },
             rank_per_layer: self.rank_per_layer,
             base_layer: run.map_or(0, |run| run.executor.get_base_layer()),

@@ -110,8 +110,9 @@ impl Job {
             let reports = &state.reports;
             let failed_peers = reports.find_peers(context.peers, |peer| reports.is_exhausted(peer));
             let message = format!("{MAX_RETRY_COUNT} attempts failed; the last because {cause}");
-            (failed_peers.len() + 1 >= context.parameters.get_quorum_size())
-                .then_some(Outcome::Failed(message))
+            (failed_peers.len() + 1 >= context.parameters.get_quorum_size()
+                && (*cause != AttemptError::StoppedByPeer || state.outcome.poll_cause_timeout(now)))
+            .then_some(Outcome::Failed(message))
         } else {
             let result = state.commit.get_certified().filter(|own| own.is_result);
             result.map(|_| Outcome::Finished)
@@ -240,5 +241,49 @@ impl Job {
         let masks = randomness.map(|randomness| randomness.take_prepared_masks());
         let memory = &mut context.engine.memory;
         RunPhase::Prepared(masks.and_then(|masks| memory.admit_prepared_masks(masks)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::engine::outcome::OutcomeAgreement;
+    use crate::engine::progress::Progress;
+    use crate::engine::tests::components::run_test;
+    use crate::engine::tests::tentative_plan::Mode;
+    use crate::peers::timeouts::FAILURE_CAUSE_TIMEOUT;
+
+    #[test]
+    fn a_party_that_knows_the_cause_of_a_failure_proposes_it_before_those_that_follow() {
+        for (cause, expected) in [
+            (
+                AttemptError::from_evaluation("an input is absent"),
+                [true, true],
+            ),
+            (AttemptError::StoppedByPeer, [false, true]),
+        ] {
+            run_test(Mode::Dealt, |job, context| {
+                let numbering = job.state.numbering;
+                job.start_attempt(context, numbering.get_end(), cause);
+                job.state.outcome = OutcomeAgreement::from_record();
+                let progress = Progress {
+                    attempt: numbering.get_last_retry(),
+                    has_failed: true,
+                    ..Progress::default()
+                };
+                for peer in context.peers.iter() {
+                    (job.state.reports).record_progress(context.now, peer, progress);
+                }
+                let proposals = [Duration::ZERO, FAILURE_CAUSE_TIMEOUT].map(|delay| {
+                    context.now = context.now + delay;
+                    job.advance_outcome(context);
+                    (context.engine.events.drain(..))
+                        .any(|event| matches!(event, EngineEvent::OutcomeProposal { .. }))
+                });
+                assert_eq!(proposals, expected);
+            });
+        }
     }
 }

@@ -11,7 +11,7 @@ use super::{Claim, Consumer, Decision, PoolBody, PoolState};
 use crate::dealing::SegmentId;
 use crate::engine::attempt::AttemptNumbering;
 use crate::engine::resources::JobContext;
-use crate::peers::timeouts::{PROPOSER_TIMEOUT, SPARE_HOLDER_TIMEOUT};
+use crate::peers::timeouts::{CORRECTION_TIMEOUT, PROPOSER_TIMEOUT, SPARE_HOLDER_TIMEOUT};
 use crate::retry::ProposerDelay;
 
 /// Keeps the rate of announcements that a party receives constant in large clusters.
@@ -197,10 +197,12 @@ pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) 
             Some(_) => pool.late_dealers,
             None => pool.late_dealers | (dealers - context.peer_view.healthy_parties),
         };
-    let max_dealer_count = context.parameters.party_count - pool.late_dealers.len();
+    let healthy_count = context.parameters.party_count - pool.unhealthy_count;
+    let max_dealer_count =
+        (context.parameters.party_count - pool.late_dealers.len()).min(healthy_count);
     for entry in (pool.entries.values_mut()).filter(|entry| is_extensible(entry)) {
-        let mut part_count =
-            entry.count_needed_parts(count_timely_dealers(entry, dealers, suspects));
+        let timely_count = count_timely_dealers(entry, dealers, suspects).min(healthy_count);
+        let mut part_count = entry.count_needed_parts(timely_count);
         if dealers.len() < context.parameters.get_quorum_size()
             || part_count <= entry.active_part_count
         {
@@ -214,6 +216,29 @@ pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) 
             tracing::debug!(part_count, "dealers are absent");
             (entry.active_part_count, entry.selection.had_dealers_at) = (part_count, now);
             (pool.active_at, pool.is_changed) = (now, true);
+        }
+    }
+}
+
+/// Runs the timers of the claimed segments that the due job needs.
+pub(super) fn detect_slow_dealers(pool: &mut PoolState, context: &JobContext) {
+    let (consumer, parameters) = (&pool.consumer, context.parameters);
+    // A standby asks for no corrections.
+    let is_waiting =
+        consumer.limit_bytes.is_none() && !context.peer_view.standbys.contains(context.party);
+    let timeout = (pool.slow_dealer_backoff)
+        .get_timeout(consumer.attempt.0, parameters.party_count)
+        .max(context.engine.health.get_timeout(CORRECTION_TIMEOUT));
+    for (id, entry) in &mut pool.entries {
+        let is_needed = (consumer.is_admitted && pool.window.get_segments().contains(id))
+            || consumer.handoff_stages.contains(&id.stage_index);
+        let missing_dealers = match is_waiting && is_needed {
+            true => entry.get_missing_dealers(),
+            false => PartySet::default(),
+        };
+        let quorum_size = parameters.get_quorum_size();
+        if (entry.slow_dealers).poll_expiry(context, missing_dealers, quorum_size, timeout) {
+            pool.slow_dealer_backoff.record_expiry(consumer.attempt.0);
         }
     }
 }
@@ -289,11 +314,18 @@ impl DealerSelector {
                 let timeout = context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT)
                     + compute_dealer_wait(entry, consumer);
                 entry.selection.viable_since = None;
-                if entry.active_part_count < entry.parts.len()
-                    && entry.selection.poll_stall(now, progress, timeout)
+                // The current stage waits on no timer for the dealers beyond the first 2t+1.
+                let is_awaited = consumer.limit_bytes.is_none()
+                    && consumer.is_admitted
+                    && id.stage_index == consumer.stage_index;
+                let is_stalled = entry.active_part_count < entry.parts.len()
+                    && entry.selection.poll_stall(now, progress, timeout);
+                if (is_stalled || is_awaited)
+                    && entry.active_part_count < entry.parts.len()
                     && let Some(index) = entry.parts.iter().position(|part| {
                         choose_dealers(&first_parts, candidates, part.dealer_count).1 >= quorum_size
                     })
+                    && (is_stalled || index >= entry.active_part_count)
                 {
                     entry.active_part_count = 1 + index.max(entry.active_part_count);
                     tracing::debug!(id.stage_index, entry.active_part_count, "dealers are slow");

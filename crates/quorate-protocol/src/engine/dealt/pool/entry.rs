@@ -12,7 +12,7 @@ use quorate_types::time::Timestamp;
 use super::corrections::Requests;
 use super::dealers::Selection;
 use crate::context::Context;
-use crate::dealing::{Segment, SegmentId};
+use crate::dealing::{Segment, SegmentId, SlowDealerTimer};
 
 pub(crate) struct Entry {
     /// The dealers in the segment's claim.
@@ -26,6 +26,7 @@ pub(crate) struct Entry {
     pub(super) is_extracted: bool,
     pub(super) requests: Requests,
     pub(super) selection: Selection,
+    pub(super) slow_dealers: SlowDealerTimer,
     pub segment: Option<Arc<Segment>>,
 }
 
@@ -68,6 +69,7 @@ impl Entry {
             is_extracted: false,
             requests: Requests::default(),
             selection: Selection::default(),
+            slow_dealers: SlowDealerTimer::default(),
             segment: None,
         };
         if let Some(dealers) = dealers {
@@ -124,9 +126,10 @@ impl Entry {
             - (self.parts.iter()).fold(dealers, |received, part| received & part.received_dealers)
     }
 
-    /// Returns whether the decided dealers that this party lacks are all responsive.
+    /// Returns whether the decided dealers that this party lacks are all responsive, and not too slow.
     pub(crate) fn is_obtainable(&self, context: &Context) -> bool {
-        let missing = self.get_missing_dealers();
-        (missing.without_party(context.party) - context.responsive_peers).is_empty()
+        let missing = self.get_missing_dealers().without_party(context.party);
+        missing.is_empty()
+            || ((missing - context.responsive_peers).is_empty() && !self.slow_dealers.is_expired())
     }
 }

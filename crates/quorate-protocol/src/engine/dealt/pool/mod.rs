@@ -226,8 +226,8 @@ impl SegmentPool {
         Some((id, self.state.entries.get(&id)?))
     }
 
-    /// Returns whether the current stage's segment lacks a correction of an unresponsive dealer, or
-    /// the attempt began under an earlier continuity value.
+    /// Returns whether the current stage's segment lacks a correction of an unresponsive or slow
+    /// dealer, or the attempt began under an earlier continuity value.
     pub(crate) fn is_blocked(&self, context: &Context) -> bool {
         let claimed = self.find_claimed_entry(self.state.consumer.stage_index);
         let entry = match self.state.window.get_segments().first() {
@@ -278,6 +278,10 @@ impl SegmentPool {
                 entry.selection.allow_proposal();
             }
         }
+        if state.consumer.limit_bytes.is_none() && consumer.attempt != state.consumer.attempt {
+            state.unhealthy_count =
+                context.parameters.party_count - context.peer_view.healthy_parties.len();
+        }
         (state.window).select_segments(&consumer, &state.claims, &state.entries);
         state.consumer = consumer;
         remove_unusable_entries(state, context);
@@ -292,6 +296,7 @@ impl SegmentPool {
     /// Runs the timers. [`Self::advance_state`] must follow.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
         dealers::activate_needed_parts(&mut self.state, context);
+        dealers::detect_slow_dealers(&mut self.state, context);
         self.selector.select_dealers(&mut self.state, context);
         self.exchange.request_corrections(&mut self.state, context);
         self.exchange.cancel_late_corrections(&self.state, context);

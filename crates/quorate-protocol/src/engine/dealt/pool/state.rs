@@ -13,7 +13,7 @@ use super::claims::Claims;
 use super::{Consumer, Entry, PoolBody, PoolOutput, Window};
 use crate::action::Delivery;
 use crate::context::Context;
-use crate::dealing::SegmentId;
+use crate::dealing::{SegmentId, SlowDealerBackoff};
 use crate::engine::message::Message;
 use crate::engine::task::{Output, spawn_task};
 
@@ -26,6 +26,10 @@ pub(super) struct PoolState {
     pub entries: BTreeMap<SegmentId, Entry>,
     /// The dealers that missed the last claim of a segment with several parts.
     pub late_dealers: PartySet,
+    /// The number of parties that were absent or slow when the due job last changed its epoch. Once the job
+    /// no longer waits for slow ones, nobody suspects them, but claims must still do without them.
+    pub unhealthy_count: usize,
+    pub slow_dealer_backoff: SlowDealerBackoff,
     pub is_changed: bool,
     /// When dealing last made progress, here or at a peer.
     pub active_at: Timestamp,
@@ -41,6 +45,8 @@ impl PoolState {
             window: Window::default(),
             entries: BTreeMap::new(),
             late_dealers: PartySet::default(),
+            unhealthy_count: 0,
+            slow_dealer_backoff: SlowDealerBackoff::default(),
             is_changed: false,
             active_at: Timestamp::default(),
         }
