@@ -15,7 +15,11 @@ only if an idle source could have delivered twice as much as all others did mean
 If the digest is wrong, the download restarts with the next party.
 
 **Tried.** Taking over every request that is twice as old as the idle source's last one: a slow link that serves its connections in
-turn then carried 1.27 copies. **Rejected.** Starting with five parties, because any frozen one would then delay every download.
+turn then carried 1.27 copies. Counting the request to the bank's own party, which owes the whole blob while it still fetches it, made
+every other request a takeover: 15 sources on a congested link asked for the same last chunks, and a list of 100,000 rows was incomplete after 28 s.
+That request now counts only once the party delivers, and each further copy of a chunk waits four times as long.
+
+**Rejected.** Starting with five parties, because any frozen one would then delay every download.
 
 **Tests.** `scenarios/stalls/downloads.rs`.
 

@@ -45,6 +45,9 @@ struct Source {
     /// The largest number of chunks in its next request.
     window: usize,
     last_request: Option<CompletedRequest>,
+    /// Holds for the bank's own party as the first source, until it delivers. It is asked for much,
+    /// because its copy does not cross the bank's link, but it may still be fetching the blob.
+    is_speculative: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -175,7 +178,7 @@ impl<'a, E: Environment> Download<'a, E> {
     fn raise_source_count(&mut self, chunk_count: usize) {
         let count = self.target_source_count;
         let may_all_be_slow = count < count_sufficient_sources(self.client)
-            && (0..self.chunks.len()).any(|index| self.is_needed(index, Timestamp::default()));
+            && (0..self.chunks.len()).any(|index| self.is_unrequested(index));
         if chunk_count == 0
             || (chunk_count < FAST_CHUNK_COUNT
                 && (count < MIN_HEDGED_SOURCE_COUNT || may_all_be_slow))
@@ -194,10 +197,12 @@ impl<'a, E: Environment> Download<'a, E> {
                 return;
             };
             let party = self.candidates.remove(index);
-            let is_own = self.client.roster.get_party(self.client.member) == Some(party);
+            let is_speculative = self.sources.is_empty()
+                && self.client.roster.get_party(self.client.member) == Some(party);
             let source = Source {
                 request: None,
-                window: if is_own { MAX_WINDOW } else { window },
+                window: if is_speculative { MAX_WINDOW } else { window },
+                is_speculative,
                 last_request: None,
             };
             self.sources.insert(party, source);
@@ -223,14 +228,19 @@ impl<'a, E: Environment> Download<'a, E> {
     /// Returns the first chunks that nobody owes, or else the last ones that slower sources owe.
     fn select_range(&self, now: Timestamp, source: &Source) -> Option<Range<usize>> {
         let indices = 0..self.chunks.len();
-        let is_unrequested = |index: &usize| self.is_needed(*index, Timestamp::default());
+        let is_unrequested = |index: &usize| self.is_unrequested(*index);
         if let Some(start) = indices.clone().find(is_unrequested) {
             let run = (start..indices.end).take(source.window);
             return Some(start..start + run.take_while(is_unrequested).count());
         }
         let find_overdue_range = |min_age: Duration| {
-            let time = Timestamp(now.0.saturating_sub(min_age.as_micros() as u64) + 1);
-            let is_overdue = |index: &usize| self.is_needed(*index, time);
+            // The age that a further request needs grows with the number of pending ones.
+            let is_overdue = |index: &usize| {
+                let times = self.iter_request_times(*index);
+                let factor = 4u32.saturating_pow(times.clone().count().saturating_sub(1) as u32);
+                self.chunks[*index].is_none()
+                    && (times.max()).is_none_or(|time| now - time >= min_age.saturating_mul(factor))
+            };
             let end = indices.clone().rfind(is_overdue)? + 1;
             let run = (0..end).rev().take(source.window);
             Some(end - run.take_while(is_overdue).count()..end)
@@ -246,11 +256,16 @@ impl<'a, E: Environment> Download<'a, E> {
             .then(|| find_overdue_range((2 * last.duration).clamp(TICK_INTERVAL, HEDGE_DELAY)))?
     }
 
-    /// Returns whether the chunk at `index` is missing, and in no pending request made since `time`.
-    fn is_needed(&self, index: usize, time: Timestamp) -> bool {
-        let mut requests = self.sources.values().flat_map(|source| &source.request);
-        self.chunks[index].is_none()
-            && !requests.any(|(range, sent_at)| *sent_at >= time && range.contains(&index))
+    fn is_unrequested(&self, index: usize) -> bool {
+        self.chunks[index].is_none() && self.iter_request_times(index).next().is_none()
+    }
+
+    /// Returns when the pending requests for the chunk at `index` were made, except for a speculative one.
+    fn iter_request_times(&self, index: usize) -> impl Iterator<Item = Timestamp> + Clone {
+        (self.sources.values())
+            .filter(|source| !source.is_speculative)
+            .flat_map(|source| &source.request)
+            .filter_map(move |(range, sent_at)| range.contains(&index).then_some(*sent_at))
     }
 
     /// Returns whether the chunk is new.
@@ -268,6 +283,7 @@ impl<'a, E: Environment> Download<'a, E> {
         let Some(source) = self.sources.get_mut(&party) else {
             return false;
         };
+        source.is_speculative = false;
         let Some((range, sent_at)) = source.request.take_if(|(range, _)| range.end == index + 1)
         else {
             return false;

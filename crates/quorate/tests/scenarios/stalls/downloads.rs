@@ -78,6 +78,25 @@ async fn a_slow_link_of_the_client_carries_a_list_about_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_congested_link_carries_a_list_about_once_while_the_own_party_lacks_it() {
+    let cluster = Cluster::start_with(11, 3, Default::default()).await;
+    let job = create_large_job(&cluster, (4000, 200), LONG_DEADLINE).await;
+    let list = job.instance.get_specification().counterparties.unwrap();
+    let client = build_client(&cluster, 0);
+    let is_own = |packet: &Packet| Some(find_content(packet)?.0 == PartyId(0));
+    let get_remote_bytes =
+        |packet: &Packet| Some(find_content(packet)?.1).filter(|_| is_own(packet) == Some(false));
+    let get_own_bytes =
+        |packet: &Packet| Some(find_content(packet)?.1).filter(|_| is_own(packet) == Some(true));
+    let download = download_list(&cluster, &client, &job);
+    let download = cluster.run_with_slow_link(1, get_own_bytes, download);
+    let (_, _, size_bytes) =
+        (cluster.run_with_slow_link(SLOW_BYTES_PER_SECOND / 3, get_remote_bytes, download)).await;
+    let copy_count = size_bytes as f64 / list.size_bytes as f64;
+    assert!(copy_count < 1.2, "{copy_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_party_reads_a_list_once_for_all_ranges() {
     let (cluster, job) = start_large_job().await;
     let count_reads = || cluster.lock_world().nodes[0].blob_read_count;
