@@ -19,7 +19,7 @@ pub(super) struct PageStreams {
     requests: BTreeMap<PartyId, Timestamp>,
     /// The number of streams that may run beside the first.
     parallel_count: usize,
-    /// It never shrinks during one catch-up, so a slow link carries only a few duplicates.
+    /// It shrinks only after a much faster page, so a slow link carries only a few duplicates.
     backoff: Backoff,
     /// When a further peer is asked, unless a page arrives first.
     timeout_at: Timestamp,
@@ -53,6 +53,9 @@ impl PageStreams {
             && self.requests.get(&peer) == Some(&requested_at)
         {
             self.requests.remove(&peer);
+            if 4 * (now - requested_at) < self.backoff.get_delay(PAGE_TIMEOUTS) {
+                self.backoff.record_success();
+            }
             // The first page to arrive continues, and the requests that timeouts have added end.
             while self.requests.len() > self.parallel_count {
                 self.requests.pop_last();
@@ -112,5 +115,33 @@ impl PageStreams {
 
     fn get_requested_peers(&self) -> PartySet {
         self.requests.keys().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn timeout_doubles_with_each_expiry_and_shrinks_only_after_much_faster_pages() {
+        let (peer, mut streams) = (PartyId(1), PageStreams::default());
+        let mut now = Timestamp(0);
+        streams.record_answer(now, peer, None, true);
+        for _ in 0..3 {
+            now = streams.timeout_at;
+            assert_eq!(
+                streams.poll_timeout(now, [peer].into_iter().collect()),
+                Some(peer)
+            );
+        }
+        let timeouts_seconds = [3000, 100, 100, 100, 100].map(|page_time_ms| {
+            let requested_at = now;
+            now = now + Duration::from_millis(page_time_ms);
+            streams.record_answer(now, peer, Some(requested_at), true);
+            (streams.timeout_at - now).as_secs()
+        });
+        assert_eq!(timeouts_seconds, [8, 4, 2, 1, 1]);
     }
 }
