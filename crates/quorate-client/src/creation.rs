@@ -233,7 +233,6 @@ pub(crate) async fn store_content<E: Environment>(
     deadline: Timestamp,
 ) -> Result<(), ClientError> {
     let tables = blobs.split_off(count_batched_blobs(&blobs, LIST_BLOB_INDEX + 1));
-    store_blobs(client, &tables, deadline).await?;
     let request = RequestBody::StoreContent(blobs.clone());
     let size_bytes = request.get_upload_size_bytes() as u64;
     let mut exchange = Exchange::new(client, "storing the job's content", request, deadline);
@@ -246,7 +245,10 @@ pub(crate) async fn store_content<E: Environment>(
     }
     exchange.send_request(client.roster.get_parties());
     let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
-    exchange.collect_quorum(accept).await.map(drop)
+    exchange.collect_quorum(accept).await?;
+    drop(exchange);
+    // The parties check only that they still hold the program, so no table may be older than it.
+    store_blobs(client, &tables, deadline).await
 }
 
 /// Stores `blobs` at a quorum. Each fits a request, but their total size has no limit.

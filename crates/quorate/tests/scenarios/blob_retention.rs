@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use quorate_api::request::RequestBody;
+use quorate_api::specification::get_table_id;
+use quorate_circuit::Program;
 use quorate_client::JobOptions;
 use quorate_protocol::storage::BlobName;
 use quorate_types::ids::Digest;
@@ -107,11 +109,26 @@ async fn party_that_cannot_catch_up_keeps_the_content_of_a_job_that_it_does_not_
         .await;
 }
 
-/// Waits until a client sends a proposal, and restarts all parties without the blobs that it has uploaded.
-async fn lose_next_upload(cluster: &Cluster) {
+fn is_proposal(body: &RequestBody) -> bool {
+    matches!(
+        body,
+        RequestBody::CreateJob(..) | RequestBody::AmendSeries { .. }
+    )
+}
+
+/// Waits until a client has stored blobs and sends a request for which `is_trigger` holds. Then restarts
+/// all parties without those blobs.
+async fn lose_next_upload(cluster: &Cluster, is_trigger: fn(&RequestBody) -> bool) {
     let initial_blobs = list_blobs(cluster, 0);
-    let is_proposal = |packet: &Packet| matches!(packet, Packet::Request(.., request) if matches!(request.body, RequestBody::CreateJob(_) | RequestBody::AmendSeries { .. }));
-    while !cluster.lock_world().packets.iter().any(is_proposal) {
+    let deadline = cluster.get_deadline();
+    let is_match = |packet: &Packet| matches!(packet, Packet::Request(.., request) if is_trigger(&request.body));
+    while list_blobs(cluster, 0) == initial_blobs
+        || !cluster.lock_world().packets.iter().any(is_match)
+    {
+        assert!(
+            cluster.lock_world().now < deadline,
+            "no request has matched"
+        );
         tokio::time::sleep(LATENCY / 2).await;
     }
     cluster.stop_parties(0..4);
@@ -124,7 +141,10 @@ async fn lose_next_upload(cluster: &Cluster) {
 #[tokio::test(start_paused = true)]
 async fn creation_uploads_again_if_its_content_is_gone() {
     let (cluster, parameters) = (&Cluster::start_default().await, build_parameters("daily"));
-    let (job, ()) = tokio::join!(cluster.create_job(&parameters), lose_next_upload(cluster));
+    let (job, ()) = tokio::join!(
+        cluster.create_job(&parameters),
+        lose_next_upload(cluster, is_proposal)
+    );
     assert_eq!(cluster.count_blobs(), [2; 4]);
     let job = job.unwrap();
     cluster.submit_inputs(&job, 0..4, 1).await;
@@ -135,7 +155,10 @@ async fn creation_uploads_again_if_its_content_is_gone() {
 async fn amendment_uploads_again_if_its_content_is_gone() {
     let cluster = &Cluster::start_default().await;
     let series = create_series(cluster, None).await;
-    let (job, ()) = tokio::join!(amend_list(cluster, 0..50), lose_next_upload(cluster));
+    let (job, ()) = tokio::join!(
+        amend_list(cluster, 0..50),
+        lose_next_upload(cluster, is_proposal)
+    );
     let list = job.instance.get_specification().counterparties.unwrap();
     assert!(list_blobs(cluster, 0).contains(&BlobName::Content(list.digest)));
     submit_inputs(cluster, &series, 2, 0..4).await;
@@ -144,4 +167,34 @@ async fn amendment_uploads_again_if_its_content_is_gone() {
             .await
             .starts_with("C49=")
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn set_with_several_uploads_keeps_every_table_if_the_first_upload_is_lost() {
+    let cluster = &Cluster::start_default().await;
+    // Each table has the ID of the group of every row, so together they exceed one request.
+    let rows = (0..5000).map(|index| format!("C{index},{}{index},P{index}\n", "g".repeat(50)));
+    let list = format!("counterparty_id,group,parent\n{}", String::from_iter(rows));
+    let build_report = |index| {
+        // The last table differs from all that share the request of the program.
+        let column = if index < 39 { "group" } else { "parent" };
+        format!("[[report]]\nname = 'r{index}'\ngroup_by = '{column}'\n")
+    };
+    let mut options = JobOptions {
+        reports: Some((0..40).map(build_report).collect()),
+        ..JobOptions::default()
+    };
+    let list = options.parse_list("list", list.as_bytes()).unwrap();
+    let parameters = options.build_report("set".parse().unwrap(), list).unwrap();
+    let (job, ()) = tokio::join!(
+        async { cluster.create_job(&parameters).await.unwrap() },
+        lose_next_upload(cluster, RequestBody::is_upload)
+    );
+    let Program::ReportSet(set) = &*job.program else {
+        panic!("expected a set");
+    };
+    let blobs = list_blobs(cluster, 0);
+    for report in &set.reports {
+        assert!(blobs.contains(&BlobName::Content(get_table_id(report).digest)));
+    }
 }
