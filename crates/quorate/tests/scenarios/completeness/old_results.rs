@@ -3,6 +3,7 @@
 use quorate_client::{Job, JobOptions};
 use quorate_protocol::engine::{Body, EngineConfig, Message as EngineMessage};
 use quorate_protocol::message::Message;
+use quorate_protocol::party::Party;
 use quorate_types::ids::PlanDigest;
 
 use super::{get_missing_count, start_archiving_cluster, wait_until_complete};
@@ -62,6 +63,11 @@ async fn a_party_that_lacks_old_results_runs_a_new_job_on_a_bare_quorum() {
         let run_new_job = async {
             cluster.start_parties([3]);
             sleep_seconds(10).await;
+            let party = cluster.lock_world().nodes[3]
+                .party
+                .as_ref()
+                .map(Party::get_statistics);
+            assert_eq!(party.unwrap().engine.budgeted_bytes, 0);
             cluster.stop_parties([2]);
             run_top_job(cluster, "new").await;
             assert!(get_missing_count(cluster, 3).await >= OLD_JOB_COUNT);
