@@ -30,6 +30,7 @@ impl Engine {
         let expired_requests = resources.mask_recovery.expire_requests(context);
         cancel_mask_pieces(context, expired_requests);
         self.offers.expire_offers(context);
+        resources.offer_receivers = self.offers.list_receivers();
         let quorum_size = resources.roster.get_parameters().get_quorum_size();
         let parties = Availability {
             peers: context.peers,

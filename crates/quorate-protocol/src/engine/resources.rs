@@ -1,6 +1,6 @@
 //! The components that all jobs of a party share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use derive_more::{Deref, DerefMut};
@@ -35,6 +35,8 @@ pub(crate) struct Resources {
     pub catch_up: RequestTable<(PlanDigest, CatchUpItem)>,
     pub mask_recovery: RequestTable<(PlanDigest, MaskChunk)>,
     pub downloads: Downloads,
+    /// The peers that fetch a payload of each plan or job from this party, as of the last tick.
+    pub offer_receivers: BTreeMap<PlanDigest, PartySet>,
     pub latencies: LatencyMatrix,
     pub link_load: LinkLoad,
     execution_count: u64,
@@ -85,6 +87,7 @@ impl Resources {
             catch_up: RequestTable::new(party_count, 1, window_bytes),
             mask_recovery: RequestTable::new(party_count, parameters.threshold + 1, window_bytes),
             downloads: Downloads::new(party_count),
+            offer_receivers: BTreeMap::new(),
             latencies: LatencyMatrix::new(party_count),
             link_load: LinkLoad::default(),
             execution_count: 0,

@@ -6,9 +6,10 @@ use quorate_circuit::report::TopKAlgorithm;
 use quorate_sim::JobScript;
 use quorate_sim::history::FaultKind;
 use quorate_sim::oracle::ReportShape;
+use quorate_types::ids::PartyId;
 
-use crate::common::{select_parties, start_cluster};
-use crate::{PARTY_COUNT, build_config, sweep_delays};
+use crate::common::{TestResult, select_parties, start_cluster};
+use crate::{PARTY_COUNT, TIMEOUT, build_config, count_epoch_changes, find_maximum, sweep_delays};
 
 /// In a bare quorum, party 2 has the result long before any other has verified and encoded it.
 #[test]
@@ -31,4 +32,35 @@ fn the_first_holder_of_a_result_waits_for_the_other_voters() {
         Ok(simulation)
     });
     assert_eq!(sweep.max_epoch_count, 0);
+}
+
+/// The quorum needs party 6, whose link of 1 Mbit/s takes over 15 s for one layer.
+#[test]
+fn the_last_resort_waits_for_a_transfer_that_the_quorum_needs() -> TestResult {
+    let mut simulation = start_cluster(build_config(PARTY_COUNT), 1)?;
+    simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+    let shape = ReportShape {
+        counterparty_count: 60_000,
+        top_count: 200,
+    };
+    simulation.start_job(JobScript {
+        algorithm: TopKAlgorithm::FilterFirst,
+        deadline: Duration::from_secs(10),
+        ..JobScript::new("job", shape, select_parties(2..7).iter())
+    });
+    simulation.run_for(Duration::from_secs(9));
+    simulation.start_fault(FaultKind::SlowUplink, select_parties([6]));
+    simulation.limit_downlink(PartyId(6));
+    simulation.run_until("the job finishes or repeats", 20 * TIMEOUT, |simulation| {
+        find_maximum(simulation, |engine| {
+            engine.finished_job_count + engine.epoch_change_count
+        }) > 0
+    })?;
+    assert_eq!(
+        count_epoch_changes(&simulation),
+        0,
+        "at {:?}",
+        simulation.get_time()
+    );
+    Ok(())
 }

@@ -142,6 +142,15 @@ impl Offers {
         });
     }
 
+    /// Returns the receivers of the offers of each plan or job.
+    pub(crate) fn list_receivers(&self) -> BTreeMap<PlanDigest, PartySet> {
+        let mut receivers = BTreeMap::<PlanDigest, PartySet>::new();
+        for (&(_, receiver), entry) in &self.entries {
+            receivers.entry(entry.plan).or_default().insert(receiver);
+        }
+        receivers
+    }
+
     /// Ends the offers whose receivers have stopped requesting chunks.
     pub(crate) fn expire_offers(&mut self, context: &mut Context) {
         let (now, responsive_peers) = (context.now, context.responsive_peers);

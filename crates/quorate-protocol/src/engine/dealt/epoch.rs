@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_types::ids::{Digest, PartySet};
+use quorate_types::ids::{Digest, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use super::handoff::list_viable_positions;
@@ -57,6 +57,9 @@ struct Epoch {
     is_blocked: bool,
     /// The leading layer, and since when a quorum has not moved it.
     leading_layer: Option<(u32, Timestamp)>,
+    /// The layer that a quorum has reached, this party's layer, and the senders of its pieces of that one.
+    quorum_progress: (Option<u32>, u32, PartySet),
+    last_tick_at: Timestamp,
     /// The leading layer, and since when it has not moved for any reason.
     pending_layer: Option<(u32, Timestamp)>,
     /// Whether the job has stood still for half of the last resort's timeout. Parties that follow
@@ -195,15 +198,28 @@ impl Epochs {
         let (now, own, epoch) = (context.now, self.get_progress(job), &mut self.current);
         let layer = job.reports.get_leading_layer(context.responsive_peers, own);
         let is_waiting = !context.is_quorum(context.get_responsive_parties()) || target.is_some();
-        if is_waiting
+        let senders = job.phase.get_run().map(|run| run.get_piece_senders());
+        let progress = (
+            find_quorum_layer(context, job, own),
+            own.layer,
+            senders.unwrap_or_default(),
+        );
+        if std::mem::replace(&mut epoch.quorum_progress, progress) != progress
+            || is_waiting
             || !is_first
             || !job.assignment.is_decided()
             || epoch.leading_layer.is_none_or(|(known, _)| known != layer)
         {
             epoch.leading_layer = Some((layer, now));
         }
-        let moved_at =
+        let mut moved_at =
             (epoch.leading_layer).map_or(now, |(_, time)| time.max(pool.get_active_time()));
+        let last_tick_at = std::mem::replace(&mut epoch.last_tick_at, now);
+        // The timer only pauses, so that messages which are repeated in vain do not stop it for good.
+        if is_transfer_needed(context, job, pool) {
+            moved_at = moved_at + (now - last_tick_at.max(moved_at));
+            epoch.leading_layer = Some((layer, moved_at));
+        }
         let timeout =
             Backoff::from_failure_count(self.stall_count).get_delay(STALLED_EPOCH_TIMEOUTS);
         epoch.is_stalled = now - moved_at > timeout / 2;
@@ -307,6 +323,33 @@ impl Epochs {
             context.push_event(decision.to_proposal(pool.get_job(), continuity));
         }
     }
+}
+
+/// Returns the greatest layer that 2t+1 parties have reached in the attempt of `own`.
+fn find_quorum_layer(context: &JobContext, job: &JobState, own: Progress) -> Option<u32> {
+    let parties = (job
+        .reports
+        .iter_progress(context.peers)
+        .map(|(_, peer)| peer))
+    .chain([own]);
+    let mut layers = Vec::from_iter(
+        parties.filter_map(|party| (party.attempt == own.attempt).then_some(party.layer)),
+    );
+    layers.sort_unstable();
+    layers
+        .into_iter()
+        .nth_back(context.parameters.get_quorum_size() - 1)
+}
+
+/// Returns whether every quorum has a peer with which this party is transferring a payload of the job.
+/// Another epoch would repeat that transfer.
+fn is_transfer_needed(context: &JobContext, job: &JobState, pool: &SegmentPool) -> bool {
+    let find_peers = |digest| {
+        let receivers = context.engine.offer_receivers.get(&digest).copied();
+        context.engine.downloads.find_sources(digest) | receivers.unwrap_or_default()
+    };
+    let peers = find_peers(job.assignment.plan) | find_peers(PlanDigest(pool.get_job().0));
+    !context.is_quorum(context.get_responsive_parties() - peers)
 }
 
 /// Returns whether t+1 responsive parties hold `result`, or have opened its last layer and only need time

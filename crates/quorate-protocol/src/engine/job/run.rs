@@ -56,6 +56,15 @@ impl Run {
         self.openings.get_layers().get_opened_count()
     }
 
+    /// Returns the parties whose pieces of the first unopened layer have arrived.
+    pub(crate) fn get_piece_senders(&self) -> PartySet {
+        let opening = self
+            .openings
+            .get_layers()
+            .get_opening(self.get_opened_count());
+        opening.map_or_else(PartySet::default, |opening| opening.get_pending_hop().0)
+    }
+
     /// Returns whether this party lacks something to reach the snapshot at `position` by itself.
     pub(crate) fn is_behind(&self, position: Position) -> bool {
         if self.executor.get_base_layer() < position.layer {
