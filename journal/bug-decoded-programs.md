@@ -12,7 +12,7 @@ validated, dropped, and decoded again when a bank uploads, a slot has an input o
 equal programs. The same 45 jobs now leave 114 MiB.
 
 A program that a bank has submitted to still stays until its job is archived, whatever the total is. The engine and the input store hold it
-without a way to load it again, and that was not changed.
+without a way to load it again, and that was not changed. `programs_of_jobs_with_inputs_stay_within_the_budget` shows this, and is expected to fail.
 
 **Test.** `programs_of_open_jobs_are_shared_and_bounded_and_every_job_still_ends` in the scenarios.
 

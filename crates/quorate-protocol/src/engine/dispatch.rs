@@ -6,7 +6,6 @@ use quorate_types::ids::{JobDigest, PartyId, PartySet, PlanDigest};
 use super::chunked::{Downloads, Head};
 use super::dealt::{Decision, PoolBody, SegmentPool, cancel_mask_pieces};
 use super::job::Job;
-use super::memory::Availability;
 use super::message::ChunkControl;
 use super::mode::ModeEvent;
 use super::progress::Progress;
@@ -31,14 +30,6 @@ impl Engine {
         cancel_mask_pieces(context, expired_requests);
         self.offers.expire_offers(context);
         resources.offer_receivers = self.offers.list_receivers();
-        let quorum_size = resources.roster.get_parameters().get_quorum_size();
-        let parties = Availability {
-            peers: context.peers,
-            healthy_peers: context.peers & context.peer_view.healthy_parties,
-            quorum_size,
-            has_quorum: context.get_responsive_parties().len() >= quorum_size,
-        };
-        resources.memory.update_budget(now, parties);
         (resources.downloads).handle_tick(context, |context, head| {
             is_payload_obsolete(context, &self.scheduler, head)
         });
@@ -162,11 +153,7 @@ impl Engine {
             let row = resources
                 .latencies
                 .publish_row(context.party, context.peer_view.round_trip_times);
-            Message::Latencies(row, resources.config.memory_budget_bytes).send_to(
-                context,
-                peers,
-                Delivery::Control,
-            );
+            Message::Latencies(row).send_to(context, peers, Delivery::Control);
         }
         let interval = resources.mode.layer_announcement_interval * (peers.len() as u32 + 1);
         let jobs = self.list_progress(&self.scheduler.list_active_plans());
@@ -186,10 +173,7 @@ impl Engine {
             Message::FaultReport(report) => {
                 return self.resources.faults.set_report(sender, report);
             }
-            Message::Latencies(row, budget_bytes) => {
-                self.resources.memory.set_peer_budget(sender, budget_bytes);
-                return self.resources.latencies.set_row(sender, row);
-            }
+            Message::Latencies(row) => return self.resources.latencies.set_row(sender, row),
             Message::Offer {
                 plan,
                 attempt,

@@ -1,16 +1,12 @@
 //! The memory budget of all jobs together. `docs/protocol.md` lists its shares.
 
-mod limit;
-
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use quorate_types::ids::{JobDigest, PartyId};
+use quorate_types::ids::JobDigest;
 use quorate_types::time::Timestamp;
 
-pub(crate) use self::limit::Availability;
-use self::limit::{BudgetLimit, DueJobs};
 use super::EngineConfig;
 use crate::evaluation::PreparedMasks;
 use crate::job_order::{JobPosition, Priority};
@@ -32,11 +28,7 @@ const OPEN_POOL_PERCENT: usize = 25;
 /// The limits and the current use of memory.
 #[derive(Default)]
 pub(crate) struct MemoryBudget {
-    /// The last value of `limit`.
     budget_bytes: usize,
-    limit: BudgetLimit,
-    /// Whether a due job has no memory for its preparation.
-    has_waiting_preparation: bool,
     buffer_budget_bytes: usize,
     /// The size of the retained pieces, values and corrections.
     buffered_bytes: usize,
@@ -57,7 +49,6 @@ pub(crate) struct MemoryBudget {
 pub(crate) struct Admission {
     pub job_count: usize,
     pub admitted_bytes: usize,
-    has_due_job: bool,
     /// The size of the masks, checkpoints and segments that no admitted stage accounts for.
     held_bytes: usize,
     /// The first job whose stage does not fit.
@@ -77,29 +68,9 @@ impl MemoryBudget {
     pub(crate) fn new(config: &EngineConfig) -> Self {
         Self {
             budget_bytes: config.memory_budget_bytes,
-            limit: BudgetLimit::new(config.memory_budget_bytes),
             buffer_budget_bytes: config.buffer_budget_bytes,
             ..Self::default()
         }
-    }
-
-    /// Records the `memory_budget_bytes` of `peer`.
-    pub(crate) fn set_peer_budget(&mut self, peer: PartyId, budget_bytes: usize) {
-        self.limit.set_peer_budget(peer, budget_bytes);
-    }
-
-    /// Raises or restores the budget for the next admissions.
-    pub(crate) fn update_budget(&mut self, now: Timestamp, parties: Availability) {
-        let first_waiting = self.admission.first_waiting;
-        let is_waiting = self.has_waiting_preparation
-            || first_waiting.is_some_and(|position| position.priority.is_due());
-        let due_jobs = match (is_waiting, self.admission.has_due_job) {
-            _ if !parties.has_quorum => DueJobs::Absent,
-            (true, _) => DueJobs::Waiting,
-            (false, true) => DueJobs::Admitted,
-            (false, false) => DueJobs::Absent,
-        };
-        self.budget_bytes = self.limit.update_budget(now, parties, due_jobs);
     }
 
     /// Selects the jobs that may have a preparation, from their sorted `demands` and its size. The
@@ -116,7 +87,6 @@ impl MemoryBudget {
         self.prepared_bytes = input_bytes + started.map(|(_, bytes)| bytes).sum::<usize>();
         let limit_bytes = self.get_share_bytes(PREPARATION_PERCENT);
         let (mut total_bytes, mut admitted_bytes) = (0, 0);
-        self.has_waiting_preparation = false;
         for &(position, size_bytes) in demands {
             total_bytes += size_bytes;
             let fits = total_bytes <= self.get_share_bytes(OPEN_PREPARATION_PERCENT)
@@ -143,7 +113,6 @@ impl MemoryBudget {
             self.prepared_bytes += fit_time.map_or(0, |_| size_bytes);
             self.prepared_bytes -= get_fit_time(position).map_or(0, |_| size_bytes);
             self.preparations.insert(position.job, fit_time);
-            self.has_waiting_preparation |= fit_time.is_none() && position.priority.is_due();
         }
     }
 
@@ -176,7 +145,6 @@ impl MemoryBudget {
         };
         if is_admitted {
             self.admission.job_count += 1;
-            self.admission.has_due_job |= demand.position.priority.is_due();
             self.admission.admitted_bytes += demand.size_bytes;
         } else {
             self.admission.first_waiting.get_or_insert(demand.position);

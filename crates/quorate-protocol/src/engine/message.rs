@@ -37,8 +37,8 @@ pub enum Message {
         #[serde(skip)]
         payload: Bytes,
     },
-    /// The sender's round-trip time to each party, in units of 10 ms, and its `memory_budget_bytes`.
-    Latencies(LatencyRow, usize),
+    /// The sender's round-trip time to each party, in units of 10 ms.
+    Latencies(LatencyRow),
     /// The parties whose shares the sender has found wrong.
     FaultReport(PartySet),
     /// Replaces a [`Self::Job`] whose payload follows in chunks.

@@ -103,3 +103,21 @@ async fn programs_of_open_jobs_are_shared_and_bounded_and_every_job_still_ends()
         assert!(party.is_job_archived(&cancelled_id), "is_dealt={is_dealt}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "exceeds BUDGET_BYTES")]
+async fn programs_of_jobs_with_inputs_stay_within_the_budget() {
+    let cluster = &start_cluster(false).await;
+    set_budget(cluster, 0..4, BUDGET_BYTES).await;
+    for addend in 0..48 {
+        let job = create_job(cluster, &format!("job-{addend}"), addend).await;
+        let submission =
+            cluster.banks[0].submit_input(&job, vec![7], false, cluster.get_deadline());
+        submission.await.unwrap();
+    }
+    let size_bytes = get_program_bytes(cluster).await;
+    assert!(
+        size_bytes <= BUDGET_BYTES,
+        "program_bytes={size_bytes} exceeds BUDGET_BYTES"
+    );
+}
