@@ -41,7 +41,8 @@ impl Directory {
         let range = id.with_occurrence(Some(1))..=last_id.clone();
         let first = (self.open_jobs.range(range).next().unwrap_or(last_id)).get_occurrence()?;
         let (mut instance, key_epoch) = (last.instance.clone(), self.keys.find_plan_epoch()?);
-        for occurrence in instance.occurrence?..first.saturating_add(self.compute_window_count()) {
+        for occurrence in instance.occurrence?..first.saturating_add(self.compute_window_count(now))
+        {
             instance.occurrence = Some(occurrence);
             let id = instance.get_id();
             let closing = self
@@ -74,11 +75,11 @@ impl Directory {
         Some(())
     }
 
-    /// Returns how many occurrences each series may decide at once.
-    fn compute_window_count(&self) -> u32 {
+    /// Returns how many occurrences each lagging series may decide at once.
+    fn compute_window_count(&self, now: Timestamp) -> u32 {
         let is_first = |id: &&JobId| {
             let predecessor = id.with_report(None).get_predecessor();
-            id.get_occurrence().is_some()
+            has_period_elapsed(&self.jobs[*id].instance, now)
                 && predecessor.is_none_or(|id| !self.open_jobs.contains(&id))
         };
         let slot_count =

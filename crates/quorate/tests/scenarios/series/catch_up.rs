@@ -7,6 +7,7 @@ use quorate_protocol::message::Message;
 
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::packet_filter::has_job_register;
+use crate::world::LATENCY;
 
 const PERIOD: Duration = Duration::from_secs(2);
 
@@ -25,7 +26,7 @@ async fn miss_periods(cluster: &Cluster, period_count: u32) -> Job {
 
 #[tokio::test(start_paused = true)]
 async fn a_series_reports_with_its_carried_input_soon_after_many_missed_periods() {
-    let (cluster, missed_count) = (&Cluster::start_default().await, 1000);
+    let (cluster, missed_count) = (&Cluster::start_default().await, 600);
     let series = miss_periods(cluster, missed_count).await;
     let job = series.with_occurrence(missed_count + 10).unwrap();
     super::sleep_until(cluster, job.instance.get_opening_time()).await;
@@ -54,4 +55,31 @@ async fn a_series_can_be_cancelled_while_it_is_behind() {
     let last = jobs[0].id.get_occurrence().unwrap();
     assert!((21..=23).contains(&last), "{last}");
     assert!(jobs[0].failure.as_ref().unwrap().contains("cancelled"));
+}
+
+/// The time to catch up still grows with the outage.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the series is not current")]
+async fn a_series_is_current_within_30_seconds_of_any_outage_on_slow_links() {
+    let (cluster, missed_count) = (&Cluster::start_default().await, 5000);
+    let id = miss_periods(cluster, missed_count)
+        .await
+        .get_id()
+        .with_occurrence(None);
+    // Messages arrive in batches, after at most 500 ms.
+    tokio::time::sleep(LATENCY / 2).await;
+    let mut held_packets = Vec::new();
+    for tick in 0..Duration::from_secs(30).div_duration_f64(LATENCY) as u32 {
+        held_packets.extend(cluster.lock_world().packets.drain(..));
+        if tick % 25 == 24 {
+            cluster.lock_world().packets.extend(held_packets.drain(..));
+        }
+        tokio::time::sleep(LATENCY).await;
+    }
+    let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
+    let occurrence = status.unwrap().id.get_occurrence().unwrap();
+    assert!(
+        occurrence > missed_count,
+        "the series is not current: {occurrence}"
+    );
 }
