@@ -124,6 +124,16 @@ pub enum RequestBody {
     GetAmendmentRegister(JobId),
     /// Answered with `Time`, also below quorum.
     GetTime,
+    /// Checks a creation or an amendment without proposing it, and reserves capacity for its jobs.
+    /// Answered with `Reservation`.
+    ReserveJobs {
+        /// The job or series.
+        job: JobId,
+        /// The number of active jobs that it will count as. 0 releases the reservation.
+        job_count: usize,
+        /// The definition of a creation.
+        definition: Option<Box<Signed<Definition>>>,
+    },
 }
 
 impl RequestBody {
@@ -202,6 +212,19 @@ pub enum ResponseBody {
     Time(Option<Timestamp>),
     /// The party does not propose the input, because its time does not fit the party's.
     WrongTime,
+    /// Whether the party has capacity for the jobs.
+    Reservation(ReservationState),
+}
+
+/// One party's answer to [`RequestBody::ReserveJobs`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReservationState {
+    /// The party has reserved the capacity, or the request needs none.
+    Granted,
+    /// The capacity is free, but reserved for other requests.
+    Contended,
+    /// The jobs would exceed [`crate::limits::MAX_ACTIVE_JOB_COUNT`].
+    Full,
 }
 
 /// An undecided register in the amendment chain of an occurrence. All earlier ones of the series are decided.

@@ -24,6 +24,7 @@ use serde::Deserialize;
 
 use self::changes::AmendedJob;
 use crate::client::Client;
+use crate::client::reservation::{count_jobs, reserve_jobs, weaken_refusal};
 use crate::creation::store_blobs;
 use crate::environment::Environment;
 use crate::error::ClientError;
@@ -120,11 +121,16 @@ pub(crate) async fn amend_series<E: Environment>(
                 tables: list_tables(&amended.program),
             });
         }
+        let job_count = count_jobs(&amended.program);
+        if job_count > count_jobs(&current.program) {
+            reserve_jobs(client, (id, job_count), None, deadline).await?;
+        }
         let register = (instance.get_id(), position);
         let has_won = loop {
             match propose_amendment(client, register.clone(), amendment.clone(), deadline).await {
                 Err(ClientError::Refused(Refusal::ContentMissing)) => {
-                    store_blobs(client, &amended.blobs, deadline).await?
+                    (store_blobs(client, &amended.blobs, deadline).await)
+                        .map_err(|error| weaken_refusal("amending the series", error))?
                 }
                 outcome => break outcome?,
             }

@@ -11,7 +11,8 @@ use quorate_types::time::Timestamp;
 use serde::Deserialize;
 
 use crate::client::Client;
-use crate::creation::{DEFAULT_DEADLINE, propose_definition};
+use crate::client::reservation::reserve_and_propose;
+use crate::creation::DEFAULT_DEADLINE;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::job::Job;
@@ -62,7 +63,7 @@ pub(crate) async fn restate_occurrence<E: Environment>(
     let specification =
         job.instance
             .build_restatement(options.new_id, bank, included_banks.collect(), duration);
-    let definition = (propose_definition(client, specification.clone(), deadline).await?)
+    let definition = (reserve_and_propose(client, &specification, &job.program, deadline).await?)
         .filter(|decided| decided.value.specification == specification)
         .ok_or(Refusal::ConflictingJob(specification.id))?;
     let instance = Arc::new(JobInstance {

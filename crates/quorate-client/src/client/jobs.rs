@@ -12,10 +12,9 @@ use quorate_types::time::Timestamp;
 
 use crate::amendment::{AmendmentOptions, ListSource};
 use crate::client::Client;
+use crate::client::reservation::{reserve_and_propose, weaken_refusal};
 use crate::cluster::ClusterStatus;
-use crate::creation::{
-    JobParameters, await_completion, find_repeated_program, propose_definition, store_content,
-};
+use crate::creation::{JobParameters, await_completion, find_repeated_program, store_content};
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::job::{Job, build_as_of_error, download_job, read_amendments, read_schedule};
@@ -51,13 +50,15 @@ impl<E: Environment> Client<E> {
         let policy = self.policy.clone();
         let build = move || owned.build_specification(&roster, creator, &policy);
         let (specification, program, blobs) = self.environment.run_blocking(build).await?;
-        let decided = loop {
+        let create = || async {
             store_content(self, &specification, blobs.clone(), deadline).await?;
-            match propose_definition(self, specification.clone(), deadline).await {
-                Err(ClientError::Refused(Refusal::ContentMissing)) => {}
-                outcome => break outcome?,
-            }
+            reserve_and_propose(self, &specification, &program, deadline).await
         };
+        let mut outcome = create().await;
+        while matches!(outcome, Err(ClientError::Refused(Refusal::ContentMissing))) {
+            outcome = (create().await).map_err(|error| weaken_refusal("creating the job", error));
+        }
+        let decided = outcome?;
         let created = decided.and_then(|decided| {
             let program =
                 find_repeated_program(&decided.value.specification, &specification, program)?;

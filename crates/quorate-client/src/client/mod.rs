@@ -4,6 +4,7 @@
 mod clock;
 mod inputs;
 mod jobs;
+pub(crate) mod reservation;
 mod results;
 
 use std::path::Path;

@@ -99,6 +99,22 @@ impl Directory {
         ChainValue::Request(Box::new(request.clone()))
     }
 
+    /// Returns the most reports that an amendment gives to the last opened occurrence of `series` or a later one.
+    pub(crate) fn count_amended_reports(&self, series: &JobId) -> usize {
+        let Some((_, last)) = self.iter_occurrences(series).next_back() else {
+            return 0;
+        };
+        let (mut job, mut report_count) = (last.instance.clone(), 0);
+        loop {
+            let chain = read_amendments(&self.registers, &job);
+            report_count = report_count.max(chain.last.map_or(0, |last| last.tables.len()));
+            job.occurrence = job.occurrence.and_then(|number| number.checked_add(1));
+            if !chain.has_ended || job.occurrence.is_none() {
+                return report_count;
+            }
+        }
+    }
+
     /// Returns the first register in the chains of `series` that this party does not know to be decided.
     pub(crate) fn find_amendment_register(&self, series: &JobId) -> Option<AmendmentRegister> {
         let (id, last) = self.iter_occurrences(series).next_back()?;

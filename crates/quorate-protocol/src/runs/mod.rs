@@ -357,7 +357,13 @@ impl Runs {
             Some(plan) => !self.backlog.contains_job(plan.get_digest()),
             None => directory.get_job(id).and_then(Job::get_plan).is_none(),
         };
-        self.active_jobs.iter().filter(is_active).count()
+        // A set counts as its reports.
+        let has_no_reports = |id: &&JobId| directory.iter_reports(id).next().is_none();
+        self.active_jobs
+            .iter()
+            .filter(is_active)
+            .filter(has_no_reports)
+            .count()
     }
 
     /// Returns the first violated invariant.

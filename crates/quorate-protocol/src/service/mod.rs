@@ -1,5 +1,6 @@
 //! Serves clients: dispatches their requests, and keeps those that wait for a change of a job.
 
+mod capacity;
 mod corrections;
 mod held_content;
 mod held_inputs;
@@ -26,12 +27,13 @@ use quorate_types::identity::Identity;
 use quorate_types::ids::{ClientId, Digest, PartyId};
 use quorate_types::roster::Roster;
 
+use self::capacity::Reservations;
 use self::corrections::{amend_series, read_amendment_register};
 use self::held_content::lacks_content;
 use self::held_inputs::AwaitedInputs;
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
-use self::proposals::{cancel_job, commit_input, create_job, is_first_proposer};
+use self::proposals::{cancel_job, commit_input, create_job, is_first_proposer, reserve_jobs};
 use self::reads::{
     Outcome, load_content, read_definition, read_occurrence, read_slot, send_chunks,
 };
@@ -62,6 +64,7 @@ pub(crate) struct Service {
     uploads: Uploads,
     awaited_inputs: AwaitedInputs,
     releases: Releases,
+    reservations: Reservations,
     /// The blobs that clients are downloading in several requests.
     downloaded_blobs: BlobCache,
     host: HostStatus,
@@ -82,6 +85,7 @@ impl Service {
             awaited_inputs: AwaitedInputs::default(),
             releases: Releases::new(identity.clone(), random),
             downloaded_blobs: BlobCache::default(),
+            reservations: Reservations::default(),
             host: HostStatus::default(),
             identity,
         }
@@ -200,6 +204,7 @@ impl Service {
             RequestBody::GetOccurrence { job, .. }
             | RequestBody::AmendSeries { job, .. }
             | RequestBody::GetAmendmentRegister(job)
+            | RequestBody::ReserveJobs { job, .. }
             | RequestBody::GetDefinition(job)
             | RequestBody::GetContent(job, ..)
             | RequestBody::GetSlot(job)
@@ -308,7 +313,17 @@ impl Service {
             _ if is_loaded != Ok(true) => is_loaded.map(|_| None),
             _ if lacks_content(&resources.content, body) => Err(Refusal::ContentMissing),
             RequestBody::CreateJob(definition) => {
-                create_job(context, resources, runs, member, definition, is_started)
+                let capacity = (&*runs, &mut self.reservations);
+                create_job(context, resources, capacity, member, definition, is_started)
+            }
+            RequestBody::ReserveJobs {
+                job_count,
+                definition,
+                ..
+            } => {
+                let (capacity, request) =
+                    ((&*runs, &mut self.reservations), (&*id, member, *job_count));
+                reserve_jobs(context, resources, capacity, request, definition.as_deref())
             }
             RequestBody::AmendSeries {
                 position, request, ..

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
-use quorate_api::limits::{MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_SUBMISSION_COUNT};
+use quorate_api::limits::{MAX_CLOCK_SKEW, MAX_SUBMISSION_COUNT};
 use quorate_api::plan::{Closing, JobFailure, SlotValue};
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{InputProposal, ResponseBody};
+use quorate_api::request::{InputProposal, ReservationState, ResponseBody};
 use quorate_api::specification::Definition;
 use quorate_api::statement::{BundleStored, InputSaved, sign_statement};
 use quorate_math::SharingParameters;
@@ -16,6 +16,7 @@ use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
+use super::capacity::Reservations;
 use super::corrections::{check_restatement, reserve_restatement};
 use super::held_inputs::{AwaitedInputs, Holding};
 use super::reads::{Outcome, get_bank, read_definition};
@@ -31,13 +32,70 @@ const MAX_INPUT_TIME_LEAD: Duration = Duration::from_secs(5);
 /// How far it may be behind. It includes the queues of a slow link and of a busy party.
 const MAX_COMMIT_DELAY: Duration = Duration::from_secs(30);
 
+/// Checks a creation or an amendment before any party proposes it, so that a refusal is final.
+pub(super) fn reserve_jobs(
+    context: &mut Context,
+    resources: &mut Resources,
+    (runs, reservations): (&Runs, &mut Reservations),
+    (id, member, job_count): (&JobId, MemberId, usize),
+    definition: Option<&Signed<Definition>>,
+) -> Outcome {
+    if resources.directory.get_roster().get_party(member).is_some() {
+        return Err(Refusal::BankAsCreator);
+    }
+    if let Some(definition) = definition {
+        match read_creation(context, resources, member, definition)? {
+            Some(ResponseBody::Definition(_)) => {
+                return Ok(Some(ResponseBody::Reservation(ReservationState::Granted)));
+            }
+            None if !resources.directory.is_synced() => return Ok(None),
+            None if check_creation(context, &resources.directory, member, definition)? => {}
+            _ => return Ok(Some(ResponseBody::Busy)),
+        }
+    }
+    let directory = &resources.directory;
+    let reserve = || reservations.reserve_jobs(context.now, (directory, runs), id, job_count);
+    Ok(directory
+        .is_synced()
+        .then(reserve)
+        .map(ResponseBody::Reservation))
+}
+
 pub(super) fn create_job(
     context: &mut Context,
     resources: &mut Resources,
-    runs: &Runs,
+    (runs, reservations): (&Runs, &mut Reservations),
     member: MemberId,
     definition: &Signed<Definition>,
     is_started: &mut bool,
+) -> Outcome {
+    if let Some(answer) = read_creation(context, resources, member, definition)? {
+        return Ok(Some(answer));
+    }
+    let (directory, specification) = (&resources.directory, &definition.value.specification);
+    if !directory.is_synced() || std::mem::replace(is_started, true) {
+        return Ok(None);
+    }
+    if !check_creation(context, directory, member, definition)?
+        || !reservations.admit_job(context.now, (directory, runs), &specification.id)
+        || !reserve_restatement(context, resources, specification)?
+    {
+        return Ok(Some(ResponseBody::Busy));
+    }
+    resources.propose_value(
+        context,
+        (&specification.id, JobRegister::Definition),
+        definition,
+    );
+    Ok(None)
+}
+
+/// Returns the answer to a creation whose ID is decided, or whose source is still being loaded.
+fn read_creation(
+    context: &mut Context,
+    resources: &mut Resources,
+    member: MemberId,
+    definition: &Signed<Definition>,
 ) -> Outcome {
     let specification = &definition.value.specification;
     if let Some(restatement) = specification.get_restatement()
@@ -45,43 +103,34 @@ pub(super) fn create_job(
     {
         return Ok(Some(ResponseBody::Busy));
     }
-    let directory = &resources.directory;
-    let roster = directory.get_roster();
-    let id = &specification.id;
-    if roster.get_party(member).is_some() {
+    let (directory, id) = (&resources.directory, &specification.id);
+    if directory.get_roster().get_party(member).is_some() {
         return Err(Refusal::BankAsCreator);
     }
     directory.check_not_deleted(id)?;
     if directory.has_series_ended(id) {
         return Err(Refusal::SeriesEnded(id.clone()));
     }
-    if let Some(decided) = directory.get_definition(id) {
-        return Ok(Some(ResponseBody::Definition(Box::new(decided))));
-    }
-    if !directory.is_synced() || std::mem::replace(is_started, true) {
-        return Ok(None);
-    }
+    Ok((directory.get_definition(id)).map(|decided| ResponseBody::Definition(Box::new(decided))))
+}
+
+/// Checks a new `definition`. Returns false while the occurrence that it restates is running.
+fn check_creation(
+    context: &Context,
+    directory: &Directory,
+    member: MemberId,
+    definition: &Signed<Definition>,
+) -> Result<bool, Refusal> {
+    let (roster, specification) = (directory.get_roster(), &definition.value.specification);
     if definition.signer != member || definition.verify_signature(roster).is_err() {
-        return Err(Refusal::NotCreator(id.clone()));
+        return Err(Refusal::NotCreator(specification.id.clone()));
     }
     definition.value.validate_fields(roster)?;
-    let created_at = definition.value.created_at;
-    if (created_at - context.get_wall_time()).max(context.get_wall_time() - created_at)
-        > MAX_CLOCK_SKEW
-    {
+    let (created_at, now) = (definition.value.created_at, context.get_wall_time());
+    if (created_at - now).max(now - created_at) > MAX_CLOCK_SKEW {
         return Err(Refusal::ClockSkew);
     }
-    if !check_restatement(directory, context.get_wall_time(), member, specification)? {
-        return Ok(Some(ResponseBody::Busy));
-    }
-    if runs.count_active_jobs(directory) >= MAX_ACTIVE_JOB_COUNT {
-        return Err(Refusal::TooManyJobs);
-    }
-    if !reserve_restatement(context, resources, specification)? {
-        return Ok(Some(ResponseBody::Busy));
-    }
-    resources.propose_value(context, (id, JobRegister::Definition), definition);
-    Ok(None)
+    check_restatement(directory, now, member, specification)
 }
 
 /// Returns whether `party` checks and proposes an input that `relay` passes on for the first time.

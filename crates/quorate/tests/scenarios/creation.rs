@@ -1,5 +1,7 @@
 //! Creating, listing and cancelling jobs.
 
+mod active_jobs;
+
 use std::sync::Arc;
 
 use bytes::Bytes;

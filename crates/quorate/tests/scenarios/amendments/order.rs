@@ -1,12 +1,14 @@
 //! A successful amendment is ordered after every earlier one, also if it changes nothing.
 
+use std::time::Duration;
+
 use quorate_api::limits::MAX_AMENDMENT_COUNT;
-use quorate_api::request::RequestBody;
+use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_circuit::Program;
-use quorate_client::{AmendmentOptions, ClientError, Job};
+use quorate_client::{AmendmentOptions, ClientError, Job, Series};
 
 use super::create_series;
-use crate::cluster::{Cluster, sleep_seconds};
+use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::world::{LATENCY, Packet};
 
 async fn amend_top_count(cluster: &Cluster, top_count: usize) -> Result<Job, ClientError> {
@@ -91,4 +93,23 @@ async fn repetitions_do_not_count_toward_the_amendments_of_an_occurrence() {
     assert_eq!(job.instance.occurrence, Some(2));
     sleep_seconds(20).await;
     assert_eq!(read_top_count(cluster, "hourly@2").await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_definition_can_be_downloaded_after_the_first_occurrence_is_amended() {
+    let (cluster, period) = (&Cluster::start_default().await, Duration::from_secs(3600));
+    let mut parameters = build_parameters("hourly");
+    let start_at = cluster.desk.compute_deadline(period);
+    parameters.series = Some(Series::new(period, period).with_start_time(start_at));
+    let first = cluster.create_job(&parameters).await.unwrap();
+    assert_eq!(
+        amend_top_count(cluster, 1).await.unwrap().get_id(),
+        first.get_id()
+    );
+    let program = first.instance.get_specification().program;
+    let answer = cluster.send_request(
+        4,
+        RequestBody::GetContent(first.get_id(), program.digest, 0..1),
+    );
+    assert!(matches!(answer.await, ResponseBody::Content(..)));
 }

@@ -1,0 +1,109 @@
+//! The step before a proposal, in which the parties check it and reserve capacity for its jobs.
+//!
+//! One party's proposal can take effect, so only a refusal before the first is certain to change nothing.
+
+use std::time::Duration;
+
+use quorate_api::job_id::JobId;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ReservationState, ResponseBody};
+use quorate_api::specification::{Definition, Specification};
+use quorate_circuit::Program;
+use quorate_types::signed::Signed;
+use quorate_types::time::Timestamp;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::client::Client;
+use crate::creation::propose_definition;
+use crate::environment::Environment;
+use crate::error::ClientError;
+use crate::exchange::Exchange;
+
+/// The bounds of the longest random delay after a contended reservation. It doubles each time.
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+/// Returns how many active jobs a job with `program` counts as.
+pub(crate) fn count_jobs(program: &Program) -> usize {
+    match program {
+        Program::ReportSet(set) => set.reports.len(),
+        _ => 1,
+    }
+}
+
+/// Like [`propose_definition`], after a quorum has accepted the job, which runs `program`.
+pub(crate) async fn reserve_and_propose<E: Environment>(
+    client: &Client<E>,
+    specification: &Specification,
+    program: &Program,
+    deadline: Timestamp,
+) -> Result<Option<Signed<Definition>>, ClientError> {
+    let definition = Definition {
+        specification: specification.clone(),
+        created_at: client.environment.get_wall_time(),
+    };
+    definition.validate_fields(&client.roster)?;
+    let definition = Signed::new(&client.identity, client.member, definition);
+    let jobs = (&specification.id, count_jobs(program));
+    reserve_jobs(client, jobs, Some(&definition), deadline).await?;
+    (propose_definition(client, specification.clone(), deadline).await)
+        .map_err(|error| weaken_refusal("creating the job", error))
+}
+
+/// Returns once a quorum has accepted any `definition`, and lets `job` count as `job_count` active jobs.
+pub(crate) async fn reserve_jobs<E: Environment>(
+    client: &Client<E>,
+    (job, job_count): (&JobId, usize),
+    definition: Option<&Signed<Definition>>,
+    deadline: Timestamp,
+) -> Result<(), ClientError> {
+    let request_states = |job_count, definition: Option<Signed<Definition>>| async move {
+        let request = RequestBody::ReserveJobs {
+            job: job.clone(),
+            job_count,
+            definition: definition.map(Box::new),
+        };
+        let accept = |_, answer| match answer {
+            ResponseBody::Reservation(state) => Some(state),
+            _ => None,
+        };
+        let mut exchange = Exchange::start_request(client, "checking the job", request, deadline);
+        exchange.collect_quorum(accept).await
+    };
+    let mut backoff = MIN_BACKOFF;
+    loop {
+        let states = request_states(job_count, definition.cloned()).await?;
+        let is_unanimous = |expected| states.iter().all(|&(_, state)| state == expected);
+        if is_unanimous(ReservationState::Granted) {
+            return Ok(());
+        }
+        // Partial reservations of concurrent requests would block each other.
+        request_states(0, None).await?;
+        if is_unanimous(ReservationState::Full) {
+            return Err(Refusal::TooManyJobs.into());
+        }
+        let fraction = ChaCha20Rng::from_seed(client.environment.generate_seed()).random();
+        let retry_at = client.compute_deadline(backoff.mul_f64(fraction));
+        client.sleep_until(retry_at.min(deadline)).await;
+        backoff = MAX_BACKOFF.min(2 * backoff);
+    }
+}
+
+/// Turns a refusal that follows a proposal into an unknown outcome, unless every party must share it.
+pub(crate) fn weaken_refusal(activity: &'static str, error: ClientError) -> ClientError {
+    match error {
+        ClientError::Refused(
+            refusal @ (Refusal::ClockSkew
+            | Refusal::NotRestatable(_)
+            | Refusal::RestatementWindow(..)
+            | Refusal::Storage(_)
+            | Refusal::TooManyJobs),
+        ) => ClientError::Timeout {
+            activity,
+            answer_count: 0,
+            refusal: Some(refusal),
+        },
+        error => error,
+    }
+}

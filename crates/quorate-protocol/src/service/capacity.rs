@@ -1,0 +1,120 @@
+//! Keeps concurrent creations and amendments within the limit of active jobs.
+//!
+//! A client proposes only after 2t+1 of the n parties have reserved capacity for it. A party reserves at
+//! most (2t+1)/n of the free capacity, so all reservations that reach a quorum fit together. It may
+//! instead reserve all of it for one request, which then excludes every other quorum.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
+use quorate_api::request::ReservationState;
+use quorate_types::time::Timestamp;
+
+use crate::directory::{Directory, JobRegister, JobRegisters};
+use crate::runs::Runs;
+
+/// A reservation ends after this time unless its job is being decided.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(15);
+
+struct Reservation {
+    job_count: usize,
+    is_granted: bool,
+    expires_at: Timestamp,
+}
+
+/// The reservations whose jobs this party does not count as active yet, by job or series.
+#[derive(Default)]
+pub(super) struct Reservations(BTreeMap<JobId, Reservation>);
+
+impl Reservations {
+    /// Reserves capacity for `id` to count as `job_count` jobs, in place of its earlier reservation.
+    pub(super) fn reserve_jobs(
+        &mut self,
+        now: Timestamp,
+        (directory, runs): (&Directory, &Runs),
+        id: &JobId,
+        job_count: usize,
+    ) -> ReservationState {
+        self.0.remove(id);
+        let added_count = job_count.saturating_sub(count_jobs(directory, id));
+        if added_count == 0 {
+            return ReservationState::Granted;
+        }
+        let free_count = count_free_jobs(directory, runs);
+        let reserved_count = self.count_reserved_jobs(now, directory);
+        let parameters = directory.get_roster().get_parameters();
+        let share = free_count * parameters.get_quorum_size() / parameters.party_count;
+        let state = if added_count > free_count {
+            return ReservationState::Full;
+        } else if reserved_count == 0 || reserved_count + added_count <= share {
+            ReservationState::Granted
+        } else {
+            ReservationState::Contended
+        };
+        let reservation = Reservation {
+            job_count,
+            is_granted: state == ReservationState::Granted,
+            expires_at: now + RESERVATION_TIMEOUT,
+        };
+        self.0.insert(id.clone(), reservation);
+        state
+    }
+
+    /// Counts the job `id`, for which a quorum has reserved capacity. Returns false if this party has no
+    /// record of that, and no free capacity either.
+    pub(super) fn admit_job(
+        &mut self,
+        now: Timestamp,
+        (directory, runs): (&Directory, &Runs),
+        id: &JobId,
+    ) -> bool {
+        match self.0.get_mut(id).filter(|entry| now < entry.expires_at) {
+            Some(entry) => entry.is_granted = true,
+            None => {
+                return self.reserve_jobs(now, (directory, runs), id, 1)
+                    == ReservationState::Granted;
+            }
+        }
+        true
+    }
+
+    /// Drops the reservations that have ended, and returns the number of jobs that the granted ones add.
+    fn count_reserved_jobs(&mut self, now: Timestamp, directory: &Directory) -> usize {
+        let mut reserved_count = 0;
+        self.0.retain(|id, entry| {
+            let added_count = entry.job_count.saturating_sub(count_jobs(directory, id));
+            let is_proposed = || {
+                let key = id.to_register_key(JobRegister::Definition);
+                directory.get_registers().is_pending(&key)
+            };
+            let is_kept = added_count > 0 && (now < entry.expires_at || is_proposed());
+            reserved_count += added_count * usize::from(is_kept && entry.is_granted);
+            is_kept
+        });
+        reserved_count
+    }
+}
+
+/// Returns the number of jobs in memory that the job, or the last occurrence of the series, `id` has.
+fn count_opened_jobs(directory: &Directory, id: &JobId) -> usize {
+    let last = directory.iter_occurrences(id).next_back().map(|(id, _)| id);
+    let id = last.unwrap_or(id);
+    (directory.get_job(id)).map_or(0, |_| directory.iter_reports(id).count().max(1))
+}
+
+/// Like [`count_opened_jobs`], with the reports that amendments give to later occurrences.
+fn count_jobs(directory: &Directory, id: &JobId) -> usize {
+    count_opened_jobs(directory, id).max(directory.count_amended_reports(id))
+}
+
+fn count_free_jobs(directory: &Directory, runs: &Runs) -> usize {
+    let series = (directory.iter_open_jobs())
+        .filter(|(id, _)| id.get_occurrence().is_some() && id.get_report().is_none())
+        .map(|(id, _)| id.with_occurrence(None));
+    let future_count: usize = series
+        .map(|id| count_jobs(directory, &id) - count_opened_jobs(directory, &id))
+        .sum();
+    MAX_ACTIVE_JOB_COUNT.saturating_sub(runs.count_active_jobs(directory) + future_count)
+}
