@@ -7,8 +7,8 @@ The command waited until the occurrence opened, and failed with "has no content"
 
 **Cause.** Parties serve the content of earlier occurrences and of amendments. A replaced first occurrence has neither.
 
-**Fix.** They also serve the content of the definition that the series was created with, while it is on disk.
+**Fix.** An occurrence keeps the program and the list of each definition that an amendment replaces.
 
 **Test.** `the_first_definition_can_be_downloaded_after_the_first_occurrence_is_amended` in `scenarios/amendments/order.rs`.
 
-**Cost.** None.
+**Cost.** Those blobs stay on disk until the occurrence is archived or the party restarts.

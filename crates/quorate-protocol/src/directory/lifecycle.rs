@@ -372,7 +372,11 @@ impl Directory {
         if let Some(AmendmentProposal { definition, tables }) = chain.last {
             let blobs = definition.value.specification.iter_content().chain(tables);
             self.retained_blobs.add_blobs(now, content, id, blobs);
-            if self.jobs.get(id)?.instance.definition != definition {
+            let replaced = &self.jobs.get(id)?.instance;
+            if replaced.definition != definition {
+                // A client may be about to download them, and no earlier job has those of the first occurrence.
+                let blobs = replaced.get_specification().iter_content();
+                self.retained_blobs.add_blobs(now, content, id, blobs);
                 self.superseded_jobs.insert(id.clone());
                 return None;
             }
