@@ -102,8 +102,10 @@ impl PageStreams {
                 .min_by_key(|peer| self.requests.get(peer)))?;
         if is_expired {
             self.backoff.record_failure(PAGE_TIMEOUTS);
-            self.parallel_count = 0;
         }
+        // The next page ends the unanswered requests, and their peers are asked again only after they answer.
+        self.parallel_count = 0;
+        self.unread_peers = self.unread_peers - requested_peers;
         self.add_request(now, peer);
         Some(peer)
     }

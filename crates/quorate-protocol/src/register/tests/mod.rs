@@ -11,4 +11,5 @@ mod recovery;
 mod retention;
 mod retirement_model;
 mod slow_link;
+mod stopped_peer;
 mod voting;
