@@ -236,9 +236,18 @@ fn build_archived_view(
         unavailable_banks: PartySet::default(),
         opened_at: summary.opened_at,
         deadline_at: summary.deadline_at,
-        due_at: Some(summary.due_at),
+        due_at: filter_due_time(context, summary.due_at, summary.deadline_at),
         finished_at: stored_time.into_iter().chain([entry.ended_at]).min(),
     }
+}
+
+/// Returns `due_at`, unless it only stands for a deadline that has not passed.
+fn filter_due_time(
+    context: &Context,
+    due_at: Timestamp,
+    deadline_at: Timestamp,
+) -> Option<Timestamp> {
+    (due_at < deadline_at || deadline_at <= context.get_wall_time()).then_some(due_at)
 }
 
 fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) -> JobView {
@@ -273,7 +282,6 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
     let deadline_at = job.instance.get_deadline();
     let known_plan = job.get_plan().or(started_plan);
     let due_at = known_plan.map_or(deadline_at, |plan| plan.value.get_due_time());
-    let is_due = due_at < deadline_at || deadline_at <= context.get_wall_time();
     let inputs = (directory.get_input_owner(job).get_slots().iter())
         .map(|slot| slot.find_end(Certainty::Decided).record);
     JobView {
@@ -299,7 +307,7 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         unavailable_banks: resources.find_unavailable_banks(context, job),
         opened_at: job.instance.get_opening_time(),
         deadline_at,
-        due_at: is_due.then_some(due_at),
+        due_at: filter_due_time(context, due_at, deadline_at),
         finished_at: run
             .as_ref()
             .and_then(|run| run.finished_at)

@@ -61,6 +61,19 @@ async fn finished_and_cancelled_jobs_lose_their_inputs_long_before_their_deadlin
 }
 
 #[tokio::test(start_paused = true)]
+async fn archived_cancelled_job_has_no_due_time_before_its_deadline() {
+    let cluster = &Cluster::start_with(4, 1, DirectoryConfig::default()).await;
+    let job = create_monthly_job(cluster, "monthly").await;
+    cancel_job(cluster, &job).await;
+    sleep_seconds(INPUT_DELETION_SECONDS).await;
+    assert_eq!(cluster.count_archived_jobs(), [1; 4]);
+    let status = (cluster.desk)
+        .get_status(&job.get_id(), cluster.get_deadline())
+        .await;
+    assert_eq!(status.unwrap().due_at, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn archived_cancelled_job_expires_after_its_cancellation() {
     let config = DirectoryConfig {
         retention: Duration::from_secs(100),
