@@ -21,3 +21,6 @@ copies left the result would never count as committed again.
 
 **Cost.** A restored party reads all its data once, 8 results and 2 blobs at a time, before it counts toward "safe to stop". It is
 ready meanwhile. One new record key. A rollback that includes `party.state` is not detected, so it starts no check.
+
+`accept-data-loss` ends the damaged condition before a restored party has started, so it writes the marker itself
+(`the_files_of_a_disk_whose_loss_is_accepted_are_unchecked` in the node's storage tests).

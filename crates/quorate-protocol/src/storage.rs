@@ -39,7 +39,7 @@ pub struct StoredState {
 }
 
 /// The key of the empty record that exists until every file of a restored disk has been read.
-pub(crate) const UNCHECKED_FILES_KEY: [u8; 2] = [b'u', 1];
+pub const UNCHECKED_FILES_KEY: [u8; 2] = [b'u', 1];
 
 impl StoredState {
     /// Returns whether a file may be incomplete, or older than the records that describe it.

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use quorate_protocol::storage::{
-    BlobName, ReadResult, RecordKey, StoredState, WriteError, WriteId,
+    BlobName, ReadResult, RecordKey, StoredState, UNCHECKED_FILES_KEY, WriteError, WriteId,
 };
 use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
@@ -156,7 +156,10 @@ impl Storage {
         if reason == IntactReason::NewCluster && store.is_used() {
             return Err(StorageError::AlreadyUsed(directory.clone()));
         }
-        store.mark_intact().with_path(directory)
+        // The party starts as intact, so only this record makes it check the files of a backup.
+        let marker = (reason == IntactReason::AcceptedDataLoss)
+            .then(|| (UNCHECKED_FILES_KEY.into(), Some(Bytes::new())));
+        (store.mark_intact(Vec::from_iter(marker))).with_path(directory)
     }
 
     /// Atomically applies `changes` after all earlier ones; `None` deletes a record.

@@ -97,9 +97,9 @@ impl RecordStore {
         !self.is_new && (self.state.is_damaged || !self.log.get_records().is_empty())
     }
 
-    /// Durably declares the records complete.
-    pub(super) fn mark_intact(&mut self) -> io::Result<()> {
-        self.commit_changes(Vec::new(), true)
+    /// Durably applies `changes`, and declares the records complete.
+    pub(super) fn mark_intact(&mut self, changes: RecordChanges) -> io::Result<()> {
+        self.commit_changes(changes, true)
     }
 
     fn run_commands(mut self, commands: &Receiver<RecordCommand>, sink: &EventSink) {

@@ -221,6 +221,16 @@ fn a_lost_volume_is_damaged_until_the_loss_is_accepted() {
 }
 
 #[test]
+fn the_files_of_a_disk_whose_loss_is_accepted_are_unchecked() {
+    let disk = Disk::new();
+    let is_unchecked =
+        || (disk.open_storage().stored.records).contains_key(&UNCHECKED_FILES_KEY[..]);
+    assert!(!is_unchecked());
+    Storage::declare_intact(&disk.config, OWNER, IntactReason::AcceptedDataLoss).unwrap();
+    assert!(is_unchecked());
+}
+
+#[test]
 fn a_failed_write_is_not_applied() {
     let disk = Disk::new();
     disk.open_storage().write_record("vote", "a");
