@@ -47,6 +47,12 @@ const AMBIGUOUS_VALUES: &[&str] = &[
     "no group",
 ];
 
+/// A `group_id` column with more distinct names holds companies, not regions.
+const MAX_REGION_COUNT: usize = 8;
+
+/// The longest ISO code of a country.
+const MAX_COUNTRY_CODE_BYTES: usize = 3;
+
 /// The error values of spreadsheets that do not end in `!` or `?`.
 const ERROR_VALUES: &[&str] = &[
     "#n/a", "#na", "#nv", "#n/b", "#n/d", "#n/v", "#н/д", "#n/a n/a",
@@ -95,9 +101,21 @@ pub(crate) fn check_group_ids<'a>(
             && others
                 .all(|text| text.len() > 1 && !text.contains(char::is_numeric) && !is_listed(text))
     });
+    let has_regions = LazyCell::new(|| {
+        (texts.clone()).all(|text| text.len() <= MAX_COUNTRY_CODE_BYTES)
+            || HashSet::from_iter(texts.clone().map(normalize_id)).len() <= MAX_REGION_COUNT
+    });
+    // The names of companies look like categories, so a `group_id` is one only as the region `NA`.
+    let is_category = |text: &str| {
+        *has_categories && (column != "group_id" || is_any_of(&["na"], text) && *has_regions)
+    };
     // A lookup of an empty cell gives 0. Groups that are numbered from 0 also have 1.
-    let is_zero_missing =
-        LazyCell::new(|| texts.clone().any(is_listed) && !texts.clone().any(|text| text == "1"));
+    let is_zero_missing = LazyCell::new(|| {
+        let is_id = |text: &str| {
+            is_listed(text) || column == "group_id" && text.contains(char::is_alphabetic)
+        };
+        texts.clone().any(is_id) && !texts.clone().any(|text| text == "1")
+    });
     // For each integer that is written like `1001.0` anywhere, whether it is also written without that.
     let float_spellings = LazyCell::new(|| {
         let integers = texts.clone().chain(ids.clone()).filter_map(parse_integer);
@@ -116,7 +134,7 @@ pub(crate) fn check_group_ids<'a>(
             || text
                 .chars()
                 .all(|character| "-\u{2013}\u{2014}.?".contains(character))
-            || is_any_of(AMBIGUOUS_VALUES, text) && !*has_empty_cell && !*has_categories
+            || is_any_of(AMBIGUOUS_VALUES, text) && !*has_empty_cell && !is_category(text)
             || text == "0" && !*has_empty_cell && *is_zero_missing;
         if is_missing && !is_listed(text) {
             return Err((index, build_missing_value_error(column, text)));

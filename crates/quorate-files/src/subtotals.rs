@@ -2,10 +2,11 @@
 //!
 //! `Total` is also a company and a word of comments. So a row is suspect only if it has more such
 //! words than another row of its counterparty. Unless its label is unmistakable, its amount must
-//! also be the sum of such rows.
+//! also be the sum of such rows, or of adjacent rows that include one, as a group's subtotal is.
 
 use std::collections::BTreeMap;
 
+use foldhash::HashSet;
 use zeroize::Zeroizing;
 
 use crate::counterparties::normalize_id;
@@ -18,6 +19,8 @@ const ROUNDING_TOLERANCE_DIVISOR: i128 = 10_000;
 
 struct ExaminedRow {
     line: usize,
+    /// The index among all rows of the file.
+    index: usize,
     hundredths: Zeroizing<i128>,
     /// The number of words like `Total` in the ignored cells.
     word_count: usize,
@@ -27,9 +30,13 @@ struct ExaminedRow {
     has_description: bool,
 }
 
-/// The rows of each counterparty that may have a total, by normalized ID.
 #[derive(Default)]
-pub(crate) struct SubtotalCheck(BTreeMap<String, (String, Vec<ExaminedRow>)>);
+pub(crate) struct SubtotalCheck {
+    /// The rows of each counterparty that may have a total, by normalized ID.
+    rows_by_id: BTreeMap<String, (String, Vec<ExaminedRow>)>,
+    /// The amount of every row of the file, in hundredths.
+    amounts: Zeroizing<Vec<i64>>,
+}
 
 /// Returns whether an ignored cell of `row` has a word like `Total`.
 pub(crate) fn has_total_cell<const N: usize>(row: &Row<'_, N>) -> bool {
@@ -47,11 +54,12 @@ pub(crate) fn is_sum(total: i128, sum: i128, row_count: usize) -> bool {
 impl SubtotalCheck {
     /// Selects the counterparty `id`, whose rows [`Self::add_row`] then keeps.
     pub(crate) fn select_id(&mut self, id: &str) {
-        (self.0.entry(normalize_id(id).into())).or_insert_with(|| (id.to_owned(), Vec::new()));
+        (self.rows_by_id.entry(normalize_id(id).into()))
+            .or_insert_with(|| (id.to_owned(), Vec::new()));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.rows_by_id.is_empty()
     }
 
     pub(crate) fn add_row<const N: usize>(
@@ -60,12 +68,15 @@ impl SubtotalCheck {
         parse_amount: impl FnOnce() -> Result<i64, FileErrorKind>,
     ) -> Result<(), FileErrorKind> {
         let id = row.cells[0].text;
-        let Some((_, rows)) = self.0.get_mut(&*normalize_id(id)) else {
+        let hundredths = parse_amount()?;
+        self.amounts.push(hundredths);
+        let Some((_, rows)) = self.rows_by_id.get_mut(&*normalize_id(id)) else {
             return Ok(());
         };
         let mut examined_row = ExaminedRow {
             line: row.line,
-            hundredths: Zeroizing::new(parse_amount()?.into()),
+            index: self.amounts.len() - 1,
+            hundredths: Zeroizing::new(hundredths.into()),
             word_count: 0,
             label_count: 0,
             has_description: false,
@@ -82,10 +93,40 @@ impl SubtotalCheck {
 
     /// Refuses the first subtotal.
     pub(crate) fn check_subtotals(&self) -> Result<(), LineError> {
-        let subtotals = (self.0.values()).filter_map(|(id, rows)| Some((find_subtotal(rows)?, id)));
+        let suspects = (self.rows_by_id.values()).flat_map(|(_, rows)| iter_suspects(rows));
+        let suspect_indices = HashSet::from_iter(suspects.map(|row| row.index));
+        let subtotals = (self.rows_by_id.values()).filter_map(|(id, rows)| {
+            let line =
+                find_subtotal(rows).or_else(|| self.find_group_subtotal(rows, &suspect_indices));
+            Some((line?, id))
+        });
         subtotals.min().map_or(Ok(()), |(line, id)| {
             Err(FileErrorKind::LabelledTotal(id.clone()).attach_line(line))
         })
+    }
+
+    /// Returns the line of one of a counterparty's `rows` that totals the adjacent rows of the file,
+    /// among them another of `rows`. A sum ends at any of `suspect_indices`, which keeps the time linear.
+    fn find_group_subtotal(
+        &self,
+        rows: &[ExaminedRow],
+        suspect_indices: &HashSet<usize>,
+    ) -> Option<usize> {
+        let is_sum_of = |total: &ExaminedRow, indices: &mut dyn Iterator<Item = usize>| {
+            let (mut sum, mut has_own_row) = (0, false);
+            let indices = indices.take_while(|index| !suspect_indices.contains(index));
+            indices.zip(1..).any(|(index, row_count)| {
+                sum += i128::from(self.amounts[index]);
+                has_own_row |= rows.binary_search_by_key(&index, |row| row.index).is_ok();
+                // A relative tolerance would match some prefix of a long file by chance.
+                has_own_row && sum != 0 && (*total.hundredths - sum).abs() <= row_count / 2
+            })
+        };
+        let subtotal = iter_suspects(rows).find(|row| {
+            is_sum_of(row, &mut (0..row.index).rev())
+                || is_sum_of(row, &mut (row.index + 1..self.amounts.len()))
+        });
+        subtotal.map(|row| row.line)
     }
 
     /// Returns the line and the ID of a row like `Total,300` that is the sum of all other rows.
@@ -94,9 +135,18 @@ impl SubtotalCheck {
         let is_footer = |row: &&ExaminedRow| {
             !row.has_description && is_sum(*row.hundredths, total - *row.hundredths, row_count - 1)
         };
-        (self.0.values().filter(|(id, _)| has_total_word(id)))
-            .find_map(|(id, rows)| Some((rows.iter().find(is_footer)?.line, id.clone())))
+        (self
+            .rows_by_id
+            .values()
+            .filter(|(id, _)| has_total_word(id)))
+        .find_map(|(id, rows)| Some((rows.iter().find(is_footer)?.line, id.clone())))
     }
+}
+
+/// Returns those of a counterparty's `rows` that have more words like `Total` than another.
+fn iter_suspects(rows: &[ExaminedRow]) -> impl Iterator<Item = &ExaminedRow> {
+    let min_word_count = rows.iter().map(|row| row.word_count).min();
+    (rows.iter()).filter(move |row| Some(row.word_count) > min_word_count)
 }
 
 /// Returns the line of a row that totals others of `rows`, which are those of one counterparty.

@@ -12,17 +12,14 @@ const TOTAL_LABELS: &[&str] = &[
     "sum",
     "summe",
     "gesamt",
+    "gesamtbetrag",
+    "insgesamt",
     "ergebnis",
     "totale",
     "totaal",
     "totales",
     "totaux",
     "totalt",
-    "somme",
-    "somma",
-    "suma",
-    "summa",
-    "soma",
     "razem",
     "celkem",
     "toplam",
@@ -38,6 +35,9 @@ const TOTAL_LABELS: &[&str] = &[
     "총계",
     "합계",
 ];
+
+/// Words for a total that are also the whole name of a person or a place, so they are no label.
+const AMBIGUOUS_TOTAL_WORDS: &[&str] = &["somme", "somma", "suma", "summa", "soma"];
 
 /// The labels that keep their meaning at the start or the end of a longer text.
 const SUBTOTAL_LABELS: &[&str] = &[
@@ -115,9 +115,14 @@ pub(crate) fn count_total_words(text: &str) -> usize {
     }
     let (mut words, mut word_count) = (iter_words(text).peekable(), 0);
     while let Some(word) = words.next() {
-        // A total return swap is a product.
+        // A total return swap and a lump sum are products.
+        if is_any_of(&["lump"], word) {
+            words.next_if(|next| is_any_of(&["sum"], next));
+        }
         word_count += usize::from(
-            (is_any_of(TOTAL_LABELS, word) || is_any_of(SUBTOTAL_LABELS, word))
+            [TOTAL_LABELS, SUBTOTAL_LABELS, AMBIGUOUS_TOTAL_WORDS]
+                .iter()
+                .any(|labels| is_any_of(labels, word))
                 && !words
                     .peek()
                     .is_some_and(|next| is_any_of(&["return"], next)),

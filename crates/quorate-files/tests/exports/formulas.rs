@@ -178,3 +178,23 @@ fn an_outdated_value_of_any_function_is_refused() {
         OUTDATED_REFUSAL,
     )]);
 }
+
+#[test]
+fn an_error_within_a_formula_contradicts_no_saved_value() {
+    let cases = [
+        ("=IFERROR(C2*D2,C2)->5|5|=X()->empty", "[A 5.00]"),
+        ("=IFERROR(C2*D2,C2)->5|5| ", "[A 5.00]"),
+        ("=IFERROR(MIN(C2/D2,1),7)->7|5|0", "[A 7.00]"),
+        ("=IFERROR(MAX(C2/D2,1),7)->7|0|0", "[A 7.00]"),
+        ("=IFERROR(1/(C2/D2),7)->7|5|0", "[A 7.00]"),
+        ("=SUM(C2:D2)->7|5|=X()->empty", OUTDATED_REFUSAL),
+        ("=SUMIF(D2:D2,A2,C2:C2)->7|5|=X()->empty", OUTDATED_REFUSAL),
+    ];
+    assert_cases(&cases, |cells| {
+        let bytes = build_workbook(&[&format!("counterparty_id|exposure|a|b\nA|{cells}")]);
+        let bytes = edit_parts(&bytes, |text| {
+            (text.replace("<v>empty</v>", "<v></v>")).replace(r#" fullCalcOnLoad="1""#, "")
+        });
+        read_amounts(bytes, json!({}))
+    });
+}

@@ -137,3 +137,22 @@ fn rows_in_memory_are_trimmed_like_those_of_a_file() {
         ["G", "C"]
     );
 }
+
+#[test]
+fn a_missing_value_forms_no_group_beside_unlisted_groups() {
+    let refusal = "line 2: group_id";
+    let names = String::from_iter(('B'..='M').map(|letter| format!("\n{letter},Holding {letter}")));
+    let countries = String::from_iter(('B'..='M').map(|letter| format!("\n{letter},A{letter}")));
+    let cases = [
+        ("A,0\nB,G1\nC,G2", refusal),
+        ("A,None\nB,Acme Holding", refusal),
+        ("A,no group\nB,Acme Holding", refusal),
+        (&format!("A,NA{names}"), refusal),
+        (&format!("A,NA{countries}"), "[NA, AB, "),
+        ("A,NA\nB,Asia Pacific", "[NA, Asia Pacific]"),
+        ("A,0\nB,10\nC,20", "[0, 10, 20]"),
+    ];
+    assert_cases(&cases, |rows| {
+        read_groups(format!("counterparty_id,group_id\n{rows}\n"))
+    });
+}

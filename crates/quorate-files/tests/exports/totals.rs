@@ -193,3 +193,41 @@ fn a_sum_over_another_table_is_an_amount() {
         read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
     });
 }
+
+#[test]
+fn the_subtotal_of_a_group_is_refused_under_the_id_of_a_member() {
+    assert_csv_cases(&[
+        (
+            "name,exposure\nC,Cargo,7\nA,Acme,100\nB,Bolt,200\nA,Acme Group Total,300\n",
+            "line 5: the row is labelled as a total",
+        ),
+        (
+            "name,exposure\nA,Total of the group,300\nB,Total SA,200\nA,Acme,100\nC,Cargo,7\n",
+            "line 2: the row is labelled as a total",
+        ),
+        (
+            "name,exposure\nA,Acme,7\nB,Bolt,100\nC,Cargo,200\nA,guaranteed by Total SA,300\n",
+            "[A 307.00, B 100.00, C 200.00]",
+        ),
+        (
+            "name,exposure\nA,Total SA,100\nB,Bolt,200\nA,Total SA,300\n",
+            "[A 400.00, B 200.00]",
+        ),
+    ]);
+}
+
+#[test]
+fn a_label_that_is_also_a_name_must_have_the_sum() {
+    assert_csv_cases(&[
+        ("region,exposure\nA,Oise,100\nA,Somme,350\n", "[A 450.00]"),
+        ("type,exposure\nA,x,1\nA,y,2\nA,Somme,3\n", SUBTOTAL_REFUSAL),
+        (
+            "type,exposure\nA,x,1\nA,y,2\nA,Gesamtbetrag,3\n",
+            SUBTOTAL_REFUSAL,
+        ),
+        (
+            "type,exposure\nA,loan,10\nA,Lump-sum loan,10\n",
+            "[A 20.00]",
+        ),
+    ]);
+}

@@ -77,3 +77,16 @@ fn a_shifted_row_is_refused_and_a_note_beside_the_table_is_not() {
     ];
     assert_cases(&cases, |text| read_groups(build_workbook(&[text])));
 }
+
+#[test]
+fn a_column_of_numbers_and_text_may_follow_the_amount() {
+    let refusal = "may be one number";
+    assert_sheet_cases(&[
+        (
+            "exposure|rating\nA|1000|3\nB|2.55|NR\nC|7.12|5",
+            "[A 1000.00, B 2.55, C 7.12]",
+        ),
+        ("exposure|type\nA|730|500.25\nB|2.55|loan", refusal),
+        ("exposure|comment\nA|730|500.25\nB|2.55|2027", refusal),
+    ]);
+}

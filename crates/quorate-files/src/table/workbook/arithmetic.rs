@@ -49,7 +49,9 @@ impl Parser<'_, '_> {
             if self.take_token("*") {
                 value *= self.evaluate_factor(depth)?;
             } else if self.take_token("/") {
-                value /= self.evaluate_factor(depth)?;
+                // NaN stands for the error of a division by zero.
+                let divisor = self.evaluate_factor(depth)?;
+                value /= if divisor == 0.0 { f64::NAN } else { divisor };
             } else {
                 return Some(value);
             }

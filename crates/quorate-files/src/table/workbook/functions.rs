@@ -16,6 +16,8 @@ pub(super) enum CellValue {
     Number(f64),
     /// Text that is no number. It has a hash if it matches only itself, ignoring letter case.
     Label(Option<u64>),
+    /// Text without visible characters. Unlike an empty cell, it is not 0 in arithmetic.
+    EmptyText,
     /// An error, a missing value, or text that a spreadsheet may read as a number.
     Unknown,
 }
@@ -39,6 +41,7 @@ impl CellValue {
         match (self, key) {
             (Self::Number(_) | Self::Label(_), Self::Number(_))
             | (Self::Label(Some(_)), Self::Label(Some(_))) => Some(self == key),
+            (Self::EmptyText, Self::Number(_) | Self::Label(Some(_))) => Some(false),
             _ => None,
         }
     }
@@ -162,13 +165,13 @@ fn read_numbers(arguments: &[Argument], read_range: RangeReader<'_>) -> Option<V
     let mut numbers = Vec::new();
     for argument in arguments {
         let Argument::Range(range) = argument else {
-            numbers.push(argument.read_number(read_range)?);
+            numbers.push((argument.read_number(read_range)).filter(|number| number.is_finite())?);
             continue;
         };
         for (_, value) in read_range(range)? {
             match value {
                 CellValue::Number(number) => numbers.push(number),
-                CellValue::Label(_) => {}
+                CellValue::Label(_) | CellValue::EmptyText => {}
                 CellValue::Unknown => return None,
             }
         }

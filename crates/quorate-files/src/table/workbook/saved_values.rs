@@ -111,6 +111,7 @@ impl SavedCells<'_, '_> {
                 .read_part(&self.workbook.sheets[index].path)
                 .ok()?;
             let mut reader = SheetReader::new(&text, self.workbook).ok()?;
+            reader.keeps_empty_text = true;
             let (mut row, mut cells) = (Vec::new(), BTreeMap::new());
             while let Some(line) = reader.read_row(&mut row).ok()? {
                 cells.extend(row.drain(..).map(|cell| {

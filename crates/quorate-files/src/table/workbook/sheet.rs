@@ -74,6 +74,7 @@ impl<'a> SheetCell<'a> {
                 .parse()
                 .map_or(CellValue::Unknown, CellValue::Number),
             ValueType::Error => CellValue::Unknown,
+            ValueType::Text if self.text.is_empty() => CellValue::EmptyText,
             ValueType::Text => match CellValue::from_text(&self.text) {
                 CellValue::Label(_) if self.is_trimmed => CellValue::Label(None),
                 value => value,
@@ -167,6 +168,8 @@ pub(super) struct SheetReader<'a> {
     reader: XmlReader<'a>,
     workbook: &'a Workbook,
     has_more_rows: bool,
+    /// Whether a cell with empty text counts as content, as it does for a formula that reads it.
+    pub(super) keeps_empty_text: bool,
     line: usize,
     /// Each formula that several cells share, by its index.
     shared_formulas: HashMap<u32, Formula>,
@@ -180,6 +183,7 @@ impl<'a> SheetReader<'a> {
             reader,
             workbook,
             has_more_rows,
+            keeps_empty_text: false,
             line: 0,
             shared_formulas: HashMap::default(),
         })
@@ -215,7 +219,10 @@ impl<'a> SheetReader<'a> {
                 (next_index, self.line) = (index + 1, line);
                 check_limit("the number of columns", next_index, MAX_COLUMN_COUNT)?;
                 let cell = self.read_cell(&element, index)?;
-                if !cell.text.is_empty() || cell.origin == Origin::UncalculatedFormula {
+                if !cell.text.is_empty()
+                    || cell.origin == Origin::UncalculatedFormula
+                    || self.keeps_empty_text && matches!(cell.value_type, ValueType::Text)
+                {
                     cells.push(cell);
                 }
             }

@@ -15,8 +15,12 @@ pub(super) struct SurplusCheck {
     number_index: Option<usize>,
     /// Whether split text can move text into a column of IDs, and no number would show it.
     can_shift_ids: bool,
-    /// Whether the column after `number_index` has text, or no heading.
+    /// Whether the column after `number_index` is named like `comment`, or has no heading.
     is_next_column_text: bool,
+    /// Whether that column has text.
+    has_next_text: bool,
+    /// Whether that column has a number that no split explains, as ratings have beside `NR`.
+    has_next_number: bool,
     /// The refusal of the first row whose number and next cell are like 12 and 500.
     possible_split: Option<LineError>,
     /// The first rows with several constants after the last heading.
@@ -49,6 +53,8 @@ impl SurplusCheck {
             is_next_column_text: number_index.is_some_and(|index| {
                 !has_heading(index + 1) || has_text_heading(header, index + 1)
             }),
+            has_next_text: false,
+            has_next_number: false,
             possible_split: None,
             outside_rows: Vec::new(),
         }
@@ -68,10 +74,12 @@ impl SurplusCheck {
         };
         let number = self.number_index.and_then(find_constant);
         let next_cell = self.number_index.and_then(|index| find_constant(index + 1));
-        self.is_next_column_text |= next_cell.is_some_and(|cell| is_text(&cell.text));
+        self.has_next_text |= next_cell.is_some_and(|cell| is_text(&cell.text));
         let split_number = number
             .zip(next_cell)
             .and_then(|(left, right)| join_numbers(left, right));
+        self.has_next_number |=
+            split_number.is_none() && next_cell.is_some_and(SheetCell::is_number);
         if let Some(cell) = find_constant(self.named_count)
             && (self.can_shift_ids
                 || split_number.is_some()
@@ -100,8 +108,9 @@ impl SurplusCheck {
 
     /// Refuses a row that the whole sheet shows to be ambiguous. Returns the rows beside the table.
     pub(super) fn finish_rows(self) -> Result<Vec<OutsideRow>, LineError> {
+        let expects_text = self.is_next_column_text || self.has_next_text && !self.has_next_number;
         match self.possible_split {
-            Some(error) if self.is_next_column_text => Err(error),
+            Some(error) if expects_text => Err(error),
             _ => Ok(self.outside_rows),
         }
     }
