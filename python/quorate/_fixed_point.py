@@ -25,7 +25,9 @@ def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray
     """Returns `values * 10**decimal_places`. It never rounds, and its errors quote no value."""
     array = _convert_array(name, values)
     factor = 10**decimal_places
-    if array.dtype.kind in "biu":
+    if array.dtype.kind == "b":
+        array = array.astype(np.int64)
+    if array.dtype.kind in "iu":
         limit = _INTEGER_LIMIT // factor
         _require_all(name, (array < limit) & (array > -limit), "is out of range")
         return np.asarray(array.astype(np.int64) * factor)
@@ -105,7 +107,7 @@ def _count_decimal_places(array: npt.NDArray[Any]) -> int:
 
 
 def _scale_element(name: str, index: int, element: object, decimal_places: int) -> int:
-    is_number = isinstance(element, float | np.floating | np.integer)
+    is_number = isinstance(element, float | np.floating | np.integer | np.bool_)
     if is_number and not isinstance(element, np.timedelta64):
         return int(scale_values(name, np.asarray(element), decimal_places))
     cause = "is not a finite number"

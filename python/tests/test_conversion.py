@@ -192,3 +192,8 @@ def test_a_large_table_is_converted_without_a_copy_that_holds_the_gil():
     table = convert_exposures(frame, False)
     assert len(table) == 2
     assert sys.getallocatedblocks() - block_count < row_count / 10
+
+
+@pytest.mark.parametrize("values", [[True, False], np.array([True, False]), [np.True_, Decimal(0)]])
+def test_booleans_are_integers_of_a_program(values):
+    assert evaluate_expression(lambda x: x, values, 2) == [1, 0]
