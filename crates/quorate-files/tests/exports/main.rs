@@ -8,6 +8,7 @@ mod amounts;
 mod formulas;
 mod ids;
 mod lines;
+mod open_misreads;
 mod qualifiers;
 mod totals;
 mod workbook_cells;
