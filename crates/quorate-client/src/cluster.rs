@@ -1,5 +1,7 @@
 //! The health of the cluster as one client sees it.
 
+mod safety_check;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 use serde::Serialize;
 
+pub use self::safety_check::SafetyCheck;
 use crate::client::{Client, get_bank_names, get_member_name};
 use crate::environment::Environment;
 use crate::error::ClientError;
@@ -67,11 +70,11 @@ pub struct PartyHealth {
     pub recovering_job_count: Option<usize>,
 }
 
-/// A party counts toward "safe to stop" if it holds everything that was decided before `waiting_since`,
-/// or without that time before this call.
+/// A party counts toward "safe to stop" if it holds everything that `check` covers, or without one
+/// everything that was decided before this call.
 pub(crate) async fn get_cluster_status<E: Environment>(
     client: &Client<E>,
-    waiting_since: Option<Timestamp>,
+    check: Option<&mut SafetyCheck>,
     deadline: Timestamp,
 ) -> Result<ClusterStatus, ClientError> {
     let started_at = client.environment.get_time();
@@ -85,7 +88,10 @@ pub(crate) async fn get_cluster_status<E: Environment>(
     let mut exchange = Exchange::start_request(
         client,
         "reading the cluster's status",
-        waiting_since.map_or(RequestBody::GetPartyStatus, |_| RequestBody::ExpediteRepair),
+        match check {
+            Some(_) => RequestBody::ExpediteRepair,
+            None => RequestBody::GetPartyStatus,
+        },
         deadline,
     );
     let answers = exchange
@@ -107,10 +113,14 @@ pub(crate) async fn get_cluster_status<E: Environment>(
             || (is_paused && status.is_ready && available_parties.contains(*party))
     });
     let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
-    let complete = ready.filter(|(_, (status, _))| {
-        (status.complete_age)
-            .is_some_and(|age| age <= started_at - waiting_since.unwrap_or(started_at))
+    let max_age = check.map_or(Duration::ZERO, |check| {
+        let dated = (ready.clone()).filter(|(_, (status, _))| status.complete_age.is_some());
+        let dated_parties = dated.map(|(party, _)| *party).collect();
+        let now = client.environment.get_time();
+        started_at - check.record_poll(now, parties, ready_parties, dated_parties)
     });
+    let complete =
+        ready.filter(|(_, (status, _))| status.complete_age.is_some_and(|age| age <= max_age));
     let complete_links: BTreeMap<PartyId, PartySet> = complete
         .map(|(party, (status, _))| (*party, status.links.direct_peers))
         .collect();

@@ -13,7 +13,7 @@ use quorate_types::time::Timestamp;
 use crate::amendment::{AmendmentOptions, ListSource};
 use crate::client::Client;
 use crate::client::reservation::{reserve_and_propose, weaken_refusal};
-use crate::cluster::ClusterStatus;
+use crate::cluster::{ClusterStatus, SafetyCheck};
 use crate::creation::{JobParameters, await_completion, find_repeated_program, store_content};
 use crate::environment::Environment;
 use crate::error::ClientError;
@@ -194,15 +194,14 @@ impl<E: Environment> Client<E> {
         cluster::get_cluster_status(self, None, deadline).await
     }
 
-    /// Like [`Self::get_cluster_status`], for a check that has been repeated since `started_at`. It is safe
-    /// to stop a party once the others hold everything that was decided before that time. A later input
-    /// has 2t+1 holders of its own, like one that is saved after the check. The parties expedite their repair.
+    /// Like [`Self::get_cluster_status`], for a `check` that is repeated until it passes. It is safe to stop
+    /// a party once the others hold everything that `check` covers. The parties expedite their repair.
     pub async fn recheck_cluster_status(
         &self,
-        started_at: Timestamp,
+        check: &mut SafetyCheck,
         deadline: Timestamp,
     ) -> Result<ClusterStatus, ClientError> {
-        cluster::get_cluster_status(self, Some(started_at), deadline).await
+        cluster::get_cluster_status(self, Some(check), deadline).await
     }
 
     /// Waits until 2t+1 parties are ready, so that the cluster accepts and runs jobs.

@@ -237,7 +237,7 @@ impl Job {
 
     /// Returns whether the program is decoded, or is known never to run. Only it tells whether the job
     /// has reports, and so which tables and results belong to the job.
-    pub(super) fn is_program_known(&self) -> bool {
+    pub(crate) fn is_program_known(&self) -> bool {
         self.program.is_some()
             || self.program_state.was_deferred
             || matches!(self.failure, Some(JobFailure::Execution(_)))

@@ -56,7 +56,7 @@ impl RegisterLag {
         let is_due =
             (self.samples.back()).is_none_or(|last| now - last.taken_at >= SAMPLE_INTERVAL);
         // Only its program names the reports and the tables of a set.
-        let is_known = |job: &Job| job.get_program().is_some() || job.get_failure().is_some();
+        let is_known = |job: &Job| job.is_program_known() || job.get_failure().is_some();
         if is_due
             && let Some(caught_up_at) = directory.get_registers().get_caught_up_time()
             && directory.is_synced()

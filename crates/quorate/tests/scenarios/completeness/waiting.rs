@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use quorate_client::{Job, JobParameters};
+use quorate_circuit::Program;
+use quorate_circuit::custom::{
+    Array, BinaryOperator, Definition, Input, Notation, Operation, Output,
+};
+use quorate_client::{Job, JobParameters, SafetyCheck};
+use quorate_math::SharingParameters;
 use quorate_protocol::content::{self, Urgency};
 use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_protocol::storage::BlobName;
@@ -36,9 +41,55 @@ fn is_blocked(sender: usize, receiver: usize, message: &Message) -> bool {
     }
 }
 
+/// Creates an open job whose decoded program exceeds what the parties keep before its first input.
+async fn create_job_with_deferred_program(cluster: &Cluster) {
+    const ADDITION_COUNT: usize = 1000;
+    cluster.stop_parties(0..4);
+    for node in &mut cluster.lock_world().nodes[..4] {
+        node.config.engine.memory_budget_bytes = 1 << 20;
+    }
+    cluster.start_parties(0..4);
+    let banks = cluster.desk.get_bank_names();
+    let input = Operation::Input(Input::new("x", [1], 0..=9).with_bank(&banks[0]));
+    let additions = (0..ADDITION_COUNT).map(|index| Operation::Binary {
+        operator: BinaryOperator::Add,
+        left: Array(index),
+        right: Array(0),
+    });
+    let definition = Definition {
+        banks,
+        operations: std::iter::once(input).chain(additions).collect(),
+        outputs: vec![Output {
+            name: "y".to_owned(),
+            array: Array(ADDITION_COUNT),
+            recipients: vec!["risk-desk".to_owned()],
+            notation: Notation::INTEGER,
+        }],
+    };
+    let program = Program::Custom(definition.try_into().unwrap());
+    let mut parameters = JobParameters::new("deferred".parse().unwrap(), program);
+    parameters.deadline = Duration::from_secs(3600);
+    cluster.create_job(&parameters).await.unwrap();
+    sleep_seconds(1).await;
+    let world = cluster.lock_world();
+    let party = world.nodes[3].party.as_ref().unwrap();
+    assert_eq!(party.get_statistics().program_bytes, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_waiting_check_passes_under_steady_submissions_once_the_earlier_inputs_are_repaired() {
+    run_waiting_check(&start_archiving_cluster(false, 60).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_check_passes_while_the_program_of_an_open_job_is_deferred() {
     let cluster = &start_archiving_cluster(false, 60).await;
+    create_job_with_deferred_program(cluster).await;
+    run_waiting_check(cluster).await;
+}
+
+/// Asserts that a waiting check passes, although party 3 always lacks the newest input.
+async fn run_waiting_check(cluster: &Cluster) {
     let mut jobs = Vec::new();
     for index in 0..30 {
         jobs.push(create_open_job(cluster, &format!("job-{index}")).await);
@@ -46,12 +97,12 @@ async fn a_waiting_check_passes_under_steady_submissions_once_the_earlier_inputs
     wait_until_complete(cluster).await;
     let run_check = async {
         submit_without_last_party(cluster, &jobs[0]).await;
-        let started_at = cluster.desk.compute_deadline(Duration::ZERO);
+        let mut check = SafetyCheck::new(cluster.desk.compute_deadline(Duration::ZERO));
         let initial_count = cluster.count_blobs()[0];
         for job in &jobs[1..] {
             submit_without_last_party(cluster, job).await;
             sleep_seconds(1).await;
-            let status = (cluster.desk).recheck_cluster_status(started_at, cluster.get_deadline());
+            let status = (cluster.desk).recheck_cluster_status(&mut check, cluster.get_deadline());
             let parties = status.await.unwrap().parties;
             assert!(parties[3].missing_blob_count > Some(0));
             if parties[0].is_safe_to_stop {
@@ -61,6 +112,44 @@ async fn a_waiting_check_passes_under_steady_submissions_once_the_earlier_inputs
         panic!("the check has not passed");
     };
     cluster.run_with_drops(is_blocked, run_check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_check_covers_the_inputs_that_were_saved_before_another_party_stopped() {
+    let parameters = SharingParameters::new(7, 2).unwrap();
+    let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+    let job = create_open_job(cluster, "daily").await;
+    sleep_seconds(10).await;
+    let mut check = SafetyCheck::new(cluster.desk.compute_deadline(Duration::ZERO));
+    let mut is_safe_to_stop = async || {
+        let status = (cluster.desk).recheck_cluster_status(&mut check, cluster.get_deadline());
+        status.await.unwrap().parties[1].is_safe_to_stop
+    };
+    sleep_seconds(10).await;
+    let is_repair = |sender, receiver, message: &Message| match message {
+        Message::Directory(DirectoryMessage::Transfer(_)) => receiver >= 5,
+        Message::Directory(DirectoryMessage::Content(content::Message::Fetch(..))) => sender >= 5,
+        _ => false,
+    };
+    let stop_holder = async {
+        let set_isolation = |is_isolated| {
+            (cluster.lock_world().nodes[5..7].iter_mut())
+                .for_each(|node| node.ignores_clients = is_isolated);
+        };
+        set_isolation(true);
+        cluster.submit_input(&job, 0, 1).await.unwrap();
+        set_isolation(false);
+        sleep_seconds(1).await;
+        assert!(is_safe_to_stop().await);
+        cluster.stop_parties([0]);
+        for _ in 0..5 {
+            assert!(!is_safe_to_stop().await, "parties 5 and 6 lack the input");
+            sleep_seconds(2).await;
+        }
+    };
+    cluster.run_with_drops(is_repair, stop_holder).await;
+    sleep_seconds(30).await;
+    assert!(is_safe_to_stop().await);
 }
 
 #[tokio::test(start_paused = true)]
