@@ -183,6 +183,14 @@ impl Directory {
         let open_jobs = self.open_jobs.iter().map(|id| (id, &self.jobs[id]));
         self.chain_ends
             .propose_due_ends(now, &mut self.registers, open_jobs);
+        // A lagging series can end with an occurrence whose chain is open, and that job needs its definition.
+        let is_cancelled_early = |(_, job): &(&JobId, &Job)| {
+            job.is_amendable && (job.get_decided_closing()).is_some_and(Closing::is_end_of_series)
+        };
+        let cancelled_jobs = self.iter_open_jobs().filter(is_cancelled_early);
+        for id in Vec::from_iter(cancelled_jobs.map(|(id, _)| id.clone())) {
+            self.request_final_definition(&id);
+        }
         let is_late = |job: &mut Job| match job.get_defaults() {
             Some(defaults) => defaults.has_refusal,
             None => now >= job.instance.get_deadline() && !job.is_amendable,
