@@ -166,8 +166,15 @@ async fn read_page<E: Environment>(
 ) -> Result<Vec<JobStatus>, ClientError> {
     let request = RequestBody::ListJobs(filter.clone());
     let mut exchange = Exchange::start_request(client, activity, request, deadline);
+    let mut last_answer_count = 0;
     loop {
-        let views = JobViews::collect_answers(client, &mut exchange).await?;
+        let mut outcome = JobViews::collect_answers(client, &mut exchange).await;
+        // The exchange counts only the answers to the latest repetition.
+        if let Err(ClientError::Timeout { answer_count, .. }) = &mut outcome {
+            *answer_count = last_answer_count;
+        }
+        let views = outcome?;
+        last_answer_count = views.count_answers();
         // A party that lags still has jobs as collecting which the others omit.
         let is_listed = |id: &&JobId| {
             filter.state != StateFilter::Collecting

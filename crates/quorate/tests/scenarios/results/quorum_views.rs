@@ -163,6 +163,16 @@ async fn a_read_that_cannot_say_that_it_lacks_a_quorum_times_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_timeout_of_a_page_counts_the_parties_that_answered() {
+    let cluster = Cluster::start_default().await;
+    create_series(&cluster, None).await;
+    sleep_seconds(1).await;
+    cluster.stop_parties(2..4);
+    let message = cluster.find_last_finished().await.unwrap_err().to_string();
+    assert!(message.ends_with(": 2 parties answered"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_committed_layer_does_not_fall_after_a_total_restart() {
     for is_dealt in [false, true] {
         let parameters = choose_parameters(is_dealt);

@@ -195,3 +195,15 @@ async fn a_fast_clock_of_the_creator_closes_no_window() {
     cluster.submit_input(&job, 0, 9).await.unwrap();
     assert_eq!(cluster.wait_for_total(&job).await, 12);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_with_a_fast_clock_reads_a_future_occurrence() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, PERIOD).await;
+    let (client, id) = (
+        build_client(cluster, 0, 3600),
+        series.get_id().with_occurrence(Some(10)),
+    );
+    let job = client.get_job(&id, client.compute_deadline(PERIOD)).await;
+    assert_eq!(job.unwrap().get_id(), id);
+}
