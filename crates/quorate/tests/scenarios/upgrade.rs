@@ -363,6 +363,14 @@ mod from_0_2_0_prss {
     use super::*;
 
     define_0_2_0_tests!("0.2.0-prss");
+
+    /// The saved input has the floor of each group's sum, and the same file now gives other values.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "already submitted other amounts")]
+    async fn a_saved_input_with_floored_groups_can_be_repeated() {
+        let upgraded = UpgradedCluster::start_from_archive("0.2.0-prss").await;
+        upgraded.submit_inputs("grouped", [0]).await;
+    }
 }
 
 mod from_0_2_0_dealt {
