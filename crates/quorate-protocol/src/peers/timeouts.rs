@@ -175,6 +175,8 @@ pub(crate) const PAGE_TIMEOUTS: RangeInclusive<Duration> =
 pub(crate) const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Replaces [`RENEWAL_TIMEOUT`] while the answer of a responsive peer is missing.
 pub(crate) const RENEWAL_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// At most this much of the time between two contacts with a quorum counts toward a renewal.
+pub(crate) const MAX_COUNTED_CONTACT_GAP: Duration = Duration::from_millis(500);
 /// Until a step of the key setup is repeated.
 pub(crate) const KEY_SETUP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A quorum of responsive peers decides within this time, also under load.

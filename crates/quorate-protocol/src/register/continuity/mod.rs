@@ -6,6 +6,7 @@
 //! party recovers them from n-2t peers, or else replaces the value. `docs/continuity.md` has the
 //! argument.
 
+mod quorum_timer;
 mod state;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +19,7 @@ use quorate_types::time::Timestamp;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use self::quorum_timer::QuorumTimer;
 pub use self::state::ContinuityValue;
 pub(super) use self::state::{ContinuityState, Endorsement, Endorsements, JobKey, Origin};
 use super::RegisterEvent;
@@ -98,8 +100,8 @@ pub(super) struct Continuity {
     reported_value: Option<ContinuityValue>,
     /// Repeats the requests of a recovery, or compares the held value with one peer's.
     retry: RetryTimer,
-    /// Since when only a renewal has been able to help.
-    blocked_since: Option<Timestamp>,
+    /// Runs while only a renewal can help.
+    renewal_timer: QuorumTimer,
     last_endorsed_at: Timestamp,
     messages: VecDeque<(PartySet, Message)>,
     events: VecDeque<RegisterEvent>,
@@ -116,7 +118,7 @@ impl Continuity {
             unsent_endorsements: Endorsements::new(),
             reported_value: None,
             retry: RetryTimer::new(context.now),
-            blocked_since: None,
+            renewal_timer: QuorumTimer::default(),
             last_endorsed_at: context.now,
             messages: VecDeque::new(),
             events: VecDeque::new(),
@@ -281,7 +283,7 @@ impl Continuity {
     /// Starts the work that follows a change of the known or the held value.
     fn handle_state_change(&mut self, context: &Context) {
         self.retry = RetryTimer::new(context.now);
-        self.blocked_since = None;
+        self.renewal_timer = QuorumTimer::default();
         self.unsent_endorsements.clear();
         let value = self.get_value();
         if std::mem::replace(&mut self.reported_value, value) != value {
@@ -358,23 +360,24 @@ impl Continuity {
             true => IDLE_ENDORSEMENT_COUNT,
             false => MAX_ENDORSEMENT_COUNT,
         };
-        let timeout = match self.state.get_recovery_progress() {
+        let is_conflicting =
+            |pending: &PendingBinding| pending.is_decided && pending.is_conflicting;
+        let peers = context.responsive_peers;
+        let (peers, timeout) = match self.state.get_recovery_progress() {
             // Fewer than n-2t parties remain that could hold the value.
-            Some((responders, holders)) if is_quorum(responders - holders) => Some(Duration::ZERO),
-            Some((responders, _)) if !is_quorum(responders & context.responsive_peers) => None,
-            Some((responders, _)) if (context.responsive_peers - responders).is_empty() => {
-                Some(RENEWAL_TIMEOUT)
+            Some((responders, holders)) if is_quorum(responders - holders) => return true,
+            Some((responders, _)) if (peers - responders).is_empty() => (peers, RENEWAL_TIMEOUT),
+            Some((responders, _)) => (peers & responders, RENEWAL_ANSWER_TIMEOUT),
+            None if endorsement_count >= max_count => (peers, Duration::ZERO),
+            None if self.pending_bindings.values().any(is_conflicting) => (peers, RENEWAL_TIMEOUT),
+            None => {
+                self.renewal_timer = QuorumTimer::default();
+                return false;
             }
-            Some(_) => Some(RENEWAL_ANSWER_TIMEOUT),
-            None if !is_quorum(context.responsive_peers) => None,
-            None if endorsement_count >= max_count => Some(Duration::ZERO),
-            None => (self.pending_bindings.values())
-                .any(|pending| pending.is_decided && pending.is_conflicting)
-                .then_some(RENEWAL_TIMEOUT),
         };
-        let blocked_since = self.blocked_since.unwrap_or(context.now);
-        self.blocked_since = timeout.map(|_| blocked_since);
-        timeout.is_some_and(|timeout| context.now - blocked_since >= timeout)
+        (self.renewal_timer)
+            .record_contact(context.now, peers, self.quorums.vote_count)
+            .is_some_and(|duration| duration >= timeout)
     }
 
     fn send_announcement(&mut self, receivers: PartySet) {

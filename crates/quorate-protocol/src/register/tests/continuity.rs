@@ -1,6 +1,7 @@
 //! When the continuity value is kept and replaced, and which plan is bound under it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use quorate_types::ids::{Digest, PlanDigest};
 use rand::Rng;
@@ -82,6 +83,61 @@ fn party_that_outlives_the_others_does_not_keep_the_value() {
         cluster.heal_links();
         assert_ne!(wait_for_value(&mut cluster).0, old_value);
     }
+}
+
+/// Cycles of the parties that are cut off, and for how many milliseconds. Of nine running parties, a quorum
+/// is connected for a second at a time in the first cycle, and never in the second.
+const OUTAGE_CYCLES: [&[(Range<usize>, u64)]; 2] = [
+    &[(0..4, 100), (0..0, 1000)],
+    &[(0..3, 400), (3..6, 400), (6..9, 400)],
+];
+
+/// Checks that the value is renewed after `block_parties`, during each of the [`OUTAGE_CYCLES`].
+fn assert_renewal_during_outages(block_parties: impl Fn(&mut Cluster)) {
+    for cycle in OUTAGE_CYCLES {
+        let mut cluster = Cluster::start_cluster(11, 3);
+        let (old_value, _) = wait_for_value(&mut cluster);
+        cluster.crash_parties(9..11);
+        block_parties(&mut cluster);
+        cluster.run_for(500);
+        for (parties, duration_ms) in std::iter::repeat_n(cycle, 10).flatten() {
+            cluster.partition_network(parties.clone());
+            cluster.run_for(*duration_ms);
+        }
+        let value = cluster.get_registers(8).get_continuity();
+        assert!(value.is_some_and(|value| value != old_value), "{cycle:?}");
+    }
+}
+
+#[test]
+fn value_with_too_few_holders_is_renewed_by_an_intermittent_quorum() {
+    assert_renewal_during_outages(|cluster| cluster.start_parties(3..9));
+}
+
+#[test]
+fn value_with_a_conflicting_endorsement_is_renewed_by_an_intermittent_quorum() {
+    assert_renewal_during_outages(|cluster| {
+        cluster.call_parties(0..4, |registers| {
+            registers.endorse_probable_plan(b"job", OTHER_PLAN);
+        });
+        bind_plan(cluster, 0..9, PLAN);
+    });
+}
+
+#[test]
+fn long_outage_does_not_cause_a_renewal() {
+    let mut cluster = Cluster::start_cluster(11, 3);
+    let (value, _) = wait_for_value(&mut cluster);
+    // Parties 3 to 5 reach a quorum with only four holders, and then only each other.
+    cluster.partition_network([0, 1, 2, 3, 4, 5, 6]);
+    cluster.start_parties(3..6);
+    cluster.run_for(1000);
+    assert_eq!(cluster.get_registers(3).get_continuity(), None);
+    cluster.partition_network(3..6);
+    cluster.run_for(30_000);
+    cluster.heal_links();
+    cluster.run_for(30_000);
+    assert_eq!(wait_for_value(&mut cluster).0, value);
 }
 
 #[test]
