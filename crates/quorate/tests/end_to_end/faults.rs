@@ -1,10 +1,12 @@
 //! Jobs finish correctly while parties are killed, frozen or cut off.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quorate_client::{JobStatus, NetworkClient};
 
-use crate::harness::{RISK_DESK, TestCluster, has_opened_two_layers, to_party};
+use crate::harness::{RISK_DESK, TestCluster, TestJob, has_opened_two_layers, to_party};
 
 const EMULATED_LINKS: &str = "--latency-ms 20";
 
@@ -12,6 +14,20 @@ fn get_committee(status: &JobStatus) -> Vec<usize> {
     (status.committee.iter())
         .map(|name| name.strip_prefix("bank-").unwrap().parse().unwrap())
         .collect()
+}
+
+/// Calls `inject_faults` with a closed gate and the known members, once `job` has opened two layers
+/// and has at least seven. A status omits the members that the gate keeps silent, and no member
+/// ever leaves, so the members of all statuses count.
+fn interrupt_committee(job: &TestJob, inject_faults: impl FnOnce(Vec<usize>)) {
+    let members = RefCell::new(BTreeSet::new());
+    let is_running = |status: &JobStatus| {
+        members.borrow_mut().extend(get_committee(status));
+        has_opened_two_layers(status) && members.borrow().len() >= 7
+    };
+    job.submit_and_interrupt(is_running, |_gate, _| {
+        inject_faults(Vec::from_iter(members.take()));
+    });
 }
 
 #[test]
@@ -76,10 +92,8 @@ fn a_standby_replaces_a_dead_or_frozen_committee_member() {
     // A running standby would join early if the machine's load made a member late.
     cluster.kill_banks(8..=11);
     let job = cluster.create_generated_job("report", 2000, "");
-    let is_running =
-        |status: &JobStatus| has_opened_two_layers(status) && status.committee.len() >= 7;
-    job.submit_and_interrupt(is_running, |_gate, status| {
-        assert_eq!(get_committee(&status), Vec::from_iter(1..=7));
+    interrupt_committee(&job, |committee| {
+        assert_eq!(committee, Vec::from_iter(1..=7));
         cluster.kill_banks([1]);
         cluster.freeze_party(to_party(2)).unwrap();
         cluster.start_banks(8..=11);
@@ -93,11 +107,8 @@ fn a_standby_replaces_a_dead_or_frozen_committee_member() {
 fn a_running_standby_joins_a_committee_that_has_lost_its_quorum() {
     let cluster = TestCluster::start_cluster(&format!("--committee-size 7 {EMULATED_LINKS}"));
     let job = cluster.create_generated_job("report", 2000, "");
-    let is_running =
-        |status: &JobStatus| has_opened_two_layers(status) && status.committee.len() >= 7;
-    job.submit_and_interrupt(is_running, |_gate, status| {
+    interrupt_committee(&job, |committee| {
         // Standbys have joined already if the machine's load made a member late.
-        let committee = get_committee(&status);
         cluster.freeze_party(to_party(committee[5])).unwrap();
         cluster.kill_banks(committee.into_iter().skip(6).take(3));
     });
