@@ -28,6 +28,8 @@ use crate::status::format_time;
 
 /// Another process's download is awaited until it makes no progress for this long.
 const LOCK_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// The lock of all downloads of a bank that do not start at its own party.
+const REMOTE_DOWNLOAD_LOCK_NAME: &str = "remote";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The clocks are compared if no party has sent a final definition after this time.
 const CLOCK_CHECK_DELAY: Duration = Duration::from_millis(500);
@@ -313,8 +315,13 @@ pub(crate) async fn download_through_cache<E: Environment>(
         let is_intact = move |data: &Vec<u8>| ContentId::from_bytes(data) == content;
         (client.environment).run_blocking(move || disk.read_file(&name).filter(is_intact))
     };
+    // Concurrent downloads over a bank's slow link would take each other's traffic for slow sources.
+    let first_lock_name = match client.roster.get_party(client.member) {
+        Some(own_party) if own_party != first_party => REMOTE_DOWNLOAD_LOCK_NAME,
+        _ => &name,
+    };
     // The process that holds a lock may be stopped. Its waiters then compete for the next lock.
-    let (mut lock_name, mut lock_count, mut lock) = (name.clone(), 0, None);
+    let (mut lock_name, mut lock_count, mut lock) = (first_lock_name.to_owned(), 0, None);
     let (mut marker, mut progressed_at) = (None, client.environment.get_time());
     loop {
         if let Some(data) = read_file().await {
@@ -341,7 +348,7 @@ pub(crate) async fn download_through_cache<E: Environment>(
                 if now - progressed_at > timeout.min((deadline - progressed_at) / 2) {
                     lock_count += 1;
                     (lock_name, marker, progressed_at) =
-                        (format!("{name}.{lock_count}"), None, now);
+                        (format!("{first_lock_name}.{lock_count}"), None, now);
                 }
                 client.sleep_until(now + LOCK_POLL_INTERVAL).await;
             }

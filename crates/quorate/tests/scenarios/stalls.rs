@@ -30,8 +30,13 @@ async fn start_job(is_dealt: bool) -> (Cluster, Job) {
 }
 
 /// Creates a job whose list has `row_count` rows of about `name_bytes` each.
-async fn create_large_job(
+async fn create_large_job(cluster: &Cluster, size: (usize, usize), deadline: Duration) -> Job {
+    create_named_large_job(cluster, "large", size, deadline).await
+}
+
+async fn create_named_large_job(
     cluster: &Cluster,
+    id: &str,
     (row_count, name_bytes): (usize, usize),
     deadline: Duration,
 ) -> Job {
@@ -41,7 +46,7 @@ async fn create_large_job(
         group_id: None,
     };
     let list = CounterpartyList::new((0..row_count).map(build_counterparty).collect()).unwrap();
-    let parameters = JobParameters::new_report("large".parse().unwrap(), list, &Default::default());
+    let parameters = JobParameters::new_report(id.parse().unwrap(), list, &Default::default());
     let parameters = JobParameters {
         deadline,
         ..parameters.unwrap()

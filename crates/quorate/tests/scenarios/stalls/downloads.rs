@@ -6,8 +6,9 @@ use std::time::Duration;
 use quorate_api::request::ResponseBody;
 use quorate_client::{Client, Job};
 use quorate_types::ids::{PartyId, encode_value};
+use tokio::task::JoinSet;
 
-use super::{LONG_DEADLINE, create_large_job};
+use super::{LONG_DEADLINE, create_large_job, create_named_large_job};
 use crate::cluster::{Cluster, sleep_seconds};
 use crate::world::{LATENCY, Packet, TestEnvironment};
 
@@ -162,4 +163,29 @@ async fn clients_that_share_a_cache_wait_for_a_slow_download() {
         (size_bytes as u64) < list.size_bytes * 11 / 10,
         "{size_bytes}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bank_without_its_party_downloads_different_lists_one_at_a_time() {
+    let (cluster, directory) = (Cluster::start_default().await, tempfile::tempdir().unwrap());
+    let mut jobs = Vec::new();
+    for index in 0..12 {
+        let (id, size) = (format!("large-{index}"), (2000 + index, 200));
+        jobs.push(create_named_large_job(&cluster, &id, size, LONG_DEADLINE).await);
+    }
+    cluster.stop_parties([0]);
+    let (mut downloads, mut list_bytes) = (JoinSet::new(), 0);
+    for job in jobs {
+        list_bytes += (job.instance.get_specification().counterparties.unwrap()).size_bytes;
+        let client = build_client(&cluster, 0).with_cache_directory(directory.path());
+        let deadline = client.compute_deadline(Duration::from_secs(120));
+        downloads.spawn(async move { client.get_job(&job.get_id(), deadline).await.is_ok() });
+    }
+    let get_size_bytes = |packet: &Packet| Some(find_content(packet)?.1);
+    let downloads = downloads.join_all();
+    let (outcomes, _, size_bytes) =
+        (cluster.run_with_slow_link(SLOW_BYTES_PER_SECOND, get_size_bytes, downloads)).await;
+    let copy_count = size_bytes as f64 / list_bytes as f64;
+    assert!(copy_count < 1.2, "the link carried {copy_count} copies");
+    assert_eq!(outcomes, [true; 12]);
 }
