@@ -63,7 +63,9 @@ pub(crate) async fn restate_occurrence<E: Environment>(
     let specification =
         job.instance
             .build_restatement(options.new_id, bank, included_banks.collect(), duration);
-    let definition = (reserve_and_propose(client, &specification, &job.program, deadline).await?)
+    let upload = std::future::ready(Ok(()));
+    let proposal = reserve_and_propose(client, &specification, &job.program, upload, deadline);
+    let definition = (proposal.await?)
         .filter(|decided| decided.value.specification == specification)
         .ok_or(Refusal::ConflictingJob(specification.id))?;
     let instance = Arc::new(JobInstance {

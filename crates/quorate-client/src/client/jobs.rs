@@ -51,8 +51,8 @@ impl<E: Environment> Client<E> {
         let build = move || owned.build_specification(&roster, creator, &policy);
         let (specification, program, blobs) = self.environment.run_blocking(build).await?;
         let create = || async {
-            store_content(self, &specification, blobs.clone(), deadline).await?;
-            reserve_and_propose(self, &specification, &program, deadline).await
+            let upload = store_content(self, &specification, blobs.clone(), deadline);
+            reserve_and_propose(self, &specification, &program, upload, deadline).await
         };
         let mut outcome = create().await;
         while matches!(outcome, Err(ClientError::Refused(Refusal::ContentMissing))) {

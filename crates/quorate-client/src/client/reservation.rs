@@ -23,6 +23,8 @@ use crate::exchange::Exchange;
 /// The bounds of the longest random delay after a contended reservation. It doubles each time.
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// An older reservation is renewed before the proposal, because the parties drop it after 15 s.
+const MAX_RESERVATION_AGE: Duration = Duration::from_secs(2);
 
 /// Returns how many active jobs a job with `program` counts as.
 pub(crate) fn count_jobs(program: &Program) -> usize {
@@ -32,21 +34,30 @@ pub(crate) fn count_jobs(program: &Program) -> usize {
     }
 }
 
-/// Like [`propose_definition`], after a quorum has accepted the job, which runs `program`.
+/// Like [`propose_definition`], after a quorum has accepted the job, which runs `program`, and after
+/// `upload` has stored its content. The two overlap, so the reservation costs no round trip.
 pub(crate) async fn reserve_and_propose<E: Environment>(
     client: &Client<E>,
     specification: &Specification,
     program: &Program,
+    upload: impl Future<Output = Result<(), ClientError>>,
     deadline: Timestamp,
 ) -> Result<Option<Signed<Definition>>, ClientError> {
-    let definition = Definition {
-        specification: specification.clone(),
-        created_at: client.environment.get_wall_time(),
+    let reserve_capacity = || async {
+        let definition = Definition {
+            specification: specification.clone(),
+            created_at: client.environment.get_wall_time(),
+        };
+        definition.validate_fields(&client.roster)?;
+        let definition = Signed::new(&client.identity, client.member, definition);
+        let jobs = (&specification.id, count_jobs(program));
+        reserve_jobs(client, jobs, Some(&definition), deadline).await?;
+        Ok(client.compute_deadline(MAX_RESERVATION_AGE))
     };
-    definition.validate_fields(&client.roster)?;
-    let definition = Signed::new(&client.identity, client.member, definition);
-    let jobs = (&specification.id, count_jobs(program));
-    reserve_jobs(client, jobs, Some(&definition), deadline).await?;
+    let ((), renew_at) = tokio::try_join!(biased; upload, reserve_capacity())?;
+    if client.environment.get_time() > renew_at {
+        reserve_capacity().await?;
+    }
     (propose_definition(client, specification.clone(), deadline).await)
         .map_err(|error| weaken_refusal("creating the job", error))
 }
