@@ -101,3 +101,34 @@ fn a_due_job_waits_on_no_timer_for_a_further_part() {
         Ok(simulation.get_time() - due_time)
     });
 }
+
+/// The links of parties 0 to 2 become slow in both directions, shortly after restarts during the due job.
+#[test]
+#[should_panic(expected = "the job times with killed and with slow dealers are")]
+fn links_that_become_slow_after_restarts_cost_about_as_much_as_kills() {
+    compare_with_kill(4, Duration::from_secs(15), |seed, fault| {
+        let mut simulation = start_cluster(build_config(10), seed)?;
+        let start_time = simulation.get_time();
+        let shape = ReportShape {
+            counterparty_count: 20_000,
+            top_count: 1000,
+        };
+        simulation.start_job(JobScript {
+            shape,
+            ..build_job(TopKAlgorithm::FilterFirst)
+        });
+        simulation.run_for(DEADLINE);
+        for parties in [[0, 6, 7], [0, 4, 5]] {
+            let restart = simulation.start_fault(FaultKind::Kill, select_parties(parties));
+            simulation.run_for(Duration::from_millis(500));
+            simulation.end_fault(restart);
+            simulation.run_for(Duration::from_millis(100));
+        }
+        simulation.start_fault(fault, select_parties(0..3));
+        (select_parties(0..3).iter()).for_each(|party| simulation.limit_downlink(party));
+        simulation.run_until("the job finishes", 4 * TIMEOUT, |simulation| {
+            find_maximum(simulation, |statistics| statistics.finished_job_count) > 0
+        })?;
+        Ok(simulation.get_time() - start_time - DEADLINE)
+    });
+}
