@@ -9,6 +9,11 @@
 **Fix.** The timer also restarts when a quorum or the party itself reaches a layer, or a piece of its layer arrives. An attempt has finitely many of those events. It pauses during a chunked transfer
 with a peer that every quorum contains. That pause alone was tried first, and failed because a piece below 8 MiB is sent whole the first time.
 
+At first a party counted only the transfers that it knew of itself, and the test failed again when an unrelated change shifted its times. The slow party's offer waited behind its
+earlier whole pieces, so the receiver saw no transfer for 15 s. Each progress report, which travels on the control connection, now names the peers of its sender's transfers. The timer pauses
+for those too, also on a bare quorum for a transfer between two other parties.
+
 **Test.** `the_last_resort_waits_for_a_transfer_that_the_quorum_needs`.
 
-**Cost.** A real stall on a bare quorum lasts longer by the time of the transfers that are repeated in it. A single whole piece that takes over 15 s still starts an epoch, after which the timeout doubles.
+**Cost.** A real stall on a bare quorum lasts longer by the time of the transfers that are repeated in it. A progress report has one more field. Whole pieces that take over 15 s
+still start an epoch if no chunked transfer is pending, as when each is at most 256 KiB. The timeout then doubles.

@@ -128,7 +128,10 @@ impl Engine {
         plans: &[PlanDigest],
     ) {
         for plans in plans.chunks(MAX_ANNOUNCED_JOB_COUNT) {
-            let jobs = self.list_progress(plans);
+            let mut jobs = self.list_progress(plans);
+            for (plan, progress) in &mut jobs {
+                progress.transfer_peers = self.resources.find_transfer_peers(*plan);
+            }
             Message::Progress {
                 sent_at: context.now,
                 jobs,

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use quorate_types::ids::PartySet;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
@@ -65,6 +66,9 @@ pub struct Progress {
     pub retained: Option<Position>,
     /// With dealt randomness, whether the party can continue in `attempt`.
     pub readiness: Readiness,
+    /// The peers with which the party has a chunked transfer of the plan. It is set only in messages, and
+    /// a change causes no announcement.
+    pub transfer_peers: PartySet,
 }
 
 /// Whether a party has, or can get, the dealt shares that its attempt needs.

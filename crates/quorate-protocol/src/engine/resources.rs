@@ -66,6 +66,12 @@ pub(crate) struct JobContext<'a> {
 }
 
 impl Resources {
+    /// Returns the peers with which this party has a chunked transfer of the plan or job `digest`.
+    pub(crate) fn find_transfer_peers(&self, digest: PlanDigest) -> PartySet {
+        let receivers = self.offer_receivers.get(&digest).copied();
+        self.downloads.find_sources(digest) | receivers.unwrap_or_default()
+    }
+
     pub(crate) fn new(
         config: EngineConfig,
         mode: &'static ModeProperties,

@@ -341,15 +341,20 @@ fn find_quorum_layer(context: &JobContext, job: &JobState, own: Progress) -> Opt
         .nth_back(context.parameters.get_quorum_size() - 1)
 }
 
-/// Returns whether every quorum has a peer with which this party is transferring a payload of the job.
-/// Another epoch would repeat that transfer.
+/// Returns whether every quorum has a peer with which this party is transferring a payload of the job, or
+/// both ends of a transfer that a peer reports. Another epoch would repeat that transfer.
 fn is_transfer_needed(context: &JobContext, job: &JobState, pool: &SegmentPool) -> bool {
-    let find_peers = |digest| {
-        let receivers = context.engine.offer_receivers.get(&digest).copied();
-        context.engine.downloads.find_sources(digest) | receivers.unwrap_or_default()
-    };
-    let peers = find_peers(job.assignment.plan) | find_peers(PlanDigest(pool.get_job().0));
-    !context.is_quorum(context.get_responsive_parties() - peers)
+    let is_needed = |peers: PartySet| !context.is_quorum(context.get_responsive_parties() - peers);
+    // An offer can wait behind earlier pieces in its sender's queue, so its receiver may not have it yet.
+    let reporters = (job.reports).find_peers(context.responsive_peers, |peer| {
+        peer.transfer_peers.contains(context.party)
+    });
+    let peers = context.engine.find_transfer_peers(job.assignment.plan)
+        | (context.engine).find_transfer_peers(PlanDigest(pool.get_job().0));
+    is_needed(peers | reporters)
+        || (job.reports.iter_progress(context.responsive_peers)).any(|(peer, progress)| {
+            is_needed(PartySet::from_iter([peer])) && is_needed(progress.transfer_peers)
+        })
 }
 
 /// Returns whether t+1 responsive parties hold `result`, or have opened its last layer and only need time

@@ -214,6 +214,7 @@ impl JobState {
             handoff_count: self.committee.get_own_handoff_count(),
             retained: self.commit.get_retained(),
             readiness,
+            transfer_peers: PartySet::default(),
         }
     }
 
