@@ -31,8 +31,6 @@ const LOCK_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// The lock of all downloads of a bank that do not start at its own party.
 const REMOTE_DOWNLOAD_LOCK_NAME: &str = "remote";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// The clocks are compared if no party has sent a final definition after this time.
-const CLOCK_CHECK_DELAY: Duration = Duration::from_millis(500);
 
 /// The public description of one job. Clones are cheap, and any client can use them.
 #[derive(Clone, Debug)]
@@ -199,25 +197,10 @@ pub(crate) async fn read_amendments<E: Environment>(
         requires_final: true,
     };
     let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
-    let read_final_definition = async {
-        loop {
-            let (party, answer) = exchange.receive_answer().await?;
-            if let Some(instance) = accept_occurrence(client, &instance, answer) {
-                return Ok((party, instance));
-            }
-        }
-    };
-    // The amendment deadline may have passed only by a fast clock of this host.
-    let detect_fast_clock = async {
-        (client.sleep_until(client.compute_scaled_deadline(CLOCK_CHECK_DELAY))).await;
-        client.compare_clocks(deadline).await.is_ok()
-            && Some(client.get_wall_time()) < amendment_deadline
-    };
-    tokio::select! {
-        biased;
-        outcome = read_final_definition => outcome,
-        true = detect_fast_clock, if !should_wait => {
-            read_latest_definition(client, &instance, deadline).await
+    loop {
+        let (party, answer) = exchange.receive_answer().await?;
+        if let Some(instance) = accept_occurrence(client, &instance, answer) {
+            return Ok((party, instance));
         }
     }
 }
