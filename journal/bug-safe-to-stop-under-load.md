@@ -14,6 +14,8 @@ blocks. A waiting check needs the parties to hold what was decided before the co
 its own, exactly like one that is saved after a check has passed, and a wiped party counts again only with everything that it knows
 of. While a check waits, each party fetches its 8 oldest missing blobs and shares at the priority of a client's request.
 
+That age [now applies only to the parties beyond the quorum](bug-waiting-check-ignores-new-inputs.md).
+
 **Not chosen.** Ending the reservation for every overdue repair would slow the uploads of slow banks at all times.
 
 **Test.** `completeness::waiting::a_waiting_check_passes_under_steady_submissions_once_the_earlier_inputs_are_repaired` in the scenarios.

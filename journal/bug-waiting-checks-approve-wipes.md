@@ -9,6 +9,8 @@ check passed. The second check passed after the first party had stopped. Three p
 
 **Fix.** While a party is not ready, or cannot date its completeness, the check covers everything up to the poll that first found it so.
 
+[A stricter rule](bug-waiting-check-ignores-new-inputs.md) has replaced this fix and its test.
+
 **Not chosen.** Starting the check anew after each such poll: a slow party that misses one poll would keep it from passing.
 
 **Test.** `a_waiting_check_covers_the_inputs_that_were_saved_before_another_party_stopped`.

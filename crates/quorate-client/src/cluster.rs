@@ -1,7 +1,5 @@
 //! The health of the cluster as one client sees it.
 
-mod safety_check;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,7 +8,6 @@ use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 use serde::Serialize;
 
-pub use self::safety_check::SafetyCheck;
 use crate::client::{Client, get_bank_names, get_member_name};
 use crate::environment::Environment;
 use crate::error::ClientError;
@@ -70,11 +67,11 @@ pub struct PartyHealth {
     pub recovering_job_count: Option<usize>,
 }
 
-/// A party counts toward "safe to stop" if it holds everything that `check` covers, or without one
-/// everything that was decided before this call.
+/// "Safe to stop" needs 2t+1 other parties that hold everything. A further party adds to the slack if
+/// it holds what was decided before `waiting_since`, or without that, everything.
 pub(crate) async fn get_cluster_status<E: Environment>(
     client: &Client<E>,
-    check: Option<&mut SafetyCheck>,
+    waiting_since: Option<Timestamp>,
     deadline: Timestamp,
 ) -> Result<ClusterStatus, ClientError> {
     let started_at = client.environment.get_time();
@@ -88,7 +85,7 @@ pub(crate) async fn get_cluster_status<E: Environment>(
     let mut exchange = Exchange::start_request(
         client,
         "reading the cluster's status",
-        match check {
+        match waiting_since {
             Some(_) => RequestBody::ExpediteRepair,
             None => RequestBody::GetPartyStatus,
         },
@@ -113,26 +110,28 @@ pub(crate) async fn get_cluster_status<E: Environment>(
             || (is_paused && status.is_ready && available_parties.contains(*party))
     });
     let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
-    let max_age = check.map_or(Duration::ZERO, |check| {
-        let dated = (ready.clone()).filter(|(_, (status, _))| status.complete_age.is_some());
-        let dated_parties = dated.map(|(party, _)| *party).collect();
-        let now = client.environment.get_time();
-        started_at - check.record_poll(now, parties, ready_parties, dated_parties)
-    });
-    let complete =
-        ready.filter(|(_, (status, _))| status.complete_age.is_some_and(|age| age <= max_age));
-    let complete_links: BTreeMap<PartyId, PartySet> = complete
-        .map(|(party, (status, _))| (*party, status.links.direct_peers))
-        .collect();
+    let find_complete_links = |max_age| -> BTreeMap<PartyId, PartySet> {
+        (ready.clone())
+            .filter(|(_, (status, _))| status.complete_age.is_some_and(|age| age <= max_age))
+            .map(|(party, (status, _))| (*party, status.links.direct_peers))
+            .collect()
+    };
+    let complete_links = find_complete_links(Duration::ZERO);
+    let lagging_links = find_complete_links(started_at - waiting_since.unwrap_or(started_at));
     let available_count = ready_parties
         .len()
         .max(available_parties.len().min(quorum_size - 1));
     let build_health = |party: PartyId| {
         let answer = answers.iter().find(|(other, _)| *other == party);
         let (status, response_time) = answer.map(|(_, (status, time))| (status, *time)).unzip();
-        let slack_after_stop = find_largest_group(&complete_links, parties.without_party(party))
-            .len() as isize
-            - quorum_size as isize;
+        let compute_slack = |links| {
+            find_largest_group(links, parties.without_party(party)).len() as isize
+                - quorum_size as isize
+        };
+        let slack_after_stop = match compute_slack(&complete_links) {
+            0.. => compute_slack(&lagging_links),
+            slack => slack,
+        };
         let get_round_trip_time = |peer: PartyId| {
             let links = &status?.links;
             let time = (*links.round_trip_times.get(peer.to_index())?)?;

@@ -47,7 +47,7 @@ pub use audit::{
     PlanSummary,
 };
 pub use client::Client;
-pub use cluster::{ClusterStatus, PartyHealth, SafetyCheck};
+pub use cluster::{ClusterStatus, PartyHealth};
 pub use creation::JobParameters;
 pub use environment::{Channel, ChannelEvent, Environment};
 pub use error::ClientError;

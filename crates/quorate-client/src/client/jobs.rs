@@ -13,7 +13,7 @@ use quorate_types::time::Timestamp;
 use crate::amendment::{AmendmentOptions, ListSource};
 use crate::client::Client;
 use crate::client::reservation::{reserve_and_propose, weaken_refusal};
-use crate::cluster::{ClusterStatus, SafetyCheck};
+use crate::cluster::ClusterStatus;
 use crate::creation::{JobParameters, await_completion, find_repeated_program, store_content};
 use crate::environment::Environment;
 use crate::error::ClientError;
@@ -194,14 +194,15 @@ impl<E: Environment> Client<E> {
         cluster::get_cluster_status(self, None, deadline).await
     }
 
-    /// Like [`Self::get_cluster_status`], for a `check` that is repeated until it passes. It is safe to stop
-    /// a party once the others hold everything that `check` covers. The parties expedite their repair.
+    /// Like [`Self::get_cluster_status`], for a check that is repeated until it passes. A party beyond the
+    /// quorum adds to the slack after a stop once it holds what was decided before `waiting_since`. The
+    /// parties expedite their repair.
     pub async fn recheck_cluster_status(
         &self,
-        check: &mut SafetyCheck,
+        waiting_since: Timestamp,
         deadline: Timestamp,
     ) -> Result<ClusterStatus, ClientError> {
-        cluster::get_cluster_status(self, Some(check), deadline).await
+        cluster::get_cluster_status(self, Some(waiting_since), deadline).await
     }
 
     /// Waits until 2t+1 parties are ready, so that the cluster accepts and runs jobs.

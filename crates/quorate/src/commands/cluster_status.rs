@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use quorate_client::{ClusterStatus, NetworkClient, PartyHealth, SafetyCheck};
+use quorate_client::{ClusterStatus, NetworkClient, PartyHealth};
 
 use super::connection::ConnectionOptions;
 use super::exit_status::{NoQuorumError, UsageError};
@@ -38,13 +38,13 @@ impl StatusCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
             let party_index = self.find_party_index(client)?;
-            let mut check = SafetyCheck::new(client.compute_deadline(Duration::ZERO));
+            let started_at = client.compute_deadline(Duration::ZERO);
             let mut status = client.get_cluster_status(deadline).await?;
             while self.wait && self.check_status(&status, party_index).is_err() {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 let remaining_time = deadline - client.compute_deadline(Duration::ZERO);
                 let next_status = match self.safe_to_stop {
-                    Some(_) => client.recheck_cluster_status(&mut check, deadline).await,
+                    Some(_) => client.recheck_cluster_status(started_at, deadline).await,
                     None => client.get_cluster_status(deadline).await,
                 };
                 let is_last_poll = client.compute_deadline(Duration::ZERO) >= deadline;

@@ -1,18 +1,19 @@
 //! What the status says while a check or a job waits for a repair.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use quorate_circuit::Program;
 use quorate_circuit::custom::{
     Array, BinaryOperator, Definition, Input, Notation, Operation, Output,
 };
-use quorate_client::{Job, JobParameters, SafetyCheck};
-use quorate_math::SharingParameters;
+use quorate_client::{Job, JobParameters};
 use quorate_protocol::content::{self, Urgency};
+use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_protocol::storage::BlobName;
 
-use super::{start_archiving_cluster, wait_until_complete};
+use super::{is_snapshot, start_archiving_cluster, wait_until_complete};
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 
 async fn create_open_job(cluster: &Cluster, name: &str) -> Job {
@@ -23,11 +24,24 @@ async fn create_open_job(cluster: &Cluster, name: &str) -> Job {
     cluster.create_job(&parameters).await.unwrap()
 }
 
-/// Saves an input of the first bank, whose upload does not reach party 3.
-async fn submit_without_last_party(cluster: &Cluster, job: &Job) {
-    cluster.lock_world().nodes[3].ignores_clients = true;
+/// Starts seven parties with threshold 2, which archive a job after 1 s.
+async fn start_seven_parties() -> Cluster {
+    let config = DirectoryConfig {
+        archive_delay: Duration::from_secs(1),
+        ..DirectoryConfig::default()
+    };
+    Cluster::start_with(7, 2, config).await
+}
+
+/// Saves an input of the first bank, whose upload does not reach the parties with these `indices`.
+async fn submit_without_parties(cluster: &Cluster, job: &Job, indices: Range<usize>) {
+    let set_isolation = |is_isolated| {
+        (cluster.lock_world().nodes[indices.clone()].iter_mut())
+            .for_each(|node| node.ignores_clients = is_isolated);
+    };
+    set_isolation(true);
     cluster.submit_input(job, 0, 1).await.unwrap();
-    cluster.lock_world().nodes[3].ignores_clients = false;
+    set_isolation(false);
 }
 
 /// Returns whether a link that uploads have reserved keeps `message` from party 3.
@@ -78,17 +92,17 @@ async fn create_job_with_deferred_program(cluster: &Cluster) {
 
 #[tokio::test(start_paused = true)]
 async fn a_waiting_check_passes_under_steady_submissions_once_the_earlier_inputs_are_repaired() {
-    run_waiting_check(&start_archiving_cluster(false, 60).await).await;
+    run_waiting_check(&start_seven_parties().await).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_waiting_check_passes_while_the_program_of_an_open_job_is_deferred() {
-    let cluster = &start_archiving_cluster(false, 60).await;
+    let cluster = &start_seven_parties().await;
     create_job_with_deferred_program(cluster).await;
     run_waiting_check(cluster).await;
 }
 
-/// Asserts that a waiting check passes, although party 3 always lacks the newest input.
+/// Asserts that a waiting check reaches a slack of 1, although party 3 always lacks the newest input.
 async fn run_waiting_check(cluster: &Cluster) {
     let mut jobs = Vec::new();
     for index in 0..30 {
@@ -96,16 +110,16 @@ async fn run_waiting_check(cluster: &Cluster) {
     }
     wait_until_complete(cluster).await;
     let run_check = async {
-        submit_without_last_party(cluster, &jobs[0]).await;
-        let mut check = SafetyCheck::new(cluster.desk.compute_deadline(Duration::ZERO));
+        submit_without_parties(cluster, &jobs[0], 3..4).await;
+        let started_at = cluster.desk.compute_deadline(Duration::ZERO);
         let initial_count = cluster.count_blobs()[0];
         for job in &jobs[1..] {
-            submit_without_last_party(cluster, job).await;
+            submit_without_parties(cluster, job, 3..4).await;
             sleep_seconds(1).await;
-            let status = (cluster.desk).recheck_cluster_status(&mut check, cluster.get_deadline());
+            let status = (cluster.desk).recheck_cluster_status(started_at, cluster.get_deadline());
             let parties = status.await.unwrap().parties;
             assert!(parties[3].missing_blob_count > Some(0));
-            if parties[0].is_safe_to_stop {
+            if parties[0].slack_after_stop == 1 {
                 return assert!(cluster.count_blobs()[3] >= initial_count);
             }
         }
@@ -114,42 +128,75 @@ async fn run_waiting_check(cluster: &Cluster) {
     cluster.run_with_drops(is_blocked, run_check).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_waiting_check_covers_the_inputs_that_were_saved_before_another_party_stopped() {
-    let parameters = SharingParameters::new(7, 2).unwrap();
-    let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
-    let job = create_open_job(cluster, "daily").await;
-    sleep_seconds(10).await;
-    let mut check = SafetyCheck::new(cluster.desk.compute_deadline(Duration::ZERO));
-    let mut is_safe_to_stop = async || {
-        let status = (cluster.desk).recheck_cluster_status(&mut check, cluster.get_deadline());
-        status.await.unwrap().parties[1].is_safe_to_stop
-    };
-    sleep_seconds(10).await;
-    let is_repair = |sender, receiver, message: &Message| match message {
+/// Returns whether `message` would give an input to party 5 or 6.
+fn is_repair(sender: usize, receiver: usize, message: &Message) -> bool {
+    match message {
         Message::Directory(DirectoryMessage::Transfer(_)) => receiver >= 5,
         Message::Directory(DirectoryMessage::Content(content::Message::Fetch(..))) => sender >= 5,
         _ => false,
-    };
-    let stop_holder = async {
-        let set_isolation = |is_isolated| {
-            (cluster.lock_world().nodes[5..7].iter_mut())
-                .for_each(|node| node.ignores_clients = is_isolated);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_check_covers_the_inputs_that_were_saved_after_its_start() {
+    for stops_holder in [false, true] {
+        let cluster = &start_seven_parties().await;
+        let job = create_open_job(cluster, "daily").await;
+        sleep_seconds(10).await;
+        let started_at = cluster.desk.compute_deadline(Duration::ZERO);
+        let is_safe_to_stop = async || {
+            let status = (cluster.desk).recheck_cluster_status(started_at, cluster.get_deadline());
+            status.await.unwrap().parties[1].is_safe_to_stop
         };
-        set_isolation(true);
-        cluster.submit_input(&job, 0, 1).await.unwrap();
-        set_isolation(false);
-        sleep_seconds(1).await;
+        sleep_seconds(10).await;
+        let observe_check = async {
+            submit_without_parties(cluster, &job, 5..7).await;
+            sleep_seconds(1).await;
+            cluster.stop_parties(stops_holder.then_some(0));
+            for _ in 0..5 {
+                assert!(!is_safe_to_stop().await, "parties 5 and 6 lack the input");
+                sleep_seconds(2).await;
+            }
+        };
+        cluster.run_with_drops(is_repair, observe_check).await;
+        sleep_seconds(30).await;
         assert!(is_safe_to_stop().await);
-        cluster.stop_parties([0]);
-        for _ in 0..5 {
-            assert!(!is_safe_to_stop().await, "parties 5 and 6 lack the input");
-            sleep_seconds(2).await;
-        }
+        cluster.stop_parties(0..7);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_check_covers_a_recovering_holder_that_is_wiped_between_two_polls() {
+    let cluster = &start_seven_parties().await;
+    let old_job = cluster.create_job(&build_parameters("old")).await.unwrap();
+    cluster.submit_inputs(&old_job, 0..7, 1).await;
+    let job = create_open_job(cluster, "daily").await;
+    sleep_seconds(10).await;
+    let wipe_party = async || {
+        cluster.lock_world().wipe_disk(0);
+        cluster.start_parties([0]);
+        sleep_seconds(10).await;
     };
-    cluster.run_with_drops(is_repair, stop_holder).await;
-    sleep_seconds(30).await;
-    assert!(is_safe_to_stop().await);
+    let observe_check = async {
+        wipe_party().await;
+        let started_at = cluster.desk.compute_deadline(Duration::ZERO);
+        let get_parties = async || {
+            let status = (cluster.desk).recheck_cluster_status(started_at, cluster.get_deadline());
+            status.await.unwrap().parties
+        };
+        let parties = get_parties().await;
+        assert!(parties[0].is_ready && parties[0].missing_blob_count > Some(0));
+        sleep_seconds(10).await;
+        submit_without_parties(cluster, &job, 5..7).await;
+        wipe_party().await;
+        let parties = get_parties().await;
+        assert!(parties[0].is_ready && !parties[1].is_safe_to_stop);
+    };
+    // Party 0 never gets the archived result.
+    let is_dropped = |sender, receiver, message: &Message| {
+        is_repair(sender, receiver, message) || (receiver == 0 && is_snapshot(message))
+    };
+    cluster.run_with_drops(is_dropped, observe_check).await;
 }
 
 #[tokio::test(start_paused = true)]
