@@ -20,7 +20,7 @@ copies left the result would never count as committed again.
 `failed_write_of_a_summary_is_repeated` in `engine/stored.rs`.
 
 **Cost.** A restored party reads all its data once, 8 results and 2 blobs at a time, before it counts toward "safe to stop". It is
-ready meanwhile. One new record key. A rollback that includes `party.state` is not detected, so it starts no check.
+ready meanwhile. One new record key. A restore that leaves the log complete [needs another trigger](bug-undetected-restore-hides-missing-result.md).
 
 `accept-data-loss` ends the damaged condition before a restored party has started, so it writes the marker itself
 (`the_files_of_a_disk_whose_loss_is_accepted_are_unchecked` in the node's storage tests).

@@ -6,11 +6,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_protocol::storage::{BlobName, ReadError, ReadResult, WriteError};
 use quorate_types::ids::{Digest, PlanDigest};
 
+use super::data_stamp::{DirectoryId, SnapshotListing, get_change_time};
 use super::error::{StorageError, WithPath, to_write_error};
 use super::{StorageConfig, StorageStatistics, files};
 
@@ -33,25 +35,33 @@ impl BlobFiles {
     pub(super) fn open_directory(
         config: &StorageConfig,
         statistics: Arc<StorageStatistics>,
-    ) -> Result<(Self, BTreeSet<BlobName>), StorageError> {
-        let mut names = BTreeSet::new();
+    ) -> Result<(Self, BTreeSet<BlobName>, SnapshotListing), StorageError> {
+        let (mut names, mut change_times) = (BTreeSet::new(), Vec::new());
+        let get_directory = |name| config.data_directory.join(split_name(name).0);
         for to_name in BLOB_KINDS {
-            let directory = config
-                .data_directory
-                .join(split_name(to_name(Digest::default())).0);
-            for (digest, size_bytes) in list_blobs(&directory).with_path(&directory)? {
+            let directory = get_directory(to_name(Digest::default()));
+            for (digest, size_bytes, changed_at) in list_blobs(&directory).with_path(&directory)? {
                 names.insert(to_name(digest));
+                if let BlobName::Checkpoint(name) = to_name(digest) {
+                    change_times.push((name, changed_at));
+                }
                 statistics
                     .blob_bytes
                     .fetch_add(size_bytes, Ordering::Relaxed);
             }
         }
+        let directory = get_directory(BlobName::Checkpoint(PlanDigest(Digest::default())));
+        let listing = SnapshotListing {
+            directory: DirectoryId::new(&fs::metadata(&directory).with_path(&directory)?),
+            change_times,
+        };
         Ok((
             Self {
                 config: config.clone(),
                 statistics,
             },
             names,
+            listing,
         ))
     }
 
@@ -232,7 +242,8 @@ fn split_name(name: BlobName) -> (&'static str, Digest) {
     }
 }
 
-fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64)>> {
+/// Returns the name, the size and the change time of each file.
+fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64, Duration)>> {
     files::create_directory(directory)?;
     let mut blobs = Vec::new();
     for entry in fs::read_dir(directory)? {
@@ -240,7 +251,12 @@ fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64)>> {
         if entry.path().extension() == Some(files::TEMPORARY_EXTENSION.as_ref()) {
             fs::remove_file(entry.path())?;
         } else if let Ok(hash) = blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()) {
-            blobs.push((Digest(hash.into()), entry.metadata()?.len()));
+            let metadata = entry.metadata()?;
+            blobs.push((
+                Digest(hash.into()),
+                metadata.len(),
+                get_change_time(&metadata),
+            ));
         }
     }
     // A killed process may have renamed a file without syncing the directory.

@@ -3,6 +3,7 @@
 
 mod blob_files;
 mod blob_queue;
+mod data_stamp;
 mod error;
 mod files;
 mod frame;
@@ -130,10 +131,12 @@ impl Storage {
         let directory_lock = lock_directory(directory)?;
         let sink: EventSink = Arc::new(handle_event);
         let statistics = Arc::<StorageStatistics>::default();
-        let (record_store, mut stored) =
+        let (mut record_store, mut stored) =
             RecordStore::open_directory(config, owner, Arc::clone(&statistics))?;
-        let (blob_files, blob_names) = BlobFiles::open_directory(config, Arc::clone(&statistics))?;
+        let (blob_files, blob_names, listing) =
+            BlobFiles::open_directory(config, Arc::clone(&statistics))?;
         stored.blobs = blob_names;
+        record_store.compare_stamp(&listing, &mut stored);
         let storage = Self {
             records: RecordWriter::start_thread(record_store, Arc::clone(&sink))
                 .with_path(directory)?,

@@ -10,10 +10,12 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flume::{Receiver, RecvTimeoutError, Sender};
-use quorate_protocol::storage::{DiskCondition, StoredState, WriteId};
+use quorate_protocol::storage::{DiskCondition, StoredState, UNCHECKED_FILES_KEY, WriteId};
 use quorate_types::ids::Digest;
 
+use super::data_stamp::{DataStamp, DirectoryId, SnapshotListing};
 use super::error::{StorageError, WithPath, to_write_error};
 use super::record_log::{LogPosition, RecordLog};
 use super::state_file::{PartyState, SLOT_SIZE_BYTES, StateFile};
@@ -40,6 +42,10 @@ pub(super) struct RecordStore {
     sequence: u64,
     /// Whether neither file had any content when the store was opened.
     is_new: bool,
+    /// The directory of the snapshots, once it has been compared with the stamp. Each commit then renews that.
+    directory: Option<DirectoryId>,
+    /// Whether the stamp has revealed a restore, and no commit has recorded that yet.
+    is_restored: bool,
     statistics: Arc<StorageStatistics>,
 }
 
@@ -83,6 +89,8 @@ impl RecordStore {
         };
         let store = Self {
             is_new: loaded.is_none() && log.get_position() == LogPosition::default(),
+            directory: None,
+            is_restored: false,
             log,
             state_file,
             state,
@@ -90,6 +98,17 @@ impl RecordStore {
             statistics,
         };
         Ok((store, stored))
+    }
+
+    /// Marks the files of `stored` as unchecked if `listing` shows that they were restored.
+    pub(super) fn compare_stamp(&mut self, listing: &SnapshotListing, stored: &mut StoredState) {
+        self.directory = Some(listing.directory);
+        self.is_restored =
+            (self.state_file.stamp).is_some_and(|stamp| stamp.detect_restore(listing, stored));
+        if self.is_restored {
+            tracing::warn!("another program has changed the data directory: checking all files");
+            (stored.records).insert(UNCHECKED_FILES_KEY.into(), Bytes::new());
+        }
     }
 
     /// Returns whether a party has run on this store.
@@ -157,13 +176,27 @@ impl RecordStore {
         self.state_file.probe_file()
     }
 
-    fn commit_changes(&mut self, changes: RecordChanges, is_marked_intact: bool) -> io::Result<()> {
+    fn commit_changes(
+        &mut self,
+        mut changes: RecordChanges,
+        is_marked_intact: bool,
+    ) -> io::Result<()> {
+        if self.is_restored {
+            changes.insert(0, (UNCHECKED_FILES_KEY.into(), Some(Bytes::new())));
+        }
         self.sequence += 1;
         let position = LogPosition {
             incarnation: self.state.incarnation,
             sequence: self.sequence,
         };
         self.log.commit_changes(position, changes)?;
+        self.is_restored = false;
+        if let Some(directory) = self.directory {
+            self.state_file.stamp = Some(DataStamp {
+                directory,
+                committed_at: read_wall_time(),
+            });
+        }
         self.state.position = position;
         self.state.is_damaged &= !is_marked_intact;
         self.state_file.write_state(self.state)?;

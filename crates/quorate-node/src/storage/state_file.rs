@@ -10,6 +10,7 @@ use std::path::Path;
 use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
+use super::data_stamp::DataStamp;
 use super::error::{StorageError, WithPath};
 use super::record_log::LogPosition;
 use super::{files, frame};
@@ -34,6 +35,8 @@ pub(super) struct StateFile {
     file: File,
     owner: Digest,
     write_count: u64,
+    /// It follows the state in each slot. Earlier releases wrote none.
+    pub stamp: Option<DataStamp>,
 }
 
 impl StateFile {
@@ -48,24 +51,26 @@ impl StateFile {
         let mut content = Vec::new();
         file.read_to_end(&mut content).with_path(path)?;
 
-        let mut slots: Vec<(u64, PartyState)> = Vec::new();
+        let mut slots: Vec<(u64, PartyState, Option<DataStamp>)> = Vec::new();
         for mut slot in content.chunks(SLOT_SIZE_BYTES) {
-            if let Some((_, mut chain)) = frame::decode_header(&mut slot, owner, path)? {
-                slots.extend(frame::decode_frame::<(u64, PartyState)>(
-                    &mut slot, &mut chain,
+            if let Some((_, mut chain)) = frame::decode_header(&mut slot, owner, path)?
+                && let Some((write_count, state)) = frame::decode_frame(&mut slot, &mut chain)
+            {
+                slots.push((
+                    write_count,
+                    state,
+                    frame::decode_frame(&mut slot, &mut chain),
                 ));
             }
         }
-        let (write_count, loaded) = slots.into_iter().max_by_key(|slot| slot.0).unzip();
-        let write_count = write_count.unwrap_or(0);
-        Ok((
-            Self {
-                file,
-                owner,
-                write_count,
-            },
-            loaded,
-        ))
+        let latest = slots.into_iter().max_by_key(|slot| slot.0);
+        let state_file = Self {
+            file,
+            owner,
+            write_count: latest.map_or(0, |(write_count, ..)| write_count),
+            stamp: latest.and_then(|(.., stamp)| stamp),
+        };
+        Ok((state_file, latest.map(|(_, state, _)| state)))
     }
 
     /// Durably overwrites the older slot.
@@ -75,6 +80,9 @@ impl StateFile {
     pub(super) fn write_state(&mut self, state: PartyState) -> io::Result<()> {
         let (mut slot, mut chain) = frame::encode_header(self.owner);
         frame::encode_frame(&mut slot, &mut chain, &(self.write_count + 1, state));
+        if let Some(stamp) = &self.stamp {
+            frame::encode_frame(&mut slot, &mut chain, stamp);
+        }
         slot.resize(SLOT_SIZE_BYTES, 0);
         let slot_index = self.write_count % SLOT_COUNT as u64;
         self.file

@@ -69,6 +69,7 @@ use self::scheduler::Scheduler;
 pub use self::slots::list_snapshot_names;
 pub(crate) use self::source::RandomnessSource;
 use self::stored::StoredJobs;
+pub use self::stored::has_result_summary;
 pub use self::task::TaskOutput;
 pub use self::withheld::Withheld;
 use crate::action::Action;

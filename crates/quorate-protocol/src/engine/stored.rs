@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use quorate_types::ids::PlanDigest;
 
 use super::job::{JobState, Summary, get_summary_key};
@@ -16,6 +17,16 @@ struct StoredJob {
     summary: Option<Summary>,
     /// Whether the snapshot is a result, or `None` if it has neither a summary nor been read.
     has_result: Option<bool>,
+}
+
+fn find_summary_record(stored: &StoredState, name: PlanDigest) -> Option<&Bytes> {
+    let mut names = list_snapshot_names(name).into_iter();
+    names.find_map(|name| stored.records.get(&get_summary_key(name)))
+}
+
+/// Returns whether a party that starts from `stored` takes the snapshot `name` for a result without reading it.
+pub fn has_result_summary(stored: &StoredState, name: PlanDigest) -> bool {
+    find_summary_record(stored, name).is_some()
 }
 
 impl Engine {
@@ -56,8 +67,7 @@ impl StoredJobs {
             let BlobName::Checkpoint(plan) = *name else {
                 return None;
             };
-            let mut names = list_snapshot_names(plan).into_iter();
-            let record = names.find_map(|name| stored.records.get(&get_summary_key(name)));
+            let record = find_summary_record(stored, plan);
             let summary: Option<Summary> =
                 record.and_then(|record| postcard::from_bytes(record).ok());
             let has_result = summary.is_some().then_some(true);

@@ -3,6 +3,7 @@
 mod blobs;
 mod health;
 mod records;
+mod restored_files;
 mod versions;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,61 @@
+//! Detects files that were copied from a backup, although the log has every acknowledged commit.
+//!
+//! A backup of a running party can pair the summary of a result with an earlier snapshot. A restore either
+//! creates another directory, or changes files after the last commit. No program can set the creation time
+//! or the change time of a file.
+
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
+
+use quorate_protocol::engine::has_result_summary;
+use quorate_protocol::storage::StoredState;
+use quorate_types::ids::PlanDigest;
+use serde::{Deserialize, Serialize};
+
+/// Distinguishes a directory from its copies. The device number can change with a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DirectoryId {
+    inode: u64,
+    created_at: Option<Duration>,
+}
+
+impl DirectoryId {
+    pub(super) fn new(metadata: &Metadata) -> Self {
+        let created_at = metadata.created().ok();
+        Self {
+            inode: metadata.ino(),
+            created_at: created_at.and_then(|time| time.duration_since(UNIX_EPOCH).ok()),
+        }
+    }
+}
+
+/// What a start finds in the directory of the snapshots.
+pub(super) struct SnapshotListing {
+    pub directory: DirectoryId,
+    /// The name of each file, and its change time since the Unix epoch.
+    pub change_times: Vec<(PlanDigest, Duration)>,
+}
+
+/// The directory of the snapshots at the last commit, and the wall time of that commit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct DataStamp {
+    pub directory: DirectoryId,
+    pub committed_at: Duration,
+}
+
+impl DataStamp {
+    /// Returns whether another program may have written a file of `listing` that `stored` takes for a result.
+    /// The party itself writes a result before the commit of its summary.
+    pub(super) fn detect_restore(&self, listing: &SnapshotListing, stored: &StoredState) -> bool {
+        let is_changed_result = |&(name, changed_at): &(PlanDigest, Duration)| {
+            changed_at > self.committed_at && has_result_summary(stored, name)
+        };
+        listing.directory != self.directory || listing.change_times.iter().any(is_changed_result)
+    }
+}
+
+/// Returns the change time of a file since the Unix epoch.
+pub(super) fn get_change_time(metadata: &Metadata) -> Duration {
+    Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32)
+}
