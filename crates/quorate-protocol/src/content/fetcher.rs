@@ -246,7 +246,7 @@ impl Fetcher {
         self.send_requests(context);
     }
 
-    /// Replaces the requests to `peer`, which may have been lost.
+    /// Replaces the requests to `peer`, which may have been lost, and asks it again for the lost blobs.
     pub(super) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         let requests = self
             .requests
@@ -254,6 +254,9 @@ impl Fetcher {
             .filter(|(_, request)| request.peer == peer);
         for key in Vec::from_iter(requests.map(|(key, _)| *key)) {
             self.cancel_request(context, key);
+        }
+        for digest in self.lost_blobs.clone() {
+            self.update_blob(digest, |blob| blob.get_sources().discard_denial(peer));
         }
         self.send_requests(context);
     }

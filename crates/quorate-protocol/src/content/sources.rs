@@ -52,6 +52,13 @@ impl Sources {
         self.holders.is_none() && self.lacking_round_count >= LOSS_ROUND_COUNT
     }
 
+    /// Makes a proof of loss need another round, because `peer` may have returned with a copy.
+    pub(super) fn discard_denial(&mut self, peer: PartyId) {
+        self.lacking = self.lacking.without_party(peer);
+        self.excluded = self.excluded.without_party(peer);
+        self.lacking_round_count = self.lacking_round_count.min(LOSS_ROUND_COUNT - 1);
+    }
+
     pub(super) fn is_unavailable(&self) -> bool {
         self.is_unavailable
     }

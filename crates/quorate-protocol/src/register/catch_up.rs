@@ -43,6 +43,11 @@ impl Registers {
         times.copied().nth(self.quorums.vote_count - 2)
     }
 
+    /// Returns a value that changes whenever this party learns of a start of any party.
+    pub(crate) fn get_incarnation_digest(&self) -> Option<u64> {
+        self.incarnations.get_digest()
+    }
+
     pub(super) fn send_pull_request(&self, context: &mut Context, peer: PartyId) {
         self.request_entries(context, peer, false);
     }

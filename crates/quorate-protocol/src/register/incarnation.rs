@@ -45,6 +45,10 @@ impl Incarnations {
         &self.vector
     }
 
+    pub(crate) fn get_digest(&self) -> Option<u64> {
+        self.digests.front().copied()
+    }
+
     /// Raises the vector to `other`, and returns the parties whose entry changed.
     pub(crate) fn merge_vector(&mut self, other: &IncarnationVector) -> PartySet {
         let mut changed = PartySet::default();

@@ -40,7 +40,11 @@ pub(super) struct ArchiveRepair {
     pub(super) holders: ResultHolders,
     /// The results whose loss is proven.
     lost_plans: BTreeSet<PlanDigest>,
-    /// The jobs of those that are yet to be queried again, because a holder can return from a backup.
+    /// Those of them whose proof precedes the last start of a party, which may have restored a backup.
+    /// They count as missing.
+    unconfirmed_plans: BTreeSet<PlanDigest>,
+    incarnation_digest: Option<u64>,
+    /// The jobs of lost results that are yet to be queried again, because a holder can return from a backup.
     retries: BTreeSet<JobId>,
     next_retry_at: Timestamp,
     next_scrub_at: Timestamp,
@@ -78,6 +82,8 @@ impl ArchiveRepair {
             window: BTreeMap::new(),
             holders: ResultHolders::new(parameters),
             lost_plans: BTreeSet::new(),
+            unconfirmed_plans: BTreeSet::new(),
+            incarnation_digest: None,
             retries: BTreeSet::new(),
             next_retry_at: Timestamp::default(),
             next_scrub_at: Timestamp::default(),
@@ -95,7 +101,7 @@ impl ArchiveRepair {
         plans.retain(|&plan| is_missing(resources, check, plan));
         if let Some(repair) = self.window.get_mut(id) {
             repair.plans = plans;
-        } else if !plans.iter().all(|plan| self.is_lost(*plan)) {
+        } else if self.has_counted_plan(&plans) {
             self.queue
                 .insert((Reverse(None), entry.summary.due_at, id.clone()));
         }
@@ -133,8 +139,28 @@ impl ArchiveRepair {
 
     /// Returns the number of jobs with a missing result whose loss is not proven.
     pub(super) fn count_jobs(&self) -> usize {
-        let is_lost = |repair: &Repair| repair.plans.iter().all(|plan| self.is_lost(*plan));
-        self.queue.len() + self.window.values().filter(|job| !is_lost(job)).count()
+        let is_counted = |repair: &&Repair| self.has_counted_plan(&repair.plans);
+        self.queue.len() + self.window.values().filter(is_counted).count()
+    }
+
+    /// Returns whether one of the missing `plans` has no current proof of loss.
+    fn has_counted_plan(&self, plans: &[PlanDigest]) -> bool {
+        (plans.iter()).any(|plan| !self.is_lost(*plan) || self.unconfirmed_plans.contains(plan))
+    }
+
+    /// Queues the lost results again if any party has started since the last call.
+    fn handle_restarts(&mut self, resources: &Resources, check: &ResultCheck) {
+        let digest = resources.directory.get_registers().get_incarnation_digest();
+        if std::mem::replace(&mut self.incarnation_digest, digest) == digest {
+            return;
+        }
+        self.holders.discard_denials();
+        self.unconfirmed_plans = self.lost_plans.clone();
+        let archive = resources.directory.get_archive();
+        let owners = (self.lost_plans.iter()).filter_map(|&plan| archive.find_result_owner(plan));
+        for id in BTreeSet::from_iter(owners) {
+            self.add_job(resources, check, id);
+        }
     }
 
     pub(super) fn is_lost(&self, plan: PlanDigest) -> bool {
@@ -147,6 +173,7 @@ impl ArchiveRepair {
         resources: &mut Resources,
         check: &ResultCheck,
     ) {
+        self.handle_restarts(resources, check);
         let mut window = std::mem::take(&mut self.window);
         window.retain(|id, repair| self.advance_repair(context, resources, check, (id, repair)));
         self.window = window;
@@ -207,6 +234,7 @@ impl ArchiveRepair {
             if is_unusable(resources, id, &entry, plan)
                 || (self.holders.is_lost(plan) && !is_unread)
             {
+                self.unconfirmed_plans.remove(&plan);
                 if self.lost_plans.insert(plan) {
                     tracing::error!(job = %id, ?plan, "too few parties hold an archived result");
                     resources.directory.mark_changed([id.clone()]);
@@ -227,7 +255,7 @@ impl ArchiveRepair {
         if is_lost {
             return false;
         } else if context.now - repair.progressed_at >= timeout {
-            let is_counted = !repair.plans.iter().all(|plan| self.is_lost(*plan));
+            let is_counted = self.has_counted_plan(&repair.plans);
             (self.queue).extend(
                 is_counted.then(|| (Reverse(Some(context.now)), entry.summary.due_at, id.clone())),
             );

@@ -44,6 +44,11 @@ impl ResultHolders {
         self.holders.get(&plan).is_some_and(Holders::is_lost)
     }
 
+    /// Forgets which peers have denied a copy.
+    pub(super) fn discard_denials(&mut self) {
+        self.holders.values_mut().for_each(Holders::discard_denials);
+    }
+
     /// Sends the due queries for `plans`, and forgets all other results.
     pub(super) fn query_plans(
         &mut self,

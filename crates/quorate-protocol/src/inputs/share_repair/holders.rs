@@ -30,6 +30,12 @@ impl Holders {
         self.lacking_round_count >= LOSS_ROUND_COUNT
     }
 
+    /// Makes a proof of loss need another round, because a peer may have returned with a copy.
+    pub(crate) fn discard_denials(&mut self) {
+        self.lacking = PartySet::default();
+        self.lacking_round_count = self.lacking_round_count.min(LOSS_ROUND_COUNT - 1);
+    }
+
     pub(crate) fn is_unavailable(&self) -> bool {
         self.is_unavailable
     }

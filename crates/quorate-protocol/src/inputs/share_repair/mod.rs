@@ -187,6 +187,11 @@ impl ShareRepair {
 
     pub(super) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         self.cancel_requests(context, |_, helpers| helpers.contains(peer));
+        let holders = self
+            .missing_parts
+            .values_mut()
+            .map(|part| &mut part.holders);
+        (holders.filter(|holders| holders.is_lost())).for_each(Holders::discard_denials);
     }
 
     pub(super) fn handle_offer(&mut self, peer: PartyId, id: PartId) {
