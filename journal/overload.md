@@ -59,7 +59,7 @@ The third row also has the [adaptive silence timeout](slow-dealers.md), so the t
 the latency of one submission, so a ratio above 1 is no gain from overload.
 
 The simulator's test compares the times of whole bursts. Its first version compared the time until the first 24 inputs of 4,000 rows were saved, and
-failed: 7.04 s under tenfold load against 5.85 s. The cause was not found. That load cannot run to its end there, because simulated clients time out after 10 s.
+failed: 7.04 s under tenfold load against 5.85 s. The cause was [a delay of votes](bug-vote-delay-of-saturated-quorum.md). That load cannot run to its end there, because simulated clients time out after 10 s.
 
 ## Power loss at 33 of 100 machines
 

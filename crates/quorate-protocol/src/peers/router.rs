@@ -90,7 +90,9 @@ pub(crate) struct PeerView<'a> {
     /// The responsive parties, with this one, that are not faulty, and that neither they themselves nor
     /// t+1 others find slow.
     pub healthy_parties: PartySet,
-    /// The parties that report themselves as slow, if the others are a quorum. They keep out of jobs.
+    /// The parties that report themselves as slow, such as those with a saturated link.
+    pub self_suspects: PartySet,
+    /// The `self_suspects`, if the healthy parties are a quorum. They keep out of jobs.
     pub standbys: PartySet,
     /// The healthy peers whose direct heartbeat is not overdue by half an interval.
     pub punctual_peers: PartySet,
@@ -467,8 +469,7 @@ impl Router {
             self.parameters.threshold,
         );
         // The heartbeats of a party with a saturated link are late, so its last report stays valid.
-        let is_standby = |&party: &PartyId| match self.peers[party.to_index()].report {
-            _ if healthy_parties.len() < self.parameters.get_quorum_size() => false,
+        let is_self_suspect = |&party: &PartyId| match self.peers[party.to_index()].report {
             Some((report, _)) => report.suspects.contains(party),
             None => party == self.party && suspects.contains(party),
         };
@@ -476,7 +477,11 @@ impl Router {
             let last_message_at = self.peers[peer.to_index()].last_message_at;
             last_message_at.is_some_and(|time| now - time <= self.heartbeat_interval * 3 / 2)
         };
-        self.view.standbys = parties.iter().filter(is_standby).collect();
+        self.view.self_suspects = parties.iter().filter(is_self_suspect).collect();
+        self.view.standbys = match healthy_parties.len() < self.parameters.get_quorum_size() {
+            true => PartySet::default(),
+            false => self.view.self_suspects,
+        };
         self.view.punctual_peers = healthy_parties.iter().filter(is_punctual).collect();
         self.view.healthy_parties = healthy_parties;
     }

@@ -309,11 +309,10 @@ impl Registers {
         self.poll_sync_timer(context);
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
-        let has_peer_quorum = context.responsive_peers.len() >= self.quorums.vote_count;
         let is_pending = |key: &RegisterKey| self.open_registers.contains_key(key);
         let votes = self
             .vote_delay
-            .take_due_keys(context.now, has_peer_quorum, is_pending)
+            .take_due_keys(context, self.quorums.vote_count, is_pending)
             .into_iter()
             .filter_map(|key| {
                 let vote = self

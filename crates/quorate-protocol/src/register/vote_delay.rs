@@ -52,12 +52,15 @@ impl VoteDelay {
     /// Returns the registers that `is_pending` accepts and whose delay has just passed.
     pub(super) fn take_due_keys(
         &mut self,
-        now: Timestamp,
-        has_peer_quorum: bool,
+        context: &Context,
+        vote_count: usize,
         is_pending: impl Fn(&RegisterKey) -> bool,
     ) -> Vec<RegisterKey> {
-        let delay = match has_peer_quorum {
-            _ if !self.is_active(now) => Duration::ZERO,
+        let now = context.now;
+        // A peer that reports itself as slow may delay its votes too.
+        let prompt_peers = context.peers - context.peer_view.self_suspects;
+        let delay = match (prompt_peers & context.responsive_peers).len() >= vote_count {
+            _ if !self.is_active(now) || prompt_peers.len() < vote_count => Duration::ZERO,
             true => SPARE_VOTE_DELAY,
             false => NEEDED_VOTE_DELAY,
         };

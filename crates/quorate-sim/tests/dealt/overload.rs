@@ -13,9 +13,17 @@ const LEAD_TIME: Duration = Duration::from_secs(10);
 const JOB_COUNT: usize = 2;
 const COUNTERPARTY_COUNT: usize = 1000;
 
-/// Returns the time until all inputs are saved, if six banks submit to `job_count` jobs at once.
+/// Two parties get only a header of 0.8 kB per input, so their links run up to 8 inputs ahead.
+const LATER_HEADER_TIME: Duration = Duration::from_millis(2 * 8 * 65 / 10);
+const BANK_COUNT: usize = PARTY_COUNT - 1;
+
+/// Returns the time until `input_count` inputs are saved, if six banks submit to `job_count` jobs at once.
 /// Panics if a submission timed out and was repeated.
-fn measure_saving_time(job_count: usize) -> TestResult<Duration> {
+fn measure_saving_time(
+    job_count: usize,
+    counterparty_count: usize,
+    input_count: usize,
+) -> TestResult<Duration> {
     let mut config = build_config(PARTY_COUNT);
 
     config.engine.memory_budget_bytes = 0;
@@ -25,7 +33,7 @@ fn measure_saving_time(job_count: usize) -> TestResult<Duration> {
             id: format!("job-{index}"),
             ..build_open_job(Duration::from_secs(600))
         };
-        job.shape.counterparty_count = COUNTERPARTY_COUNT;
+        job.shape.counterparty_count = counterparty_count;
         (job.submissions.iter_mut()).for_each(|submission| submission.delay = LEAD_TIME);
         simulation.start_job(job);
     }
@@ -40,20 +48,39 @@ fn measure_saving_time(job_count: usize) -> TestResult<Duration> {
     simulation.run_until("the inputs are saved", TIMEOUT, |simulation| {
         simulation
             .count_events(|kind| matches!(kind, EventKind::SubmitEnded(_, SubmitOutcome::Saved)))
-            == job_count * (PARTY_COUNT - 1)
+            >= input_count
     })?;
     let attempt_count = simulation.count_events(|kind| matches!(kind, EventKind::SubmitStarted(_)));
-    assert_eq!(attempt_count, job_count * (PARTY_COUNT - 1));
+    assert_eq!(attempt_count, job_count * BANK_COUNT);
     Ok(simulation.get_time() - started_at)
 }
 
 #[test]
 fn ten_times_as_many_submissions_are_saved_at_no_lower_rate() -> TestResult {
-    let reference_time = measure_saving_time(JOB_COUNT)?;
-    let overload_time = measure_saving_time(10 * JOB_COUNT)?;
+    let reference_time =
+        measure_saving_time(JOB_COUNT, COUNTERPARTY_COUNT, JOB_COUNT * BANK_COUNT)?;
+    let overload_time = measure_saving_time(
+        10 * JOB_COUNT,
+        COUNTERPARTY_COUNT,
+        10 * JOB_COUNT * BANK_COUNT,
+    )?;
 
     assert!(
         overload_time <= 10 * reference_time,
+        "{overload_time:?} against {reference_time:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn ten_times_as_many_submissions_do_not_delay_the_first_inputs() -> TestResult {
+    let (job_count, counterparty_count) = (4, 4000);
+    let input_count = job_count * BANK_COUNT;
+    let reference_time = measure_saving_time(job_count, counterparty_count, input_count)?;
+    let overload_time = measure_saving_time(10 * job_count, counterparty_count, input_count)?;
+
+    assert!(
+        overload_time <= reference_time + LATER_HEADER_TIME,
         "{overload_time:?} against {reference_time:?}"
     );
     Ok(())

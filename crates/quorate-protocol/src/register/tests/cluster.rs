@@ -62,6 +62,7 @@ pub(crate) struct Cluster {
     pub fault_probability: f64,
     pub max_message_bytes: usize,
     pub standbys: PartySet,
+    pub self_suspects: PartySet,
     /// The first decision that any party reported for each register.
     pub decisions: BTreeMap<RegisterKey, Bytes>,
     threshold: usize,
@@ -82,6 +83,7 @@ impl Cluster {
             fault_probability: 0.0,
             max_message_bytes: 0,
             standbys: PartySet::default(),
+            self_suspects: PartySet::default(),
             decisions: BTreeMap::new(),
             threshold,
             queue: BTreeMap::new(),
@@ -291,6 +293,7 @@ impl Cluster {
             responsive_peers,
             peer_view: crate::peers::PeerView {
                 standbys: self.standbys,
+                self_suspects: self.self_suspects,
                 ..Default::default()
             },
             outbox: &mut node.outbox,

@@ -247,6 +247,26 @@ fn a_delayed_vote_is_sent_only_if_the_quorum_needs_it() {
 }
 
 #[test]
+fn no_vote_is_delayed_if_the_parties_with_free_links_are_no_quorum() {
+    let [free_ms, saturated_ms] = [0, 5].map(|saturated_count| {
+        let mut cluster = Cluster::start_cluster(11, 3);
+        for index in 0..saturated_count {
+            let registers = cluster.nodes[index].registers.as_mut().unwrap();
+            registers.delay_votes_until(quorate_types::time::Timestamp(u64::MAX));
+            (cluster.self_suspects).insert(quorate_types::ids::PartyId(index as u8));
+        }
+        let started_at_ms = cluster.now_ms;
+        cluster.propose_value(0..11, 0, INPUT);
+        cluster.wait_for_decision(0);
+        cluster.now_ms - started_at_ms
+    });
+    assert!(
+        saturated_ms <= 3 * free_ms,
+        "{saturated_ms} against {free_ms}"
+    );
+}
+
+#[test]
 fn a_standby_that_delays_votes_sends_no_value_in_a_retry_or_a_pull() {
     const VALUE_BYTES: usize = 10_000;
     let mut cluster = Cluster::start_cluster(11, 3);
