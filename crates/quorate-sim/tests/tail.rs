@@ -153,3 +153,9 @@ fn recipient_of_a_short_report_waits_for_no_party_that_stops() -> TestResult {
 fn short_report_needs_no_handoff_with_a_small_committee() -> TestResult {
     check_short_report(3, Duration::from_secs(2))
 }
+
+#[test]
+fn recipient_of_a_short_report_with_a_small_committee_waits_for_no_party_that_stops() -> TestResult
+{
+    check_short_report(3, Duration::ZERO)
+}

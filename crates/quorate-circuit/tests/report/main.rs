@@ -461,14 +461,17 @@ fn rotate_sample_ranks(results: &[u8], shift: usize) -> Bytes {
 
 #[test]
 fn too_few_and_too_many_survivors_give_the_right_result() -> TestResult {
-    for has_ranks_view in [false, true] {
+    // Seed 1 puts the best draw in the top 200, which leaves too few survivors. Seed 6 does not.
+    for (has_ranks_view, seed, best_draw_filter_count) in
+        [(false, 1, 2), (true, 1, 2), (false, 6, 1), (true, 6, 1)]
+    {
         let parameters = ReportParameters {
             has_ranks_view,
             ..ReportParameters::new(40_000, 200)
         };
-        let job = Job::new(parameters, 3, 1, draw_heavy_tail, 1)?;
-        // The first pivot becomes the best draw, which this seed puts in the top 200, or a middle one.
-        for (shift, expected_filter_count) in [(4, 2), (80, 1)] {
+        let job = Job::new(parameters, 3, 1, draw_heavy_tail, seed)?;
+        // The first pivot becomes the best draw, or a middle one.
+        for (shift, expected_filter_count) in [(4, best_draw_filter_count), (80, 1)] {
             let alter_output = |stage_index, output: &Bytes| match stage_index {
                 2 => rotate_sample_ranks(output, shift),
                 _ => output.clone(),

@@ -165,7 +165,7 @@ fn count_dealt_bytes(fault: FaultKind, faulty_count: u8) -> TestResult<u64> {
         },
         ..build_open_job(Duration::from_secs(60))
     });
-    simulation.run_for(Duration::from_secs(8));
+    simulation.run_for(Duration::from_secs(6));
     let statistics = simulation.get_statistics(PartyId(0));
     let statistics = statistics.expect("party 0 runs").engine;
     assert_eq!(
