@@ -3,6 +3,7 @@
 //! An occurrence has a chain of registers. Each decides an amendment, a confirmation or the end of the
 //! chain, and the occurrence has the last amendment, or else the definition of its predecessor. No party
 //! proposes an input or a closing before the chain has ended, so all of them belong to one definition.
+//! An end can also declare later occurrences missed. Those have no chain, as [`catch_up`] explains.
 
 mod catch_up;
 
@@ -17,6 +18,7 @@ use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::catch_up::MissedRange;
 use super::{Directory, Job, JobRegister, JobRegisters, ProposalKind};
 use crate::register::{RegisterKey, Registers};
 
@@ -28,6 +30,8 @@ enum ChainValue {
     Request(Box<AmendmentRequest>),
     /// The end of a chain whose occurrence takes no input, because its period had elapsed.
     Missed,
+    /// Like `Missed`, and so are the following occurrences up to this one.
+    MissedUntil(u32),
 }
 
 /// The decided amendment registers of one occurrence.
@@ -36,20 +40,26 @@ pub(super) struct AmendmentChain {
     /// The position of the first undecided register.
     pub position: u32,
     pub has_ended: bool,
+    /// The occurrences that the end declares missed.
+    pub missed_range: Option<MissedRange>,
 }
 
-/// Returns the value of the closing register of `instance`. Only an occurrence with amendments of its own
-/// has a suffix, so a closing of release 0.1.0 stands for an empty chain.
-pub(super) fn encode_closing(instance: &JobInstance, mut closing: Vec<u8>) -> Vec<u8> {
-    closing.extend((instance.count_own_amendments() > 0).then_some(1));
+/// Returns the value of the closing register of `job`. Only an occurrence that is missed or has amendments
+/// of its own has a suffix, so a closing of release 0.1.0 stands for an empty chain.
+pub(super) fn encode_closing(job: &Job, mut closing: Vec<u8>) -> Vec<u8> {
+    let has_chain = job.instance.count_own_amendments() > 0 || job.missed_range.is_some();
+    closing.extend(has_chain.then_some(1));
     closing
 }
 
-/// Returns the tombstone of `instance`. It keeps an amended definition for the successor.
-pub(super) fn encode_tombstone(instance: &JobInstance, closing: Closing) -> Vec<u8> {
-    match instance.get_specification().get_amendment() {
-        Some(_) => encode_value(&(closing, &instance.definition)),
-        None => encode_value(&closing),
+/// Returns the tombstone of `job`. It keeps an amended definition and a missed range for the successor.
+pub(super) fn encode_tombstone(job: &Job, closing: Closing) -> Vec<u8> {
+    let instance = &job.instance;
+    let range = (job.missed_range).filter(|range| instance.occurrence < Some(range.last));
+    match (range, instance.get_specification().get_amendment()) {
+        (Some(range), _) => encode_value(&(closing, &instance.definition, range)),
+        (None, Some(_)) => encode_value(&(closing, &instance.definition)),
+        (None, None) => encode_value(&closing),
     }
 }
 
@@ -64,6 +74,7 @@ pub(super) fn read_amendments(registers: &Registers, instance: &JobInstance) -> 
         position: 0,
         has_ended: instance.get_amendment_deadline().is_none()
             || get_decision(JobRegister::Closing).is_some_and(has_no_suffix),
+        missed_range: None,
     };
     let mut amendment_count = 0;
     while !chain.has_ended
@@ -72,7 +83,19 @@ pub(super) fn read_amendments(registers: &Registers, instance: &JobInstance) -> 
         && let Ok(value) = postcard::from_bytes(value)
     {
         let (is_end, amendment) = match value {
-            ChainValue::End | ChainValue::Missed => (true, None),
+            ChainValue::End => (true, None),
+            ChainValue::Missed => {
+                chain.missed_range = id
+                    .get_occurrence()
+                    .map(|first| MissedRange::new(first, first));
+                (true, None)
+            }
+            ChainValue::MissedUntil(last) => {
+                chain.missed_range = id
+                    .get_occurrence()
+                    .map(|first| MissedRange::new(first, last));
+                (true, None)
+            }
             ChainValue::Amendment(amendment) => (false, Some(*amendment)),
             ChainValue::Request(request) => (false, request.amendment),
         };
@@ -87,6 +110,32 @@ pub(super) fn read_amendments(registers: &Registers, instance: &JobInstance) -> 
 }
 
 impl Directory {
+    /// Yields the occurrences from `job` on with their chains, up to the first chain that has not ended.
+    /// It passes over those that follow the first of a missed range.
+    pub(super) fn iter_chains(
+        &self,
+        job: &Job,
+    ) -> impl Iterator<Item = (JobInstance, AmendmentChain)> + use<'_> {
+        let read_chain = |mut instance: JobInstance| {
+            let chain = read_amendments(&self.registers, &instance);
+            if let Some(amendment) = &chain.last {
+                instance.definition = amendment.definition.clone();
+            }
+            (instance, chain)
+        };
+        let first = match job.missed_range.filter(|_| job.is_skipped()) {
+            Some(range) => (job.instance.clone(), range.to_chain()),
+            None => read_chain(job.instance.clone()),
+        };
+        std::iter::successors(Some(first), move |(instance, chain)| {
+            let last = (chain.missed_range.map(|range| range.last)).or(instance.occurrence);
+            Some(read_chain(JobInstance {
+                occurrence: Some(last.filter(|_| chain.has_ended)?.checked_add(1)?),
+                definition: instance.definition.clone(),
+            }))
+        })
+    }
+
     /// Returns whether this party knows that the series with the name of `id` has no further occurrence.
     pub(crate) fn has_series_ended(&self, id: &JobId) -> bool {
         (self.iter_occurrences(id).next_back())
@@ -104,15 +153,8 @@ impl Directory {
         let Some((_, last)) = self.iter_occurrences(series).next_back() else {
             return 0;
         };
-        let (mut job, mut report_count) = (last.instance.clone(), 0);
-        loop {
-            let chain = read_amendments(&self.registers, &job);
-            report_count = report_count.max(chain.last.map_or(0, |last| last.tables.len()));
-            job.occurrence = job.occurrence.and_then(|number| number.checked_add(1));
-            if !chain.has_ended || job.occurrence.is_none() {
-                return report_count;
-            }
-        }
+        let amendments = self.iter_chains(last).filter_map(|(_, chain)| chain.last);
+        (amendments.map(|last| last.tables.len()).max()).unwrap_or(0)
     }
 
     /// Returns the first register in the chains of `series` that this party does not know to be decided.
@@ -121,29 +163,25 @@ impl Directory {
         if self.archive.contains_job(id) {
             return None;
         }
-        let mut job = last.instance.clone();
-        loop {
-            let chain = read_amendments(&self.registers, &job);
-            if let Some(amendment) = chain.last {
-                job.definition = amendment.definition;
-            }
-            if !chain.has_ended {
-                let position = chain.position;
-                return Some(AmendmentRegister { job, position });
-            }
-            job.occurrence = Some(job.occurrence?.checked_add(1)?);
-        }
+        let (job, chain) = self.iter_chains(last).find(|(_, chain)| !chain.has_ended)?;
+        let position = chain.position;
+        Some(AmendmentRegister { job, position })
     }
 }
 
-/// Returns whether the successor of `instance` is scheduled to have opened at the wall time `now`.
-fn has_period_elapsed(instance: &JobInstance, now: Timestamp) -> bool {
-    instance.definition.value.find_occurrence(now) > instance.occurrence
+/// Returns the last occurrence from `instance` on whose period has elapsed at the wall time `now`.
+fn find_last_missed(instance: &JobInstance, now: Timestamp) -> Option<u32> {
+    let last = instance.definition.value.find_occurrence(now)? - 1;
+    (instance.occurrence <= Some(last)).then_some(last)
 }
 
-/// The undecided amendment registers for which this party has proposed the end of the chain.
 #[derive(Default)]
-pub(super) struct ChainEnds(BTreeSet<RegisterKey>);
+pub(super) struct ChainEnds {
+    /// The undecided amendment registers for which this party has proposed the end of the chain.
+    proposed_keys: BTreeSet<RegisterKey>,
+    /// The confirmed wall time of the last tick.
+    ticked_at: Timestamp,
+}
 
 impl ChainEnds {
     /// Proposes to end the chains of the open occurrences and their successors whose time has come.
@@ -159,7 +197,7 @@ impl ChainEnds {
                 .instance
                 .get_specification()
                 .series
-                .filter(|_| id.get_report().is_none())
+                .filter(|_| id.get_report().is_none() && !job.is_skipped())
             else {
                 continue;
             };
@@ -169,7 +207,12 @@ impl ChainEnds {
                 .value
                 .find_occurrence(now + series.get_timer_tolerance());
             let own = id.get_occurrence().filter(|_| job.is_amendable);
-            let next = id.get_successor().and_then(|id| id.get_occurrence());
+            // The end of the own chain may declare the successor missed.
+            let may_skip = job.is_amendable && find_last_missed(&job.instance, now).is_some();
+            let next = (job.missed_range.map(|range| range.last))
+                .or(id.get_occurrence())
+                .and_then(|number| number.checked_add(1))
+                .filter(|_| !may_skip);
             for occurrence in [own, next]
                 .into_iter()
                 .filter(|&number| number.is_some() && number <= last)
@@ -181,11 +224,11 @@ impl ChainEnds {
                 });
             }
         }
-        self.0.retain(|key| registers.is_pending(key));
+        self.ticked_at = now;
+        self.proposed_keys.retain(|key| registers.is_pending(key));
         for instance in instances {
             if instance.get_amendment_deadline() <= Some(now) {
-                let is_missed = has_period_elapsed(&instance, now);
-                self.propose_end(registers, &instance, ProposalKind::Default, is_missed);
+                self.propose_end(registers, &instance, ProposalKind::Default);
             }
         }
     }
@@ -195,7 +238,6 @@ impl ChainEnds {
         registers: &mut Registers,
         instance: &JobInstance,
         kind: ProposalKind,
-        is_missed: bool,
     ) {
         let AmendmentChain {
             position,
@@ -205,21 +247,18 @@ impl ChainEnds {
         let key = instance
             .get_id()
             .to_register_key(JobRegister::Amendment { position });
-        if has_ended || self.0.contains(&key) {
+        if has_ended || self.proposed_keys.contains(&key) {
             return;
         }
-        let value = encode_value(&if is_missed {
-            ChainValue::Missed
-        } else {
-            ChainValue::End
-        })
-        .into();
+        let last_missed = find_last_missed(instance, self.ticked_at);
+        let value =
+            encode_value(&last_missed.map_or(ChainValue::End, ChainValue::MissedUntil)).into();
         let result = match kind {
             ProposalKind::Requested => registers.propose_value(key.clone(), value),
             ProposalKind::Default => registers.propose_default(key.clone(), value),
         };
         // A later tick repeats a refused proposal.
-        self.0.extend(result.ok().map(|()| key));
+        self.proposed_keys.extend(result.ok().map(|()| key));
     }
 }
 
@@ -241,11 +280,11 @@ mod tests {
         for (now, expected) in [(Timestamp(deadline.0 - 1), false), (deadline, true)] {
             ends.propose_due_ends(now, &mut directory.registers, directory.jobs.iter());
             assert_eq!(directory.registers.is_pending(&key), expected);
-            assert_eq!(ends.0.contains(&key), expected);
+            assert_eq!(ends.proposed_keys.contains(&key), expected);
         }
         (directory.registers.delete_group(key.group, vec![0].into())).unwrap();
         ends.propose_due_ends(deadline, &mut directory.registers, directory.jobs.iter());
-        assert!(ends.0.is_empty());
+        assert!(ends.proposed_keys.is_empty());
     }
 
     #[test]
@@ -265,10 +304,10 @@ mod tests {
         }
         let key = get_job_id().to_register_key(JobRegister::Amendment { position: 0 });
         let mut ends = ChainEnds::default();
-        ends.propose_end(registers, instance, ProposalKind::Requested, false);
+        ends.propose_end(registers, instance, ProposalKind::Requested);
         assert!(!registers.is_pending(&key));
         registers.delete_group(group, vec![0].into()).unwrap();
-        ends.propose_end(registers, instance, ProposalKind::Requested, false);
+        ends.propose_end(registers, instance, ProposalKind::Requested);
         assert!(registers.is_pending(&key));
     }
 }

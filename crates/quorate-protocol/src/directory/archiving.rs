@@ -48,7 +48,7 @@ impl Directory {
             report_failures: (reports.iter())
                 .map(|report| report.get_failure().cloned())
                 .collect(),
-            tombstone: encode_tombstone(&job.instance, plan.value.closing),
+            tombstone: encode_tombstone(job, plan.value.closing),
         };
         Some((entry, record))
     }
@@ -91,6 +91,7 @@ impl Directory {
         self.history.insert_job(id, entry.summary.opened_at);
         (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());
         self.history.remove_candidate(id);
+        self.mark_blocked_occurrence(id);
         self.failure_times.remove_job(context, id);
         let is_equal = |job: &Job| {
             job.get_plan().is_some_and(|plan| plan.digest == entry.plan)

@@ -49,7 +49,10 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
     let identity = Arc::new(Identity::from_secret_bytes(&[1; 32]));
     let stored = StoredState::default();
     let mut content = Content::new(context.now, &stored);
-    let registers = Registers::new(context, 1, &stored, [0; 32].into());
+    let mut registers = Registers::new(context, 1, &stored, [0; 32].into());
+    let predecessor = get_job_id().get_predecessor().unwrap().to_group();
+    let tombstone = encode_value(&Closing::Run { key_epoch: 0 });
+    (registers.delete_group(predecessor.into(), tombstone.into())).unwrap();
     let mut directory = Directory::new(
         context.now,
         roster.clone(),

@@ -15,6 +15,7 @@ use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 use super::JobRegister;
+use super::amendments::MissedRange;
 use super::archive::JobRecord;
 use crate::content::Content;
 use crate::context::Context;
@@ -57,6 +58,8 @@ pub(crate) struct Job {
     pub digest: JobDigest,
     /// Whether an amendment may still replace the job. Until then, it takes no input and does not close.
     pub(super) is_amendable: bool,
+    /// The missed occurrences that include this one. It then takes no input, and closes at once.
+    pub(super) missed_range: Option<MissedRange>,
     /// The index and the definition of a report of a set. Such a job has no slots.
     report: Option<(u8, Arc<SetReport>)>,
     phase: JobPhase,
@@ -82,6 +85,7 @@ impl Job {
             digest: instance.compute_digest(),
             instance,
             is_amendable: false,
+            missed_range: None,
             report: None,
             phase: JobPhase::Collecting,
             slots: vec![Slot::default(); bank_count],
@@ -129,6 +133,7 @@ impl Job {
         let report = self.get_report_set()?.reports.get(usize::from(index))?;
         let mut job = Self {
             digest: self.digest.derive_report(Some(index)),
+            missed_range: self.missed_range,
             report: Some((index, report.clone())),
             program: previous
                 .filter(|job| job.get_report() == Some(report))
@@ -193,6 +198,11 @@ impl Job {
 
     pub(crate) fn is_amendable(&self) -> bool {
         self.is_amendable
+    }
+
+    /// Returns whether an earlier occurrence has declared this one missed.
+    pub(crate) fn is_skipped(&self) -> bool {
+        (self.missed_range).is_some_and(|range| Some(range.first) < self.instance.occurrence)
     }
 
     pub(crate) fn is_collecting(&self) -> bool {
@@ -297,6 +307,7 @@ impl Job {
         };
         let specification = self.instance.get_specification();
         now >= self.instance.get_deadline()
+            || self.missed_range.is_some()
             || self.get_decided_closing().is_some()
             || (!specification.waits_for_deadline
                 && specification.get_submitters().iter().all(has_input))

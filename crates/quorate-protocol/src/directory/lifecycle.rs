@@ -12,7 +12,7 @@ use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 use serde::Serialize;
 
-use super::amendments::{encode_closing, read_amendments};
+use super::amendments::{AmendmentChain, encode_closing, read_amendments};
 use super::job::Defaults;
 use super::list_changes::{InputMaps, iter_carried_lists};
 use super::{Directory, FIRST_ENGINE_INDEX, Job, JobRegister, JobRegisters};
@@ -58,7 +58,6 @@ impl Directory {
         self.apply_amendments(context.now, content, id);
         if !self.jobs.contains_key(id) {
             self.open_job(context, content, id);
-            self.propose_missed_occurrences(context.get_confirmed_time(), id);
         }
         let Some(job) = self
             .jobs
@@ -67,7 +66,7 @@ impl Directory {
         else {
             return false;
         };
-        let has_closing = job.get_decided_closing().is_some();
+        let has_closing = job.get_decided_closing().is_some() || job.is_skipped();
         match id.get_report() {
             Some(_) => self.follow_set(id),
             None => job.advance_phase(context, content),
@@ -80,10 +79,9 @@ impl Directory {
             job.is_closing() && slots.all(|slot| slot.find_end(Certainty::Probable).is_closed)
         };
         let is_waiting = |id: &JobId| is_decided || !self.jobs.get(id).is_some_and(has_all_votes);
-        (self.changed_jobs).extend(
-            id.get_successor()
-                .filter(|id| has_closing && is_waiting(id)),
-        );
+        let successors = (id.get_successor().into_iter()).chain(self.list_range_successors(job));
+        let successors = Vec::from_iter(successors.filter(|id| has_closing && is_waiting(id)));
+        self.changed_jobs.extend(successors);
         if let Some(plan) = job.get_plan().map(|plan| plan.value.clone()) {
             self.retained_blobs
                 .add_blobs(context.now, content, id, iter_carried_lists(&plan));
@@ -94,7 +92,6 @@ impl Directory {
                 (self.retained_blobs).add_blobs(context.now, content, id, expired_lists);
             }
             self.open_jobs.remove(id);
-            self.propose_missed_occurrences(context.get_confirmed_time(), id);
         } else if job.is_closing() && id.get_report().is_none() {
             self.propose_closing(context, content, id);
         }
@@ -126,6 +123,7 @@ impl Directory {
         self.loads.remove_job(&id);
         self.open_jobs.remove(&id);
         self.list_changes.remove_job(&id);
+        self.mark_blocked_occurrence(&id);
         self.changed_jobs.extend(id.get_successor());
         self.changed_jobs.insert(id);
     }
@@ -140,7 +138,7 @@ impl Directory {
         kind: ProposalKind,
     ) {
         let value = Bytes::from(match (register, self.jobs.get(id)) {
-            (JobRegister::Closing, Some(job)) => encode_closing(&job.instance, encode_value(value)),
+            (JobRegister::Closing, Some(job)) => encode_closing(job, encode_value(value)),
             _ => encode_value(value),
         });
         let mut defaults = self.jobs.get_mut(id).and_then(Job::get_defaults);
@@ -179,17 +177,18 @@ impl Directory {
         }
         if is_series != id.get_occurrence().is_some()
             || self.get_tombstone(id).is_some()
-            || !self.is_chain_continued(id)
+            || !(self.is_chain_continued(id) || self.can_open_early(id))
+            || self.is_range_full(id)
         {
             return;
         }
 
-        let Some((instance, is_amendable)) = self.build_instance(id) else {
+        let Some((instance, chain)) = self.build_instance(id) else {
             return;
         };
         let bank_count = self.roster.get_parties().len();
         let mut job = Job::new(context.now, content, instance, bank_count);
-        job.is_amendable = is_amendable;
+        (job.is_amendable, job.missed_range) = (!chain.has_ended, chain.missed_range);
         self.insert_job(context, content, id, job);
     }
 
@@ -337,17 +336,21 @@ impl Directory {
         Some(())
     }
 
-    /// Returns the instance that the job `id` opens with, and whether it can still be amended.
-    fn build_instance(&self, id: &JobId) -> Option<(JobInstance, bool)> {
+    /// Returns the instance that the job `id` opens with, and its chain.
+    fn build_instance(&self, id: &JobId) -> Option<(JobInstance, AmendmentChain)> {
+        let (definition, missed_range) = self.find_inheritance(id)?;
         let mut instance = JobInstance {
-            definition: self.find_inherited_definition(id)?,
+            definition,
             occurrence: id.get_occurrence(),
         };
-        let chain = read_amendments(&self.registers, &instance);
-        if let Some(amendment) = chain.last {
-            instance.definition = amendment.definition;
+        let chain = match missed_range.filter(|range| instance.occurrence <= Some(range.last)) {
+            Some(range) => range.to_chain(),
+            None => read_amendments(&self.registers, &instance),
+        };
+        if let Some(amendment) = &chain.last {
+            instance.definition = amendment.definition.clone();
         }
-        Some((instance, !chain.has_ended))
+        Some((instance, chain))
     }
 
     /// Keeps the blobs of the last amendment of `id`. A job that it supersedes is removed, and opens again.
@@ -381,7 +384,8 @@ impl Directory {
                 return None;
             }
         }
-        self.jobs.get_mut(id)?.is_amendable = !chain.has_ended;
+        let job = self.jobs.get_mut(id)?;
+        (job.is_amendable, job.missed_range) = (!chain.has_ended, chain.missed_range);
         Some(())
     }
 
@@ -396,7 +400,6 @@ impl Directory {
                 &mut self.registers,
                 &job.instance,
                 ProposalKind::Requested,
-                false,
             );
         }
     }

@@ -16,7 +16,7 @@ use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
-use super::amendments::read_amendments;
+use super::amendments::{AmendmentChain, MissedRange};
 use super::retention::Tombstone;
 use super::{Archive, Directory, History, Job, JobRegister, JobRegisters, KeyEpochs};
 use crate::context::Context;
@@ -142,10 +142,14 @@ impl Directory {
             return Ok(Some(job));
         }
         self.check_not_deleted(id)?;
-        let last_closing =
-            (self.iter_occurrences(id).next_back()).and_then(|(_, job)| job.get_decided_closing());
-        let is_known =
-            self.archive.contains_job(id) || self.jobs.contains_key(&id.with_report(None));
+        let last = self.iter_occurrences(id).next_back();
+        let last_closing = last.and_then(|(_, job)| job.get_decided_closing());
+        // A missed occurrence can open after later ones.
+        let is_earlier = id.get_occurrence().is_some()
+            && last.is_some_and(|(last, _)| id.get_occurrence() < last.get_occurrence());
+        let is_known = is_earlier
+            || self.archive.contains_job(id)
+            || self.jobs.contains_key(&id.with_report(None));
         if last_closing.is_some_and(Closing::is_end_of_series) && !is_known {
             return Err(Refusal::UnknownJob(id.clone()));
         }
@@ -233,9 +237,12 @@ impl Directory {
             return Some(input.clone().map_or(SlotValue::Closed, SlotValue::Carried));
         }
         let id = instance.get_id();
-        let predecessors = std::iter::successors(id.get_predecessor(), JobId::get_predecessor);
-        for predecessor in predecessors.map_while(|id| self.jobs.get(&id)) {
-            if predecessor.get_plan().is_none() && self.is_missed(&predecessor.get_id()) {
+        let (mut current, mut is_plan_missing) = (id.clone(), false);
+        while let Some(predecessor) = self.find_preceding_job(&current) {
+            current = predecessor.get_id();
+            is_plan_missing =
+                predecessor.get_plan().is_none() && predecessor.missed_range.is_some();
+            if is_plan_missing {
                 continue;
             }
             let plan = &predecessor.get_plan()?.value;
@@ -258,7 +265,9 @@ impl Directory {
                 _ => SlotValue::Closed,
             });
         }
-        Some(SlotValue::Closed)
+        // Other parties know the plan of a job whose source is gone, and a skipped one has yet to open.
+        let is_final = |source| !is_plan_missing && self.find_closing(&source).is_some();
+        (current.get_predecessor().is_none_or(is_final)).then_some(SlotValue::Closed)
     }
 
     /// Returns whether an undecided job may still take carried inputs from the plan of `id`.
@@ -301,31 +310,45 @@ impl Directory {
 
     /// Returns the job `id` under the amendments that this party knows, and whether its definition is final.
     pub(crate) fn find_instance(&self, id: &JobId) -> Option<(JobInstance, bool)> {
-        let jobs = self
-            .jobs
-            .range(id.with_occurrence(None)..=id.with_report(None));
-        let (_, job) = jobs.rev().find(|(id, _)| id.get_report().is_none())?;
-        let mut instance = job.instance.clone();
-        if self.archive.contains_job(&job.get_id()) {
-            return (instance.occurrence == id.get_occurrence()).then_some((instance, true));
-        }
-        loop {
-            let chain = read_amendments(&self.registers, &instance);
-            if let Some(amendment) = chain.last {
-                instance.definition = amendment.definition;
-            }
-            if !chain.has_ended || instance.occurrence == id.get_occurrence() {
-                instance.occurrence = id.get_occurrence();
-                return Some((instance, chain.has_ended));
-            }
-            instance.occurrence = Some(instance.occurrence? + 1);
-        }
+        let (instance, chain) = self.find_chain(id)?;
+        Some((instance, chain.is_none_or(|chain| chain.has_ended)))
     }
 
-    /// Returns the final definition of the predecessor of `id`, or the first one if there is no predecessor.
-    pub(crate) fn find_inherited_definition(&self, id: &JobId) -> Option<Signed<Definition>> {
+    /// Returns the job `id`, or else the last earlier occurrence in memory.
+    pub(super) fn find_latest_job(&self, id: &JobId) -> Option<&Job> {
+        let jobs = (self.jobs).range(id.with_occurrence(None)..=id.with_report(None));
+        let (_, job) = jobs.rev().find(|(id, _)| id.get_report().is_none())?;
+        Some(job)
+    }
+
+    /// Returns the job `id`, and unless it is archived, the last known chain that bears on it.
+    fn find_chain(&self, id: &JobId) -> Option<(JobInstance, Option<AmendmentChain>)> {
+        let job = self.find_latest_job(id)?;
+        let occurrence = id.get_occurrence();
+        if self.archive.contains_job(&job.get_id()) {
+            return (job.instance.occurrence == occurrence).then(|| (job.instance.clone(), None));
+        }
+        let (instance, chain) = self.iter_chains(job).find(|(instance, chain)| {
+            let last = (chain.missed_range.map(|range| range.last)).or(instance.occurrence);
+            !chain.has_ended || occurrence <= last
+        })?;
+        Some((
+            JobInstance {
+                occurrence,
+                ..instance
+            },
+            Some(chain),
+        ))
+    }
+
+    /// Returns the final definition and the missed range of the predecessor of `id`, or the first
+    /// definition if there is no predecessor.
+    pub(super) fn find_inheritance(
+        &self,
+        id: &JobId,
+    ) -> Option<(Signed<Definition>, Option<MissedRange>)> {
         let Some(predecessor) = id.get_predecessor() else {
-            return self.get_definition(id);
+            return Some((self.get_definition(id)?, None));
         };
         let entry = self.archive.get_entry(&predecessor);
         let tombstone = self.registers.get_tombstone(&predecessor.to_group());
@@ -333,12 +356,18 @@ impl Directory {
             (entry.as_ref().map(|entry| &entry.tombstone[..])).or(tombstone.map(|value| &value[..]))
         {
             return match postcard::take_from_bytes::<Closing>(tombstone).ok()? {
-                (_, []) => self.get_definition(id),
-                (_, definition) => postcard::from_bytes(definition).ok(),
+                (_, []) => Some((self.get_definition(id)?, None)),
+                (_, suffix) => match postcard::take_from_bytes(suffix).ok()? {
+                    (definition, []) => Some((definition, None)),
+                    (definition, range) => {
+                        Some((definition, Some(postcard::from_bytes(range).ok()?)))
+                    }
+                },
             };
         }
-        let (instance, is_final) = self.find_instance(&predecessor)?;
-        is_final.then_some(instance.definition)
+        let (instance, chain) = self.find_chain(&predecessor)?;
+        let chain = chain.filter(|chain| chain.has_ended)?;
+        Some((instance.definition, chain.missed_range))
     }
 
     /// Returns whether `digest` names a program or a list that the occurrence `id` has had, or carries an

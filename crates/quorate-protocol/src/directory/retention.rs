@@ -215,7 +215,7 @@ impl Retention {
             let Some(closing) = self.find_expired_closing(context, job) else {
                 continue;
             };
-            let tombstone = super::amendments::encode_tombstone(&job.instance, closing);
+            let tombstone = super::amendments::encode_tombstone(job, closing);
             if closing.is_end_of_series() {
                 let mut archived = archive.iter_range(id.with_occurrence(None)..=id.clone());
                 if directory.iter_occurrences(id).nth(1).is_none() && archived.next().is_none() {

@@ -355,7 +355,8 @@ impl Runs {
         let is_active = |id: &&JobId| match self.get_started_decision(id) {
             _ if directory.get_archive().contains_job(id) => false,
             Some(plan) => !self.backlog.contains_job(plan.get_digest()),
-            None => directory.get_job(id).and_then(Job::get_plan).is_none(),
+            None => (directory.get_job(id))
+                .is_none_or(|job| job.get_plan().is_none() && !job.is_skipped()),
         };
         // A set counts as its reports.
         let has_no_reports = |id: &&JobId| directory.iter_reports(id).next().is_none();

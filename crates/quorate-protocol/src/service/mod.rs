@@ -160,8 +160,9 @@ impl Service {
             self.relay.renew_origin(context.now, requester.origin);
         }
         // A relayed copy shares its ID with the request that this party itself has to answer.
-        let is_repeated = !matches!(body, RequestBody::Relay(..))
-            && self.requests.remove_request(requester).is_some();
+        let previous_time = (!matches!(body, RequestBody::Relay(..)))
+            .then(|| self.requests.remove_request(requester))
+            .and_then(|request| Some(request?.received_at));
         let job = match &body {
             RequestBody::Withdraw => return,
             RequestBody::Relay(targets, request) => {
@@ -223,12 +224,13 @@ impl Service {
         }
         let parameters = resources.directory.get_roster().get_parameters();
         let is_left_to_peers = matches!(body, RequestBody::CommitInput { .. })
-            && !is_repeated
+            && previous_time.is_none()
             && (requester.origin.relay)
                 .is_some_and(|(relay, _)| !is_first_proposer(parameters, relay, context.party));
         let request = PendingRequest {
             job,
             body,
+            received_at: previous_time.unwrap_or(context.now),
             is_started: is_left_to_peers,
             is_acknowledged: false,
         };
@@ -297,6 +299,7 @@ impl Service {
         let PendingRequest {
             job: id,
             body,
+            received_at,
             is_started,
             is_acknowledged,
         } = &mut request;
@@ -367,7 +370,7 @@ impl Service {
                     outcome => outcome,
                 }
             }
-            RequestBody::CancelJob(_) => cancel_job(context, resources, member, id),
+            RequestBody::CancelJob(_) => cancel_job(context, resources, (member, *received_at), id),
             RequestBody::GetStatus(_) => read_status(context, resources, runs, id),
             RequestBody::GetResult(_) => {
                 let outcome = (self.releases).request_result(

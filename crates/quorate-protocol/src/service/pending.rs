@@ -6,6 +6,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_PENDING_REQUEST_COUNT;
 use quorate_api::request::{RequestBody, Response, ResponseBody};
 use quorate_types::ids::{ClientId, PartyId};
+use quorate_types::time::Timestamp;
 
 use super::relay::return_response;
 use crate::action::Action;
@@ -49,6 +50,8 @@ impl Requester {
 pub(super) struct PendingRequest {
     pub(super) job: JobId,
     pub(super) body: RequestBody,
+    /// The monotonic time at which its first copy arrived.
+    pub(super) received_at: Timestamp,
     /// Whether the step that happens once has happened: a proposal, a load or a release.
     pub(super) is_started: bool,
     /// Whether `Unfinished` or `InputMissing` was sent.
@@ -145,6 +148,7 @@ mod tests {
             let request = PendingRequest {
                 job: get_job_id(),
                 body: RequestBody::GetResult(get_job_id()),
+                received_at: Timestamp::default(),
                 is_started: false,
                 is_acknowledged: false,
             };

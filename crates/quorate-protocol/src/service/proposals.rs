@@ -199,8 +199,7 @@ pub(super) fn commit_input(
         ProposalState::Undecided => {}
     }
     // A closing party still supports an input that a peer has proposed, through the register.
-    if !job.is_collecting() || job.should_close(context.get_wall_time()) || directory.is_missed(id)
-    {
+    if !job.is_collecting() || job.should_close(context.get_wall_time()) {
         return Ok(None);
     }
     let was_started = std::mem::replace(is_started, true);
@@ -291,7 +290,7 @@ fn check_proposal(
 pub(super) fn cancel_job(
     context: &Context,
     resources: &mut Resources,
-    member: MemberId,
+    (member, received_at): (MemberId, Timestamp),
     id: &JobId,
 ) -> Outcome {
     let directory = &resources.directory;
@@ -304,7 +303,8 @@ pub(super) fn cancel_job(
     let is_series = definition.value.specification.series.is_some();
     let ends_series = is_series && id.get_occurrence().is_none();
     let (directory, now) = (&mut resources.directory, context.get_confirmed_time());
-    if ends_series && directory.end_lagging_series(now, id) == Some(true) {
+    let requested_at = context.wall_clock.offset.to_wall_time(received_at);
+    if ends_series && directory.end_lagging_series((requested_at, now), id) == Some(true) {
         return Ok(Some(ResponseBody::Done));
     }
     let directory = &resources.directory;

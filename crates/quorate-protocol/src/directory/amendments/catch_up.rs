@@ -1,90 +1,119 @@
-//! Lets a series that is behind its schedule decide many occurrences at once, and end ahead of them.
+//! Lets a series that is behind its schedule skip all elapsed periods in one agreement, and end early.
 //!
-//! An occurrence whose chain ends as missed never takes an input. Its successor therefore carries what
-//! its predecessor would pass on, and need not wait for its plan.
+//! The end of one chain declares a range of occurrences missed. Amendments and inputs are proposed only
+//! by a party that knows all earlier chains, so the later occurrences of the range get none, and their
+//! chain registers are ignored. Each passes the range on, also in its tombstone. A cancellation is
+//! proposed at most one occurrence beyond the known chains, so only the first two can end the series.
+//!
+//! Once those have closed, the occurrence after the range opens, and carries what the range would pass
+//! on. The skipped ones open in order, a window at a time, and each decides its own plan.
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::Closing;
+use quorate_api::specification::JobInstance;
 use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
 
-use super::{ChainValue, encode_closing, has_period_elapsed, read_amendments};
-use crate::directory::{Directory, JobRegister, JobRegisters, ProposalKind};
+use super::AmendmentChain;
+use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 
-/// The most occurrences of one series that are decided at once.
-const MAX_WINDOW_COUNT: usize = 128;
-/// The most input slots of all such occurrences together. A report counts like an occurrence.
-const MAX_WINDOW_SLOT_COUNT: usize = 2048;
-/// The number of periods for which a proposed end of a series prevents another proposal.
-const END_LOOKBACK_COUNT: u32 = 64;
+/// The most skipped occurrences of one range that are decided at once.
+const MAX_WINDOW_COUNT: usize = 32;
+/// No further one opens early while the skipped occurrences of all series have this many undecided
+/// input slots. A report counts like an occurrence.
+const MAX_WINDOW_SLOT_COUNT: usize = 1024;
+/// The most occurrences of one range that are in memory, until they are archived.
+const MAX_UNARCHIVED_COUNT: u32 = 8192;
+
+/// Consecutive occurrences whose periods had elapsed when the chain of the first one ended.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(in crate::directory) struct MissedRange {
+    pub first: u32,
+    pub last: u32,
+}
+
+impl MissedRange {
+    pub(super) fn new(first: u32, last: u32) -> Self {
+        let last = last.max(first);
+        Self { first, last }
+    }
+
+    /// Returns the chain of a skipped occurrence.
+    pub(in crate::directory) fn to_chain(self) -> AmendmentChain {
+        AmendmentChain {
+            last: None,
+            position: 0,
+            has_ended: true,
+            missed_range: Some(self),
+        }
+    }
+}
 
 impl Directory {
-    /// Returns whether the chain of the occurrence `id` is known to have ended after its period.
-    pub(crate) fn is_missed(&self, id: &JobId) -> bool {
-        let keys = (0..).map(|position| id.to_register_key(JobRegister::Amendment { position }));
-        keys.map_while(|key| self.registers.get_decision(&key))
-            .any(|value| matches!(postcard::from_bytes(value), Ok(ChainValue::Missed)))
+    /// Returns the predecessor of `id`. If that is skipped and has not opened, returns the last
+    /// occurrence of its range that has.
+    pub(in crate::directory) fn find_preceding_job(&self, id: &JobId) -> Option<&Job> {
+        let predecessor = id.get_predecessor()?;
+        self.find_latest_job(&predecessor).filter(|job| {
+            let last = (job.missed_range.map(|range| range.last)).or(job.instance.occurrence);
+            predecessor.get_occurrence() <= last
+        })
     }
 
-    /// If the last opened occurrence of the series of `id` is missed, proposes the ends of the chains
-    /// and the closings of the following ones whose periods have elapsed at the wall time `now`.
-    pub(in crate::directory) fn propose_missed_occurrences(
-        &mut self,
-        now: Timestamp,
-        id: &JobId,
-    ) -> Option<()> {
-        let (last_id, last) = self.iter_occurrences(id).next_back()?;
-        if !has_period_elapsed(&last.instance, now) || !self.is_missed(last_id) || !self.is_ready()
-        {
-            return None;
-        }
-        let range = id.with_occurrence(Some(1))..=last_id.clone();
-        let first = (self.open_jobs.range(range).next().unwrap_or(last_id)).get_occurrence()?;
-        let (mut instance, key_epoch) = (last.instance.clone(), self.keys.find_plan_epoch()?);
-        for occurrence in instance.occurrence?..first.saturating_add(self.compute_window_count(now))
-        {
-            instance.occurrence = Some(occurrence);
-            let id = instance.get_id();
-            let closing = self
-                .find_closing(&id)
-                .or(self.find_closing_vote(&id).map(|vote| vote.0));
-            if closing.is_some_and(Closing::is_end_of_series) || !has_period_elapsed(&instance, now)
-            {
-                break;
-            }
-            if closing.is_some() || self.jobs.contains_key(&id) {
-                continue;
-            }
-            (self.chain_ends).propose_end(
-                &mut self.registers,
-                &instance,
-                ProposalKind::Default,
-                true,
-            );
-            let key = id.to_register_key(JobRegister::Closing);
-            if self.is_missed(&id) && !self.registers.is_pending(&key) {
-                let mut amended = instance.clone();
-                if let Some(amendment) = read_amendments(&self.registers, &instance).last {
-                    amended.definition = amendment.definition;
-                }
-                let value = encode_closing(&amended, encode_value(&Closing::Run { key_epoch }));
-                // The job proposes a refused closing again once it has opened.
-                self.registers.propose_default(key, value.into()).ok()?;
-            }
-        }
-        Some(())
-    }
-
-    /// Returns how many occurrences each lagging series may decide at once.
-    fn compute_window_count(&self, now: Timestamp) -> u32 {
-        let is_first = |id: &&JobId| {
-            let predecessor = id.with_report(None).get_predecessor();
-            has_period_elapsed(&self.jobs[*id].instance, now)
-                && predecessor.is_none_or(|id| !self.open_jobs.contains(&id))
+    /// Returns the occurrences that can wait for the missed `job`, besides its successor: the first one
+    /// of its range that has not opened, and the one after the range.
+    pub(in crate::directory) fn list_range_successors(&self, job: &Job) -> Vec<JobId> {
+        let Some(range) = job.missed_range.filter(|_| job.get_report().is_none()) else {
+            return Vec::new();
         };
-        let slot_count =
-            self.open_jobs.iter().filter(is_first).count() * self.roster.get_parties().len();
-        MAX_WINDOW_COUNT.min(MAX_WINDOW_SLOT_COUNT / slot_count.max(1)) as u32
+        let last = job.get_id().with_occurrence(Some(range.last));
+        let opened = self.find_latest_job(&last).map(Job::get_id);
+        (opened.iter().chain([&last]))
+            .filter_map(JobId::get_successor)
+            .collect()
+    }
+
+    /// Returns whether the occurrence `id` opens although the closing of its predecessor is undecided.
+    pub(in crate::directory) fn can_open_early(&self, id: &JobId) -> bool {
+        let Some((job, range)) = (self.find_preceding_job(id))
+            .and_then(|job| Some((job, job.missed_range?)))
+            .filter(|(job, range)| job.instance.occurrence > range.first.checked_add(1))
+        else {
+            return false;
+        };
+        if id.get_occurrence() > Some(range.last) {
+            return true;
+        }
+        let window = id.with_occurrence(Some(range.first))..id.clone();
+        let skipped_jobs = self.iter_open_jobs().filter(|(_, job)| job.is_skipped());
+        Some(job.get_id()) == id.get_predecessor()
+            && self.open_jobs.range(window).count() < MAX_WINDOW_COUNT
+            && skipped_jobs.count() * self.roster.get_parties().len() < MAX_WINDOW_SLOT_COUNT
+    }
+
+    /// Returns whether the occurrence `id` is skipped, and waits for earlier ones of its range to leave memory.
+    pub(in crate::directory) fn is_range_full(&self, id: &JobId) -> bool {
+        let find_blocker = || {
+            let range = self.jobs.get(&id.get_predecessor()?)?.missed_range?;
+            let occurrence = id.get_occurrence().filter(|&number| number <= range.last)?;
+            let blocker = occurrence.checked_sub(MAX_UNARCHIVED_COUNT)?;
+            (blocker > range.first).then(|| id.with_occurrence(Some(blocker)))
+        };
+        find_blocker()
+            .is_some_and(|id| self.jobs.contains_key(&id) && !self.archive.contains_job(&id))
+    }
+
+    /// Marks the occurrence that may wait for the archived or deleted job `id`.
+    pub(in crate::directory) fn mark_blocked_occurrence(&mut self, id: &JobId) {
+        let blocked = (id.get_occurrence())
+            .and_then(|occurrence| occurrence.checked_add(MAX_UNARCHIVED_COUNT))
+            .map(|occurrence| id.with_occurrence(Some(occurrence)));
+        let has_predecessor = |id: &JobId| {
+            id.get_predecessor()
+                .is_some_and(|id| self.jobs.contains_key(&id))
+        };
+        self.changed_jobs.extend(blocked.filter(has_predecessor));
     }
 
     /// Returns the probable or decided closing in the register of `id`, and whether it is decided.
@@ -96,23 +125,38 @@ impl Directory {
     }
 
     /// Proposes to end the series `id` with its first occurrence that is not due at the wall time `now`, if
-    /// that should have opened but has not. Returns whether such an end is decided.
-    pub(crate) fn end_lagging_series(&mut self, now: Timestamp, id: &JobId) -> Option<bool> {
-        let (_, last) = self.iter_occurrences(id).next_back()?;
-        let next = last.instance.occurrence?.checked_add(1)?;
-        let current = last.instance.definition.value.find_occurrence(now)?;
-        if current < next || self.has_series_ended(id) || !self.is_synced() {
+    /// that should have opened but has not. If the chains lag too, the successor of the first undecided one
+    /// ends the series, unless it was already due at `requested_at`. Returns whether such an end is decided.
+    pub(crate) fn end_lagging_series(
+        &mut self,
+        (requested_at, now): (Timestamp, Timestamp),
+        id: &JobId,
+    ) -> Option<bool> {
+        // An archived job has no chain, and need not know its range.
+        let (_, last) = (self.iter_occurrences(id).next_back())
+            .filter(|(id, _)| !self.archive.contains_job(id))?;
+        let current = last.instance.definition.value.find_occurrence(now);
+        if current <= last.instance.occurrence || self.has_series_ended(id) || !self.is_synced() {
             return None;
         }
-        let (instance, _) = self.find_instance(&id.with_occurrence(Some(current)))?;
-        let target = current.checked_add(u32::from(instance.get_deadline() <= now))?;
-        let ends = (next.max(target.saturating_sub(END_LOOKBACK_COUNT))..=target.saturating_add(1))
-            .filter_map(|occurrence| self.find_closing_vote(&id.with_occurrence(Some(occurrence))))
+        let chains = Vec::from_iter(self.iter_chains(last));
+        let ends = (chains.iter().map(|(instance, _)| instance.get_id()))
+            .flat_map(|id| id.get_successor().into_iter().chain([id]))
+            .filter_map(|id| self.find_closing_vote(&id))
             .filter(|(closing, _)| closing.is_end_of_series());
         if let Some(is_decided) = ends.map(|(_, is_decided)| is_decided).max() {
             return Some(is_decided);
         }
-        let id = id.with_occurrence(Some(target));
+        let mut successor = chains.last()?.0.clone();
+        successor.occurrence = Some(successor.occurrence?.checked_add(1)?);
+        let mut candidates = (chains.iter().skip(1))
+            .filter(|(_, chain)| chain.missed_range.is_none())
+            .map(|(instance, _)| instance)
+            .chain([&successor]);
+        let is_timely = |instance: &&JobInstance| now < instance.get_deadline();
+        let target = (candidates.find(is_timely))
+            .or((requested_at < successor.get_deadline()).then_some(&successor))?;
+        let id = target.get_id();
         let key = id.to_register_key(JobRegister::Closing);
         if self.find_closing_vote(&id).is_none() && !self.registers.is_pending(&key) {
             // The suffix says that the chain, which may not have ended, must be read.

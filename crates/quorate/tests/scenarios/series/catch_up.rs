@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use quorate_client::{Job, Series};
+use quorate_client::{AmendmentOptions, Job, JobState, Series};
+use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::message::Message;
 
+use crate::amendments::choose_parameters;
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::packet_filter::has_job_register;
-use crate::world::LATENCY;
+use crate::world::{LATENCY, Packet};
 
 const PERIOD: Duration = Duration::from_secs(2);
 
@@ -57,9 +59,7 @@ async fn a_series_can_be_cancelled_while_it_is_behind() {
     assert!(jobs[0].failure.as_ref().unwrap().contains("cancelled"));
 }
 
-/// The time to catch up still grows with the outage.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the series is not current")]
 async fn a_series_is_current_within_30_seconds_of_any_outage_on_slow_links() {
     let (cluster, missed_count) = (&Cluster::start_default().await, 5000);
     let id = miss_periods(cluster, missed_count)
@@ -82,4 +82,170 @@ async fn a_series_is_current_within_30_seconds_of_any_outage_on_slow_links() {
         occurrence > missed_count,
         "the series is not current: {occurrence}"
     );
+}
+
+/// Stops all parties, and starts them again after `period_count` periods that take no simulated ticks.
+fn skip_periods(cluster: &Cluster, period_count: u32) {
+    let (now, party_count) = {
+        let world = cluster.lock_world();
+        (world.now, world.nodes.len())
+    };
+    cluster.stop_parties(0..party_count);
+    cluster.lock_world().now = now + period_count * PERIOD;
+    cluster.start_parties(0..party_count);
+}
+
+/// Submits for three banks to the occurrence that opens next, and returns it with its total.
+async fn run_next_occurrence(cluster: &Cluster, series: &Job) -> (Job, i128) {
+    let now = cluster.lock_world().now;
+    let current = series.instance.definition.value.find_occurrence(now);
+    let job = series.with_occurrence(current.unwrap() + 1).unwrap();
+    super::sleep_until(cluster, job.instance.get_opening_time()).await;
+    let (id, deadline) = (job.get_id(), cluster.get_deadline());
+    let job = cluster.desk.get_job(&id, deadline).await.unwrap();
+    cluster.submit_inputs(&job, 0..3, 1).await;
+    let total = cluster.wait_for_total(&job).await;
+    (job, total)
+}
+
+/// Returns a series whose first occurrence has all inputs. Only its amendment lets them outlast an outage.
+async fn create_amended_series(cluster: &Cluster) -> Job {
+    let mut parameters = build_parameters("hourly");
+    parameters.deadline = PERIOD;
+    parameters.series = Some(Series::new(PERIOD, 2 * PERIOD).with_start_at_creation());
+    let series = cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(&series, 0..4, 100).await;
+    let options = AmendmentOptions {
+        max_input_age: Some(10_000_000 * PERIOD),
+        ..AmendmentOptions::default()
+    };
+    let id = series.get_id().with_occurrence(None);
+    let amendment = (cluster.desk).amend_series(&id, options, None, cluster.get_deadline());
+    amendment.await.unwrap();
+    series
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_keeps_its_amendment_and_carried_input_across_millions_of_missed_periods() {
+    for is_dealt in [false, true] {
+        let (parameters, config) = (choose_parameters(is_dealt), DirectoryConfig::default());
+        let cluster = &Cluster::start_with_parameters(parameters, config).await;
+        let series = create_amended_series(cluster).await;
+        skip_periods(cluster, 3_000_000);
+        assert_eq!(run_next_occurrence(cluster, &series).await.1, 103);
+        let id = series.get_id().with_occurrence(None);
+        let cancellation = cluster.desk.cancel_job(&id, cluster.get_deadline());
+        cancellation.await.unwrap();
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn skipped_occurrences_stay_in_memory_in_bounded_numbers() {
+    const MISSED_COUNT: u32 = 8300;
+    let config = DirectoryConfig {
+        archive_delay: Duration::from_secs(20),
+        ..DirectoryConfig::default()
+    };
+    let cluster = &Cluster::start_with(3, 1, config).await;
+    let mut parameters = build_parameters("hourly");
+    parameters.deadline = PERIOD;
+    parameters.series = Some(Series::new(PERIOD, PERIOD).with_start_at_creation());
+    let series = cluster.create_job(&parameters).await.unwrap();
+    skip_periods(cluster, MISSED_COUNT);
+    let id = series.with_occurrence(MISSED_COUNT).unwrap().get_id();
+    let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
+    assert_eq!(status.unwrap().id, id);
+    assert!(cluster.count_archived_jobs()[0] > 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_skipped_occurrence_fails_although_its_range_is_archived_and_disks_are_lost() {
+    const MISSED_COUNT: u32 = 400;
+    let config = DirectoryConfig {
+        archive_delay: Duration::from_secs(1),
+        ..DirectoryConfig::default()
+    };
+    let cluster = &Cluster::start_with(4, 1, config).await;
+    let series = create_amended_series(cluster).await;
+    skip_periods(cluster, MISSED_COUNT);
+    let is_held_back = |_, _, message: &Message| has_job_register(message, "hourly@50");
+    let steps = async {
+        sleep_seconds(30).await;
+        assert!(cluster.count_archived_jobs()[0] > 40);
+        for party in 0..4 {
+            cluster.lock_world().wipe_disk(party);
+            cluster.start_parties([party]);
+            sleep_seconds(5).await;
+        }
+    };
+    tokio::pin!(steps);
+    let first_steps = tokio::time::timeout(Duration::from_secs(29), &mut steps);
+    let outcome = cluster.run_with_drops(is_held_back, first_steps).await;
+    assert!(outcome.is_err());
+    skip_periods(cluster, 0);
+    steps.await;
+    let (job, total) = run_next_occurrence(cluster, &series).await;
+    assert_eq!(total, 103);
+    let jobs = cluster
+        .desk
+        .list_jobs(cluster.get_deadline())
+        .await
+        .unwrap();
+    let failed_jobs = jobs.iter().filter(|job| job.state == JobState::Failed);
+    let occurrences = Vec::from_iter(failed_jobs.filter_map(|job| job.id.get_occurrence()));
+    let expected = (2..job.get_id().get_occurrence().unwrap()).rev();
+    assert_eq!(occurrences, Vec::from_iter(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_whose_period_is_shorter_than_an_agreement_can_be_cancelled() {
+    let cluster = &Cluster::start_default().await;
+    let id = (miss_periods(cluster, 20).await.get_id()).with_occurrence(None);
+    let delay_messages = async {
+        tokio::time::sleep(LATENCY / 2).await;
+        let mut held_packets = Vec::new();
+        for tick in 0.. {
+            let (is_register, is_due) = (
+                |packet: &Packet| matches!(packet, Packet::Message(_, _, Message::Register(_))),
+                tick % PERIOD.div_duration_f64(LATENCY * 4 / 3) as u32 == 0,
+            );
+            {
+                let mut world = cluster.lock_world();
+                let (delayed, others): (Vec<_>, Vec<_>) =
+                    world.packets.drain(..).partition(is_register);
+                held_packets.extend(delayed);
+                world.packets.extend(others);
+                if is_due {
+                    world.packets.extend(held_packets.drain(..));
+                }
+            }
+            tokio::time::sleep(LATENCY).await;
+        }
+    };
+    let cancel_series = async {
+        sleep_seconds(60).await;
+        let requested_at = cluster.lock_world().now;
+        let cancellation = cluster.desk.cancel_job(&id, cluster.get_deadline());
+        cancellation.await.unwrap();
+        requested_at
+    };
+    let requested_at = tokio::select! {
+        biased;
+        time = cancel_series => time,
+        () = delay_messages => unreachable!(),
+    };
+    sleep_seconds(30).await;
+    let jobs = cluster
+        .desk
+        .list_jobs(cluster.get_deadline())
+        .await
+        .unwrap();
+    assert!(jobs[0].failure.as_ref().unwrap().contains("cancelled"));
+    assert_eq!(jobs[0].id.get_occurrence(), Some(jobs.len() as u32));
+    let last = cluster
+        .desk
+        .get_job(&jobs[0].id, cluster.get_deadline())
+        .await;
+    assert!(requested_at < last.unwrap().instance.get_deadline());
 }
