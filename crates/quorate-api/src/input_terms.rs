@@ -53,9 +53,7 @@ impl InputTerms {
             header,
             job: job.compute_digest(),
             rows: InputRows::from_job(specification, program),
-            // The number of skipped IDs is the bank's secret, so their limit is reserved.
-            max_rank: (policy.compute_skip_limit(program))
-                .map(|limit| policy.max_top_count - limit),
+            max_rank: policy.find_max_rank(program),
             policy: Policy {
                 floor: if is_floored {
                     FloorRule::Always

@@ -154,11 +154,6 @@ pub enum PolicyViolation {
         "its list lacks {0} of the input's {1} counterparties, and `max_removed_percent` is {2}"
     )]
     RemovedIds(usize, usize, u8),
-    /// See [`Policy::compute_skip_limit`].
-    #[error(
-        "its list lacks {0} of the file's IDs, and with its number of rows `max_top_count` allows {1}"
-    )]
-    SkippedRanks(usize, usize),
     /// See [`crate::input_terms::InputTerms::max_rank`].
     #[error(
         "its rows and the removed counterparties reach rank {0} of the input's list, and `max_top_count` allows rank {1}"
@@ -226,37 +221,16 @@ impl Policy {
             ))
     }
 
-    /// Returns how many IDs a file for `program` may skip within `max_top_count`. Each omitted
-    /// counterparty can move a lower one into the report, so skipped IDs get at most half of the rows
-    /// that `program` leaves, and amendments the rest.
-    ///
-    /// Returns `None` if `max_top_count` covers the whole file, or if the policy lets the creator
-    /// choose the rows.
-    pub fn compute_skip_limit(&self, program: &Program) -> Option<usize> {
+    /// Returns the highest rank number that the reports of one input to `program` may reach. Returns `None`
+    /// if `max_top_count` covers the whole input, or if the policy lets the creator choose the rows.
+    pub fn find_max_rank(&self, program: &Program) -> Option<usize> {
         let allows_choice = self.allow_all_totals
             || self.allow_groups
             || self.allow_subsets
             || self.allow_limits
             || self.max_skipped_percent.max(self.max_removed_percent) > DEFAULT_OMITTED_PERCENT;
-        let (row_count, top_count) = count_report_rows(program).filter(|_| !allows_choice)?;
-        let percent = usize::from(self.max_skipped_percent);
-        let max_skipped_count = row_count * percent / (100 - percent);
-        (row_count + max_skipped_count > self.max_top_count)
-            .then(|| max_skipped_count.min(self.max_top_count.saturating_sub(top_count) / 2))
-    }
-
-    /// Checks `skipped_count` against [`Self::compute_skip_limit`].
-    pub fn check_skipped_ranks(
-        &self,
-        skipped_count: usize,
-        program: &Program,
-    ) -> Result<(), PolicyViolation> {
-        match self.compute_skip_limit(program) {
-            Some(limit) if skipped_count > limit => {
-                Err(PolicyViolation::SkippedRanks(skipped_count, limit))
-            }
-            _ => Ok(()),
-        }
+        let (row_count, _) = count_report_rows(program).filter(|_| !allows_choice)?;
+        (row_count > self.max_top_count).then_some(self.max_top_count)
     }
 
     /// Checks that an input may be carried across `change`.

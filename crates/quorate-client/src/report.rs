@@ -175,11 +175,6 @@ pub(crate) fn compute_report_values<E: Environment>(
     (client
         .policy
         .check_skipped_ids(skipped_ids.len(), exposures.get_id_count()))
-    .and_then(|()| {
-        client
-            .policy
-            .check_skipped_ranks(skipped_ids.len(), &job.program)
-    })
     .map_err(|violation| ClientError::Policy(job.get_id(), violation))?;
     Ok((job.finish_values(exposures, amounts, groups)?, skipped_ids))
 }

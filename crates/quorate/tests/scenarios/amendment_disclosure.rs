@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quorate_client::{ClientError, Job, Policy, PolicyViolation};
+use quorate_client::{AmendmentOptions, Job, Policy};
 use quorate_files::{Exposures, InputOptions, TableSource};
 
 use crate::amendments::{amend_list, create_series, submit_inputs};
@@ -23,6 +23,17 @@ async fn start_series(max_top_count: usize) -> (Cluster, Job) {
     let series = create_series(&cluster, None).await;
     submit_inputs(&cluster, &series, 1, 0..4).await;
     (cluster, series)
+}
+
+async fn list_reported_ids(cluster: &Cluster, job: &Job) -> Vec<String> {
+    let report = cluster.wait_for_result(job).await.unwrap().to_report();
+    Vec::from_iter(
+        report
+            .unwrap()
+            .rows
+            .into_iter()
+            .map(|row| row.counterparty_id),
+    )
 }
 
 #[tokio::test(start_paused = true)]
@@ -47,7 +58,7 @@ async fn a_removal_shows_no_rank_of_a_carried_input_beyond_max_top_count() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn skipped_ids_show_no_rank_of_a_file_beyond_max_top_count() {
+async fn a_report_of_max_top_count_rows_accepts_skipped_ids_and_shows_no_further_row() {
     let rows = String::from_iter((0..=100).map(|number| format!("C{number},{number}\n")));
     let text = "counterparty_id,exposure\n".to_owned() + &rows;
     let options = InputOptions {
@@ -56,15 +67,43 @@ async fn skipped_ids_show_no_rank_of_a_file_beyond_max_top_count() {
     };
     let exposures =
         Exposures::parse_table("input", TableSource::Bytes(text.as_bytes()), &options).unwrap();
-    for (max_top_count, is_allowed) in [(3, false), (5, true)] {
-        let (cluster, series) = start_series(max_top_count).await;
-        match cluster.banks[0].compute_report_values(&series, &exposures) {
-            Err(ClientError::Policy(_, PolicyViolation::SkippedRanks(1, 0))) => {
-                assert!(!is_allowed)
-            }
-            outcome => assert!(is_allowed && outcome.is_ok(), "rank 4 is released"),
-        }
-    }
+    let (cluster, series) = start_series(3).await;
+    let (_, skipped_ids) = (cluster.banks[0].compute_report_values(&series, &exposures)).unwrap();
+    assert_eq!(skipped_ids, ["C100"]);
+    assert_eq!(
+        list_reported_ids(&cluster, &series).await,
+        ["C99", "C98", "C97"]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_carried_input_allows_an_amendment_to_max_top_count_rows() {
+    let (cluster, series) = start_series(10).await;
+    let options = AmendmentOptions {
+        top: Some(10),
+        ..AmendmentOptions::default()
+    };
+    let id = series.get_id().with_occurrence(None);
+    let amendment = (cluster.desk).amend_series(&id, options, None, cluster.get_deadline());
+    let second = amendment.await.unwrap();
+    submit_inputs(&cluster, &series, 2, 0..3).await;
+    assert_eq!(list_reported_ids(&cluster, &second).await.len(), 10);
+}
+
+/// No limit on removals bounds the rows that a series shows of successive inputs.
+#[tokio::test(start_paused = true)]
+async fn added_counterparties_enter_the_report_of_new_inputs() {
+    let (cluster, series) = start_series(3).await;
+    let second = amend_list(&cluster, 0..103).await;
+    submit_inputs(&cluster, &series, 2, 0..4).await;
+    assert_eq!(
+        list_reported_ids(&cluster, &series).await,
+        ["C99", "C98", "C97"]
+    );
+    assert_eq!(
+        list_reported_ids(&cluster, &second).await,
+        ["C102", "C101", "C100"]
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -75,13 +114,7 @@ async fn banks_that_filter_their_exports_by_the_list_disclose_only_max_top_count
     submit_inputs(&cluster, &series, 2, 0..4).await;
     let mut ids = BTreeSet::new();
     for job in [series, second] {
-        let report = cluster
-            .wait_for_result(&job)
-            .await
-            .unwrap()
-            .to_report()
-            .unwrap();
-        ids.extend(report.rows.into_iter().map(|row| row.counterparty_id));
+        ids.extend(list_reported_ids(&cluster, &job).await);
     }
     assert!(
         ids.len() <= 3,
