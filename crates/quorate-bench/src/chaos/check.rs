@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quorate_sim::checker::{Property, check_history, find_due_causes, measure_job_times};
+use quorate_sim::checker::{DueCause, Property, check_history, find_due_causes, measure_job_times};
 use quorate_sim::history::{DealingFault, EventKind, History, InputSeed, SubmitOutcome};
 use quorate_types::ids::PartyId;
 
 use super::no_fault_times::NoFaultTimes;
-use super::programs::ShapeOracle;
+use super::programs::{JobShape, ShapeOracle};
 use super::recording::Recording;
 use crate::measurement::Measurement;
 
@@ -76,20 +76,77 @@ pub fn check_recording(mut recording: Recording) -> Measurement {
     measurement
 }
 
-/// Gives each job its no-fault time, from the jobs that ended before the first fault.
-fn assign_no_fault_times(recording: &mut Recording) -> NoFaultTimes {
-    let mut prefix = recording.history.clone();
+/// Returns the jobs to run without faults, so that each job that a fault may have delayed has a reference.
+pub fn list_missing_references(recording: &Recording) -> Vec<(JobShape, DueCause)> {
+    let times = collect_no_fault_times(recording);
+    let by_class: BTreeMap<_, _> = (list_exposed_jobs(recording).into_values())
+        .map(|(shape, cause)| ((shape.get_class(), cause), shape))
+        .collect();
+    (by_class.into_iter())
+        .flat_map(|((class, cause), shape)| {
+            std::iter::repeat_n((shape, cause), times.count_missing_samples(class, cause))
+        })
+        .collect()
+}
+
+/// Returns the jobs with a result that were created before the last fault ended.
+fn list_exposed_jobs(recording: &Recording) -> BTreeMap<&str, (JobShape, DueCause)> {
+    let history = &recording.history;
+    let (causes, times) = (find_due_causes(history), measure_job_times(history));
+    let end_index = (history.events.iter())
+        .rposition(|event| matches!(event.kind, EventKind::FaultEnded { .. }));
+    (history.events[..end_index.unwrap_or(0)].iter())
+        .filter_map(|event| match &event.kind {
+            EventKind::JobCreated { job, .. } if times.contains_key(job) => {
+                Some((job.as_str(), (*recording.shapes.get(job)?, causes[job])))
+            }
+            _ => None,
+        })
+        .collect()
+}
+
+/// Returns the times of the jobs that ended before the first fault, and of the references after the last.
+fn collect_no_fault_times(recording: &Recording) -> NoFaultTimes {
+    let history = &recording.history;
+    let mut prefix = history.clone();
     let is_fault = |kind: &_| matches!(kind, EventKind::FaultStarted { .. });
     let fault_index = (prefix.events.iter()).position(|event| is_fault(&event.kind));
     prefix.events.truncate(fault_index.unwrap_or(usize::MAX));
-    let get_class = |job: &String| recording.shapes.get(job).map(|shape| shape.get_class());
-    let causes = find_due_causes(&recording.history);
-    let mut times = NoFaultTimes::default();
-    for (job, time) in measure_job_times(&prefix) {
-        if let Some(class) = get_class(&job) {
-            times.add_sample(class, causes[&job], time);
+    let mut reference_times = measure_job_times(history);
+    reference_times.retain(|job, _| recording.reference_jobs.contains(job));
+    let mut result_times = BTreeMap::new();
+    for event in &history.events {
+        if let EventKind::ResultReceived { job, .. } = &event.kind {
+            result_times.entry(job).or_insert(event.time);
         }
     }
+    let causes = find_due_causes(history);
+    let mut times = NoFaultTimes::default();
+    for (job, time) in measure_job_times(&prefix)
+        .into_iter()
+        .chain(reference_times)
+    {
+        if let Some(shape) = recording.shapes.get(&job) {
+            let time_since_input = (recording.input_times.get(&job)).map_or(time, |&input_time| {
+                result_times[&job].saturating_sub(input_time)
+            });
+            times.add_sample(shape.get_class(), causes[&job], time, time_since_input);
+        }
+    }
+    times
+}
+
+/// Gives each job its no-fault time. A job that needs one and has none is an anomaly.
+fn assign_no_fault_times(recording: &mut Recording) -> NoFaultTimes {
+    let times = collect_no_fault_times(recording);
+    let unchecked_jobs = Vec::from_iter(
+        (list_exposed_jobs(recording).into_iter())
+            .filter(|(_, (shape, cause))| times.find_time(shape.get_class(), *cause).is_none())
+            .map(|(job, _)| format!("job {job} has no no-fault time, so P3 is not checked")),
+    );
+    recording.anomalies.extend(unchecked_jobs);
+    let get_class = |job: &String| recording.shapes.get(job).map(|shape| shape.get_class());
+    let causes = find_due_causes(&recording.history);
     for event in &mut recording.history.events {
         if let EventKind::JobCreated {
             job, no_fault_time, ..
@@ -170,7 +227,6 @@ mod tests {
     use quorate_sim::checker::Oracle;
     use quorate_sim::history::{Event, FaultKind, Submission};
 
-    use super::super::programs::JobShape;
     use super::*;
 
     const BANKS: [PartyId; 3] = [PartyId(0), PartyId(1), PartyId(2)];
@@ -255,6 +311,31 @@ mod tests {
             add_job(&mut recording, "second", 20..end_seconds);
             assert_eq!(check_recording(recording).violations.len(), expected_count);
         }
+    }
+
+    #[test]
+    fn a_job_without_a_reference_is_reported_until_one_has_run_after_the_faults() {
+        let mut recording = create_recording();
+        let add_fault = |recording: &mut Recording, id| {
+            let (kind, parties) = (FaultKind::Kill, vec![BANKS[0]]);
+            add_event(recording, id, EventKind::FaultStarted { id, kind, parties });
+            add_event(recording, id + 1, EventKind::FaultEnded { id });
+        };
+        add_fault(&mut recording, 0);
+        add_job(&mut recording, "late", 10..17);
+        add_fault(&mut recording, 18);
+        add_job(&mut recording, "reference", 30..32);
+        let expected_references = [(recording.shapes["late"], DueCause::LastInput)];
+        assert_eq!(list_missing_references(&recording), expected_references);
+        assert_eq!(
+            check_recording(recording.clone()).violations,
+            ["job late has no no-fault time, so P3 is not checked"]
+        );
+
+        recording.reference_jobs.insert("reference".to_owned());
+        assert_eq!(list_missing_references(&recording), []);
+        let violations = check_recording(recording).violations;
+        assert!(matches!(&violations[..], [text] if text.starts_with("Timeliness: job late")));
     }
 
     #[test]

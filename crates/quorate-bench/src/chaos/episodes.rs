@@ -28,7 +28,7 @@ const MAX_START_GAP: Duration = Duration::from_millis(400);
 /// A fault that starts within this time of a job's creation may hit any step of its preparation.
 const MAX_PREPARATION_DURATION: Duration = Duration::from_secs(3);
 /// The longest deadline, the 30 s of P4, and the time of a job.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(75);
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// How often the episode for dealt randomness runs at most, until it has reached every case.
 const MAX_DEALER_EPISODE_COUNT: usize = 8;
@@ -41,6 +41,11 @@ const DEGRADATION_KINDS: &[FaultKind] = &[
     LinkCut,
     SlowLink,
     SlowLink,
+    FullDisk,
+    #[cfg(target_os = "linux")]
+    DiskErrors,
+];
+const STORAGE_KINDS: &[FaultKind] = &[
     FullDisk,
     #[cfg(target_os = "linux")]
     DiskErrors,
@@ -71,6 +76,8 @@ enum Episode {
     RollingWipe,
     /// Dealers fail while the parties that lack their dealings return, and again in the new epoch.
     DealerFailures,
+    /// The disks of more than n-(2t+1) parties are full or fail.
+    StorageOutage,
 }
 
 /// Each episode, and whether it damages disks.
@@ -126,7 +133,9 @@ pub fn run_episodes(run: &Run) -> anyhow::Result<()> {
             damaged_job_count = run.jobs.get_started_count();
         }
         if run.recorder.get_time() >= duration {
-            return Ok(());
+            run.recorder.print_progress("StorageOutage");
+            let mut script = Script::new(run, false, random);
+            return (script.run_episode(Episode::StorageOutage)).context("StorageOutage");
         }
         sleep(draw_duration(RECOVERY_TIME * 2, random));
     }
@@ -156,7 +165,7 @@ fn run_dealer_episodes(run: &Run) -> anyhow::Result<u64> {
     bail!("{names:?} are still zero after {MAX_DEALER_EPISODE_COUNT} episodes of dealer failures")
 }
 
-fn wait_for_jobs(run: &Run, job_count: u64, timeout: Duration) -> anyhow::Result<()> {
+pub fn wait_for_jobs(run: &Run, job_count: u64, timeout: Duration) -> anyhow::Result<()> {
     let condition = format!("the first {job_count} jobs have ended");
     wait_until(&condition, timeout, || Ok(run.jobs.have_ended(job_count)))
 }
@@ -249,9 +258,18 @@ impl<'a> Script<'a> {
             Episode::SlowSubmissions => self.fail_before_submissions(&[SlowLink], 0)?,
             Episode::TotalRestart => self.restart_cluster()?,
             Episode::DealerFailures => self.fail_dealers()?,
+            Episode::StorageOutage => {
+                run.storage_outage.record_start(run.recorder.get_time());
+                let fault_count = self.random.random_range(self.slack + 1..=party_count);
+                let faults = self.start_faults(fault_count, STORAGE_KINDS)?;
+                sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
+                faults
+            }
         };
         run.end_faults(faults)?;
-        run.wait_until_ready(self.select_parties(0..party_count))
+        run.wait_until_ready(self.select_parties(0..party_count))?;
+        run.storage_outage.record_end(run.recorder.get_time());
+        Ok(())
     }
 
     /// Starts faults between the creation and the submissions of new jobs, and ends the first

@@ -20,6 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 
 use super::programs::{JobShape, get_required_due_cause};
+use super::storage_outage::repeat_during_outage;
 use super::submissions::Submitter;
 use super::{RETENTION, Run};
 
@@ -105,10 +106,18 @@ pub fn draw_duration(max_duration: Duration, random: &mut impl Rng) -> Duration 
 
 async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
     let random = &mut run.create_random(number + 1);
+    let reference = run.references.take_reference();
     sleep(draw_duration(MAX_CREATION_DELAY, random)).await;
     let bank_count = run.testbed.cluster.get_parties().len();
     let shape = JobShape::draw_shape(number, run.options.chaos.scale, bank_count, random);
     let deadline = Duration::from_secs(*DEADLINES_SECONDS.choose(random).context("no deadline")?);
+    let (shape, due_cause) = match reference {
+        Some((shape, cause)) => {
+            (run.recorder).record_reference(build_job_id(number)?.to_string());
+            (shape, Some(cause))
+        }
+        None => (shape, get_required_due_cause(number)),
+    };
     let is_held = run.gate.is_closed();
     let parameters = JobParameters {
         deadline: if is_held { HELD_JOB_DEADLINE } else { deadline },
@@ -120,7 +129,6 @@ async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
     }
 
     let banks = Vec::from_iter(run.testbed.cluster.get_parties().iter());
-    let due_cause = get_required_due_cause(number);
     let absent_count = match (due_cause, random.random_bool(ABSENT_BANK_PROBABILITY)) {
         (Some(DueCause::Deadline), _) => 1,
         (None, true) => random.random_range(1..=banks.len() * 2 / 3),
@@ -172,11 +180,13 @@ async fn create_job(
     if random.random_bool(IRREGULAR_PROBABILITY) {
         let client = connect_client(run, desk.get_member())?;
         let lifetime = draw_duration(MAX_CLIENT_LIFETIME, random);
-        if let Ok(outcome) = timeout(lifetime, client.create_job(parameters, deadline)).await {
+        let creation = repeat_during_outage(run, || client.create_job(parameters, deadline));
+        if let Ok(outcome) = timeout(lifetime, creation).await {
             outcome.context("creating the job")?;
         }
     }
-    let job = (desk.create_job(parameters, deadline).await).context("creating the job")?;
+    let creation = repeat_during_outage(run, || desk.create_job(parameters, deadline));
+    let job = creation.await.context("creating the job")?;
     record_creation(run, &job, shape);
     Ok(CreatedJob {
         job,
@@ -287,7 +297,7 @@ async fn repeat_requests(
 ) -> anyhow::Result<()> {
     let client = connect_client(run, run.testbed.desk.get_member())?;
     let deadline = client.compute_deadline(CALL_TIMEOUT);
-    match client.create_job(parameters, deadline).await {
+    match repeat_during_outage(run, || client.create_job(parameters, deadline)).await {
         Ok(repeated) => ensure!(
             repeated.instance == job.job.instance,
             "the ID names a second job"
@@ -302,7 +312,8 @@ async fn repeat_requests(
 /// Tries to create another job under the ID of one that has ended, and may have been deleted.
 async fn reuse_job_id(run: &Run, parameters: JobParameters) -> anyhow::Result<()> {
     let desk = &run.testbed.desk;
-    let creation = desk.create_job(&parameters, desk.compute_deadline(CALL_TIMEOUT));
+    let deadline = desk.compute_deadline(CALL_TIMEOUT);
+    let creation = repeat_during_outage(run, || desk.create_job(&parameters, deadline));
     match creation.await {
         Err(ClientError::Refused(Refusal::ConflictingJob(_) | Refusal::DeletedJob(_))) => Ok(()),
         Err(error) => Err(error).with_context(|| format!("reusing the ID {}", parameters.id)),

@@ -11,7 +11,9 @@ mod no_fault_times;
 mod options;
 mod programs;
 mod recording;
+mod references;
 mod series;
+mod storage_outage;
 mod submissions;
 
 use std::fs::File;
@@ -36,6 +38,8 @@ use injector::Injector;
 use load::JobTable;
 pub use options::ChaosOptions;
 use recording::{Recorder, Recording};
+use references::ReferenceQueue;
+use storage_outage::StorageOutage;
 
 const DEFAULT_JOB_COUNT: u16 = 30;
 /// Short, so that deletion runs under faults and the disks stay small.
@@ -52,6 +56,8 @@ struct Run {
     dealing: DealingCounts,
     jobs: JobTable,
     gate: SubmissionGate,
+    references: ReferenceQueue,
+    storage_outage: StorageOutage,
     /// Client calls, which may outlive their job.
     tasks: TaskTracker,
     is_stopping: AtomicBool,
@@ -97,6 +103,8 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
         dealing: DealingCounts::default(),
         jobs: JobTable::default(),
         gate: SubmissionGate::default(),
+        references: ReferenceQueue::default(),
+        storage_outage: StorageOutage::default(),
         tasks: TaskTracker::new(),
         is_stopping: AtomicBool::new(false),
         options,
@@ -110,7 +118,9 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
         let run = run.clone();
         move || disks::search_disks(&run)
     });
-    if let Err(error) = block_in_place(|| episodes::run_episodes(&run)) {
+    if let Err(error) = block_in_place(|| {
+        episodes::run_episodes(&run).and_then(|()| references::run_references(&run))
+    }) {
         run.recorder.report_anomaly(format!("{error:#}"));
     }
     run.is_stopping.store(true, Ordering::Relaxed);

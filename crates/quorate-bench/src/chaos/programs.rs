@@ -26,7 +26,7 @@ const COUNTERPARTY_COUNTS: [usize; 15] = [
 const SET_COUNTERPARTY_COUNT: usize = 1000;
 /// One job in this many runs a random program.
 const PROGRAM_INTERVAL: u64 = 4;
-/// Exceeds the size of any report.
+/// Exceeds the class of any report.
 pub const FIRST_PROGRAM_CLASS: usize = 10_000_000;
 const TOP_COUNTS: [usize; 4] = [1, 20, 200, 200];
 
@@ -97,14 +97,19 @@ impl JobShape {
         }
     }
 
-    /// Jobs of one class share their no-fault time: reports of one size, and programs with one
-    /// number of rounds.
+    /// Jobs of one class share their no-fault time: reports of one size that all select rows or
+    /// all do not, and programs with one number of rounds.
     pub fn get_class(self) -> usize {
         match self {
             Self::Report {
-                counterparty_count, ..
-            } => counterparty_count,
-            Self::Set(set) => set.counterparty_count,
+                counterparty_count,
+                top_count,
+            }
+            | Self::Set(GeneratedSet {
+                counterparty_count,
+                top_count,
+                ..
+            }) => 2 * counterparty_count + usize::from(top_count < counterparty_count),
             Self::Custom(program) => {
                 let summary = ProgramSummary::new(&program.build_program());
                 FIRST_PROGRAM_CLASS + summary.map_or(0, |summary| summary.round_count)

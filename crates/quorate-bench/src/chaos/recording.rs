@@ -1,6 +1,6 @@
 //! The record of a run, which is all that the checker sees.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::programs::JobShape;
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 /// A party counts as recovering for this long after its fault. A silent link is redialed within it.
 pub const RECOVERY_TIME: Duration = Duration::from_secs(5);
 
@@ -21,6 +21,10 @@ pub struct Recording {
     pub history: History,
     /// The program of each job, by ID.
     pub shapes: BTreeMap<String, JobShape>,
+    /// The jobs that ran after the last fault to give a no-fault time.
+    pub reference_jobs: BTreeSet<String>,
+    /// The latest date of each job's inputs, which is its `due_at` once every bank has submitted.
+    pub input_times: BTreeMap<String, Duration>,
     /// Answers that the command-line contract forbids, and parties that exited or did not recover.
     pub anomalies: Vec<String>,
     /// The largest `data/` of any party.
@@ -43,6 +47,8 @@ impl Recording {
                 events: Vec::new(),
             },
             shapes: BTreeMap::new(),
+            reference_jobs: BTreeSet::new(),
+            input_times: BTreeMap::new(),
             anomalies: Vec::new(),
             peak_disk_bytes: 0,
         }
@@ -81,6 +87,16 @@ impl Recorder {
         self.recording.lock().shapes.insert(job, shape);
     }
 
+    pub fn record_reference(&self, job: String) {
+        self.recording.lock().reference_jobs.insert(job);
+    }
+
+    pub fn record_input_time(&self, job: String, time: Duration) {
+        let mut recording = self.recording.lock();
+        let latest_time = recording.input_times.entry(job).or_default();
+        *latest_time = time.max(*latest_time);
+    }
+
     pub fn record_disk_size(&self, size_bytes: u64) {
         let mut recording = self.recording.lock();
         recording.peak_disk_bytes = recording.peak_disk_bytes.max(size_bytes);
@@ -101,8 +117,12 @@ impl Recorder {
         );
     }
 
+    pub fn get_recording(&self) -> Recording {
+        self.recording.lock().clone()
+    }
+
     pub fn finish_recording(&self) -> Recording {
         self.record_event(EventKind::RunEnded);
-        self.recording.lock().clone()
+        self.get_recording()
     }
 }

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use super::Run;
 use super::load::{CALL_TIMEOUT, CreatedJob, draw_duration, fetch_result, record_creation};
 use super::programs::{JobShape, build_series_set};
+use super::storage_outage::repeat_during_outage;
 use super::submissions::Submitter;
 
 const PERIOD: Duration = Duration::from_secs(8);
@@ -81,18 +82,13 @@ async fn amend_lists(run: &Run, series: &Job, set: GeneratedSet) -> anyhow::Resu
     );
     let id = series.get_id().with_occurrence(None);
     for list in (1..).map(ListVariant).take_while(|_| !run.is_stopping()) {
-        let source = ListSource::File(
-            "list".to_owned(),
-            list.format_list(&set.format_list()).into(),
-        );
-        let (options, deadline) = (
-            AmendmentOptions::default(),
-            desk.compute_deadline(CALL_TIMEOUT),
-        );
-        let job = (desk
-            .amend_series(&id, options, Some(source), deadline)
-            .await)
-            .context("amending")?;
+        let deadline = desk.compute_deadline(CALL_TIMEOUT);
+        let amendment = repeat_during_outage(run, || {
+            let text = list.format_list(&set.format_list());
+            let source = ListSource::File("list".to_owned(), text.into());
+            desk.amend_series(&id, AmendmentOptions::default(), Some(source), deadline)
+        });
+        let job = amendment.await.context("amending")?;
         let first_job = job.get_id().to_string();
         (run.recorder).record_event(EventKind::SeriesAmended { first_job, list });
         sleep(draw_duration(PERIOD * 3 / 2, random)).await;
@@ -139,9 +135,10 @@ async fn restate_occurrence(
     };
     let deadline = desk.compute_deadline(CALL_TIMEOUT);
     let job = CreatedJob {
-        job: desk
-            .restate_occurrence(&source_id, options, deadline)
-            .await?,
+        job: repeat_during_outage(run, || {
+            desk.restate_occurrence(&source_id, options.clone(), deadline)
+        })
+        .await?,
         shape: source.shape,
         started_at,
     };

@@ -16,6 +16,7 @@ use super::Run;
 use super::load::{
     CALL_TIMEOUT, CreatedJob, MAX_CLIENT_LIFETIME, connect_client, draw_duration, record_list,
 };
+use super::storage_outage::repeat_during_outage;
 
 const MAX_SUBMISSION_DELAY: Duration = Duration::from_millis(1500);
 /// A late bank starts this long before the deadline at most, so that it competes with the closing.
@@ -122,18 +123,21 @@ impl Submitter {
         let id =
             recorder.record_numbered_event(|id| EventKind::SubmitStarted(build_submission(id)));
         let deadline = client.compute_deadline(CALL_TIMEOUT);
-        let submission = async {
+        let submission = repeat_during_outage(&self.run, || async {
             let job = client.get_job(&self.job.job.get_id(), deadline).await?;
             let job = job.with_approval(self.job.job.instance.get_specification().program.digest);
             let job = job.with_restatement_consent(true);
             let values = self.job.shape.generate_values(self.bank, input);
             let values = record_list(&self.run, &job).select_amounts(&values);
             (client.submit_input(&job, values, is_replacement, deadline)).await
-        };
+        });
         let outcome = match submission.await {
             Ok(receipt) => {
                 receipt.verify(client.get_roster())?;
                 self.inspect_disks(&receipt);
+                let age = client.get_wall_time() - receipt.record.committed_at;
+                let job = self.job.job.get_id().to_string();
+                recorder.record_input_time(job, recorder.get_time().saturating_sub(age));
                 SubmitOutcome::Saved
             }
             Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::AlreadySubmitted(_))) => {
