@@ -167,4 +167,13 @@ mod tests {
         let long = ReportParameters::new(1_000_000, 200);
         assert_eq!(select_for(100, long).0, TopKAlgorithm::RadixSelect);
     }
+
+    #[test]
+    fn a_report_with_more_ranks_than_the_radix_select_releases_gets_another_algorithm() {
+        let ranked = ReportParameters {
+            has_ranks_view: true,
+            ..ReportParameters::new(1_000_000, 2000)
+        };
+        assert_ne!(select_for(100, ranked).0, TopKAlgorithm::RadixSelect);
+    }
 }

@@ -62,16 +62,16 @@ fn collect_progress_times(history: &History) -> BTreeMap<&str, Vec<Duration>> {
     times
 }
 
-/// Two quorums intersect, so a later status shows at least the layer that an earlier one
-/// reported as committed, unless the common parties' disks were damaged while the job existed.
+/// A later status shows at least the layer that an earlier one reported as committed, also after
+/// disks were damaged. Only the retry after a corrupted share may start from an earlier layer.
 fn check_committed_layers(history: &History, jobs: &Jobs) -> Vec<String> {
-    let damage_periods = list_fault_periods(history, &FaultKind::DAMAGING);
-    let is_damaged = |job: &str, time: Duration| {
+    let corruption_periods = list_fault_periods(history, &[FaultKind::CorruptedMemory]);
+    let is_corrupted = |job: &str, time: Duration| {
         let created_at = jobs
             .get(job)
             .and_then(|job| job.created_at)
             .unwrap_or_default();
-        (damage_periods.iter()).any(|period| period.start <= time && created_at <= period.end)
+        (corruption_periods.iter()).any(|period| period.start <= time && created_at <= period.end)
     };
     let mut commits: BTreeMap<&str, BTreeMap<u64, Duration>> = BTreeMap::new();
     let mut violations = Vec::new();
@@ -82,7 +82,7 @@ fn check_committed_layers(history: &History, jobs: &Jobs) -> Vec<String> {
             layer,
             committed_layer,
         } = &event.kind
-            && !is_damaged(job, event.time)
+            && !is_corrupted(job, event.time)
         {
             let first_seen = commits.entry(job).or_default();
             let mut later_layers = first_seen.range(layer + 1..);

@@ -3,10 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use quorate_circuit::custom::{Input, ProgramBuilder};
 use quorate_node::NodeConfig;
 
-use crate::command::wait_until;
-use crate::harness::{RISK_DESK, TestCluster, to_parties, to_party};
+use crate::command::{run_concurrently, wait_until};
+use crate::harness::{LinkGate, RISK_DESK, TestCluster, to_parties, to_party};
+use crate::programs::get_digest;
 
 /// Returns the files below `directory`, skipping those that a running party renames meanwhile.
 fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
@@ -46,6 +48,40 @@ fn wait_until_repaired(cluster: &TestCluster, bank: usize, source_bank: usize) {
     });
 }
 
+/// Wipes every party of 11, in four groups, while the job `id` advances through each group.
+fn wipe_parties_in_turn(cluster: &TestCluster, gate: &LinkGate<'_>, id: &str) {
+    for (wiped_banks, intact_banks) in [
+        (&[1, 2, 3][..], [4, 5, 6, 7, 8, 9]),
+        (&[4, 5, 6], [1, 2, 3, 7, 8, 9]),
+        (&[7, 8, 9], [1, 2, 3, 4, 5, 6]),
+        (&[10, 11], [4, 5, 6, 7, 8, 9]),
+    ] {
+        // Six intact parties are below quorum, so the job advances only through a wiped party.
+        cluster.kill_banks((1..=11).filter(|bank| !intact_banks.contains(bank)));
+        for &bank in wiped_banks {
+            cluster.wipe_party(to_party(bank)).unwrap();
+        }
+        let layer = gate.open_during(|| {
+            cluster.start_parties(to_parties(intact_banks)).unwrap();
+            gate.get_status(id).layer
+        });
+        cluster.start_banks(wiped_banks.iter().copied());
+        wait_until("the wiped parties have recovered", || {
+            gate.take_step();
+            wiped_banks.iter().all(|&bank| cluster.is_recovered(bank))
+        });
+        gate.advance_until(id, |status| status.layer > layer);
+
+        // The job pauses until the inputs are repaired, because only t disks may be lost at a time.
+        cluster.kill_banks(intact_banks[..3].iter().copied());
+        gate.open_during(|| {
+            for &bank in wiped_banks {
+                wait_until_repaired(cluster, bank, intact_banks[5]);
+            }
+        });
+    }
+}
+
 #[test]
 fn every_party_in_turn_loses_its_disk_during_one_job() {
     let cluster = TestCluster::start_cluster("--latency-ms 1");
@@ -64,42 +100,51 @@ fn every_party_in_turn_loses_its_disk_during_one_job() {
     let job = cluster.create_generated_job("report", 10_000, "");
     job.submit_and_interrupt(
         |status| status.layer >= 1,
-        |gate, _| {
-            for (wiped_banks, intact_banks) in [
-                (&[1, 2, 3][..], [4, 5, 6, 7, 8, 9]),
-                (&[4, 5, 6], [1, 2, 3, 7, 8, 9]),
-                (&[7, 8, 9], [1, 2, 3, 4, 5, 6]),
-                (&[10, 11], [4, 5, 6, 7, 8, 9]),
-            ] {
-                // Six intact parties are below quorum, so the job advances only through a wiped party.
-                cluster.kill_banks((1..=11).filter(|bank| !intact_banks.contains(bank)));
-                for &bank in wiped_banks {
-                    cluster.wipe_party(to_party(bank)).unwrap();
-                }
-                let layer = gate.open_during(|| {
-                    cluster.start_parties(to_parties(intact_banks)).unwrap();
-                    gate.get_status(&job.id).layer
-                });
-                cluster.start_banks(wiped_banks.iter().copied());
-                wait_until("the wiped parties have recovered", || {
-                    gate.take_step();
-                    wiped_banks.iter().all(|&bank| cluster.is_recovered(bank))
-                });
-                gate.advance_until(&job.id, |status| status.layer > layer);
-
-                // The job pauses until the inputs are repaired, because only t disks may be lost at a time.
-                cluster.kill_banks(intact_banks[..3].iter().copied());
-                gate.open_during(|| {
-                    for &bank in wiped_banks {
-                        wait_until_repaired(&cluster, bank, intact_banks[5]);
-                    }
-                });
-            }
-        },
+        |gate, _| wipe_parties_in_turn(&cluster, &gate, &job.id),
     );
     cluster.run_quorate("cluster up cluster").expect_success();
     job.verify_complete_result();
     assert!(job.get_status()["handoff_count"].as_u64() > Some(0));
+}
+
+#[test]
+fn every_party_in_turn_loses_its_disk_during_one_job_of_direct_layers() {
+    // The job must outlast the steps of all four recoveries.
+    const COMPARISON_COUNT: usize = 40;
+    let mut builder = ProgramBuilder::new((1..=11).map(|bank| to_party(bank).to_string()));
+    let values = builder
+        .declare_input(Input::new("value", [1], 0..=1))
+        .unwrap();
+    let zero = builder.create_scalar(0).unwrap();
+    let mut total = builder.sum_axes(values, &[0]).unwrap();
+    for _ in 0..COMPARISON_COUNT {
+        let is_positive = builder.test_greater(total, zero).unwrap();
+        total = builder.add_arrays(total, is_positive).unwrap();
+    }
+    builder.declare_output("total", total, [RISK_DESK]).unwrap();
+    let cluster = TestCluster::start_cluster("--latency-ms 1");
+    cluster.write_file("chain.json", &builder.build_program().unwrap().to_json());
+    cluster.write_file("bank.csv", "input,value\nvalue,1\n");
+    (cluster.run_as(RISK_DESK, "job create chain --program chain.json")).expect_success();
+    let arguments = format!(
+        "input submit chain bank.csv --approve {}",
+        get_digest(&cluster, "chain.json")
+    );
+    let submit_input = |bank| cluster.run_as(to_party(bank), &arguments);
+    run_concurrently(1..=10, |bank| drop(submit_input(bank).expect_success()));
+
+    cluster.interrupt_job(
+        "chain",
+        || submit_input(11),
+        |status| status.layer >= 1,
+        |gate, _| wipe_parties_in_turn(&cluster, &gate, "chain"),
+    );
+    cluster.run_quorate("cluster up cluster").expect_success();
+    let result = cluster.run_as(RISK_DESK, "job result chain --wait --format csv");
+    assert_eq!(
+        result.expect_success().stdout,
+        format!("output,index,value\ntotal,0,{}\n", 11 + COMPARISON_COUNT)
+    );
 }
 
 #[test]

@@ -15,7 +15,7 @@ use quorate_types::ids::{PartyId, PartySet};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-pub use self::gate::has_opened_two_layers;
+pub use self::gate::{LinkGate, has_opened_two_layers};
 use crate::command::{Outcome, TIMEOUT, get_executable, run_concurrently, run_quorate, wait_until};
 
 pub const RISK_DESK: &str = "risk-desk";
