@@ -11,9 +11,16 @@ No bank had approved or submitted anything.
 validated, dropped, and decoded again when a bank uploads, a slot has an input or the plan can run. Sharing alone would have bounded only
 equal programs. The same 45 jobs now leave 114 MiB.
 
-A program that a bank has submitted to still stays until its job is archived, whatever the total is. The engine and the input store hold it
-without a way to load it again, and that was not changed. `programs_of_jobs_with_inputs_stay_within_the_budget` shows this, and is expected to fail.
+That left every program with an input in memory until its job was archived. A second change bounds those too. An upload is checked against the
+input layouts, which a job keeps without its program, so a collecting job gets its program only within half of the budget. The engine reads a program
+almost only in tasks. An ended job therefore keeps the encoding, and a task that releases its result decodes its own copy.
 
-**Test.** `programs_of_open_jobs_are_shared_and_bounded_and_every_job_still_ends` in the scenarios.
+**Rejected.** Unloading ended jobs like archived ones. Status, repair and archiving all ask the engine about an unarchived job.
 
-**Cost.** The first upload to a job whose program was dropped waits for a read and a decoding, and nothing is prepared or dealt for that job before.
+**Still open.** Every due job holds its decoded program, also while it waits for memory. The job order depends on the program, and the engine
+reads it on the event loop while a job runs. `programs_of_due_jobs_stay_within_the_budget` is expected to fail. The encodings of ended jobs, at most an
+eighth of the estimate, are counted but not limited.
+
+**Tests.** `scenarios/limits/decoded_programs.rs`.
+
+**Cost.** Nothing is prepared or dealt for a job whose program was dropped, and it waits for a decoding when it becomes due. So does a request for its result.

@@ -13,6 +13,7 @@ pub mod evaluation;
 mod inputs;
 mod job_order;
 pub mod key_setup;
+mod lazy_program;
 pub mod message;
 pub mod party;
 mod peers;

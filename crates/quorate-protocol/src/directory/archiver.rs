@@ -174,9 +174,13 @@ mod tests {
                 .delete_group(group.into(), tombstone.into())
                 .unwrap();
         }
-        let program = Program::Report(ReportParameters::new(16, 2));
+        let program = std::sync::Arc::new(Program::Report(ReportParameters::new(16, 2)));
+        let decoded = (
+            program.clone(),
+            std::sync::Arc::new(move || program.clone()) as _,
+        );
         let jobs = vec![(id.clone(), directory.jobs[&id].digest)];
-        directory.install_program(DecodedProgram(jobs, Ok(program.into())), usize::MAX);
+        directory.install_program(DecodedProgram(jobs, Ok(decoded)), usize::MAX);
         // The job ends after any restatement window.
         let ended_at = context.now + Duration::from_secs(365 * 24 * 3600);
         directory.record_outcome(ended_at, &id, None);

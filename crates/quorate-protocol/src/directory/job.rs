@@ -14,9 +14,10 @@ use quorate_types::ids::{Digest, JobDigest, MemberId, PartyId};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
-use super::JobRegister;
 use super::amendments::MissedRange;
 use super::archive::JobRecord;
+use super::programs::ProgramNeed;
+use super::{InputLayouts, JobRegister};
 use crate::content::Content;
 use crate::context::Context;
 use crate::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
@@ -45,12 +46,10 @@ pub(super) struct Defaults {
 /// Why a job may lack a program that is valid.
 #[derive(Clone, Copy, Default)]
 struct ProgramState {
-    /// Whether the program was dropped after its validation, until the job needs it.
-    is_deferred: bool,
+    /// The program was dropped after its validation, until the job needs it more than this.
+    deferred_need: Option<ProgramNeed>,
     /// Whether it has been validated. It is then no set.
     was_deferred: bool,
-    /// Whether an upload has waited for it.
-    is_requested: bool,
 }
 
 pub(crate) struct Job {
@@ -68,6 +67,8 @@ pub(crate) struct Job {
     claim: Option<Claim>,
     program: Option<(Arc<Program>, Option<PreparedProgram>)>,
     program_state: ProgramState,
+    /// Known once the program has been validated.
+    pub input_layouts: Option<Arc<InputLayouts>>,
     /// An invalid program sets it before the job ends.
     failure: Option<JobFailure>,
     referenced_blobs: BTreeSet<Digest>,
@@ -93,6 +94,7 @@ impl Job {
             claim: None,
             program: None,
             program_state: ProgramState::default(),
+            input_layouts: None,
             failure: None,
             referenced_blobs: BTreeSet::new(),
         };
@@ -131,13 +133,13 @@ impl Job {
         previous: Option<&Self>,
     ) -> Option<Self> {
         let report = self.get_report_set()?.reports.get(usize::from(index))?;
+        let previous = previous.filter(|job| job.get_report() == Some(report));
         let mut job = Self {
             digest: self.digest.derive_report(Some(index)),
             missed_range: self.missed_range,
             report: Some((index, report.clone())),
-            program: previous
-                .filter(|job| job.get_report() == Some(report))
-                .and_then(|job| job.program.clone()),
+            program: previous.and_then(|job| job.program.clone()),
+            input_layouts: previous.and_then(|job| job.input_layouts.clone()),
             ..Self::new(now, content, self.instance.clone(), 0)
         };
         job.reference_blobs(now, content, std::iter::once(get_table_id(report)));
@@ -253,30 +255,37 @@ impl Job {
             || matches!(self.failure, Some(JobFailure::Execution(_)))
     }
 
-    /// Returns whether the job has an upload or an input that has to be checked, or a plan that can run.
-    pub(super) fn needs_program(&self, roster: &Roster) -> bool {
+    pub(super) fn get_program_need(&self, roster: &Roster) -> ProgramNeed {
+        let has_input = |slot: &Slot| slot.find_end(Certainty::Probable).record.is_some();
         match self.get_plan() {
-            Some(plan) => plan.value.check_runnable(roster).is_ok(),
-            None => {
-                let has_input = |slot: &Slot| slot.find_end(Certainty::Probable).record.is_some();
-                self.program_state.is_requested || self.slots.iter().any(has_input)
-            }
+            Some(plan) if plan.value.check_runnable(roster).is_ok() => ProgramNeed::Plan,
+            None if self.slots.iter().any(has_input) => ProgramNeed::Input,
+            _ => ProgramNeed::None,
         }
     }
 
-    pub(super) fn request_program(&mut self) {
-        self.program_state.is_requested = true;
+    /// Drops the program until the need for it exceeds `need`.
+    pub(super) fn defer_program(&mut self, need: ProgramNeed) {
+        self.program = None;
+        let state = &mut self.program_state;
+        (state.deferred_need, state.was_deferred) = (Some(need), true);
     }
 
-    pub(super) fn defer_program(&mut self) {
-        let state = &mut self.program_state;
-        (state.is_deferred, state.was_deferred) = (true, true);
+    /// Lets an ended job load its dropped program again. Returns whether it has to.
+    pub(super) fn restore_program(&mut self) -> bool {
+        let need = &mut self.program_state.deferred_need;
+        let is_dropped = *need == Some(ProgramNeed::Plan);
+        if is_dropped {
+            *need = Some(ProgramNeed::None);
+        }
+        is_dropped
     }
 
     /// Returns whether the deferred program has to be decoded again now. It returns true only once.
     pub(super) fn poll_program_load(&mut self, roster: &Roster) -> bool {
-        let is_due = self.program_state.is_deferred && self.needs_program(roster);
-        self.program_state.is_deferred &= !is_due;
+        let deferred_need = self.program_state.deferred_need;
+        let is_due = deferred_need.is_some_and(|need| need < self.get_program_need(roster));
+        self.program_state.deferred_need.take_if(|_| is_due);
         is_due
     }
 

@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::plan::Closing;
+use quorate_circuit::Program;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -54,13 +55,14 @@ pub(crate) use self::keys::KeyEpochs;
 pub(crate) use self::lifecycle::ProposalKind;
 use self::list_changes::ListChanges;
 pub(crate) use self::list_changes::{ComparedLists, InputMaps};
-pub(crate) use self::programs::DecodedProgram;
-use self::programs::{ProgramLoads, SharedPrograms};
+pub(crate) use self::programs::{DecodedProgram, InputLayouts};
+use self::programs::{ProgramLoads, ProgramNeed, SharedPrograms};
 use self::retained_blobs::RetainedBlobs;
 pub(crate) use self::retention::Retention;
 use crate::content::Content;
 use crate::context::Context;
 use crate::key_setup;
+use crate::lazy_program::LazyProgram;
 use crate::preparation::{BundleScheme, PreparedProgram};
 use crate::register::{RegisterEvent, Registers};
 
@@ -226,11 +228,15 @@ impl Directory {
         budget_bytes: usize,
     ) {
         let mut prepared_program = None;
+        let layouts = (program.as_ref().ok())
+            .map(|(program, _)| Arc::new(InputLayouts::from_program(program, &self.roster)));
         for (id, digest) in ids {
             let Some(job) = self.jobs.get_mut(&id).filter(|job| job.digest == digest) else {
                 continue;
             };
-            let demand = (&*job, job.needs_program(&self.roster));
+            job.input_layouts.clone_from(&layouts);
+            let need = job.get_program_need(&self.roster);
+            let demand = (&*job, need);
             let admit_program =
                 |program| (self.shared_programs).admit_program(demand, program, budget_bytes);
             match program.as_ref().map(admit_program) {
@@ -240,18 +246,10 @@ impl Directory {
                     });
                     job.set_program(program, prepared.clone())
                 }
-                Ok(None) => job.defer_program(),
+                Ok(None) => job.defer_program(need),
                 Err(cause) => job.reject_program(cause.clone()),
             }
             self.changed_jobs.insert(id);
-        }
-    }
-
-    /// Records that an upload waits for the program of the job `id`.
-    pub(crate) fn request_program(&mut self, id: &JobId) {
-        if let Some(job) = self.jobs.get_mut(id) {
-            job.request_program();
-            self.changed_jobs.insert(id.clone());
         }
     }
 
@@ -268,6 +266,39 @@ impl Directory {
             let digest = job.get_program_blob().digest;
             self.programs.add_job(digest, id.clone());
             content.load_blob(context, digest, crate::action::CLIENT_PRIORITY);
+        }
+    }
+
+    /// Returns `program`, which is that of `job`, in a form that does not keep a large one decoded.
+    pub(crate) fn borrow_program(&self, job: &Job, program: Arc<Program>) -> LazyProgram {
+        let Some(decoder) = self.shared_programs.find_decoder(job) else {
+            return program.into();
+        };
+        let program = Arc::downgrade(&program);
+        LazyProgram::from_decoder(Arc::new(move || {
+            program.upgrade().unwrap_or_else(&*decoder)
+        }))
+    }
+
+    /// Returns whether ended jobs have to drop their decoded programs.
+    pub(crate) fn check_program_excess(&mut self, budget_bytes: usize) -> bool {
+        self.shared_programs.check_excess(budget_bytes)
+    }
+
+    /// Drops the decoded program of the ended job `id`, if it is large. Returns its replacement.
+    pub(crate) fn drop_program(&mut self, id: &JobId) -> Option<LazyProgram> {
+        let job = (self.jobs.get_mut(id)).filter(|job| job.has_ended())?;
+        job.get_program()
+            .filter(|_| job.get_report_set().is_none())?;
+        let decoder = self.shared_programs.find_decoder(job)?;
+        job.defer_program(ProgramNeed::Plan);
+        Some(LazyProgram::from_decoder(decoder))
+    }
+
+    /// Decodes the dropped program of the ended job `id` again, for the preparation of another run.
+    pub(crate) fn restore_program(&mut self, id: &JobId) {
+        if self.jobs.get_mut(id).is_some_and(Job::restore_program) {
+            self.changed_jobs.insert(id.clone());
         }
     }
 

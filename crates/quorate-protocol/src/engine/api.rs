@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::stage::InputId;
-use quorate_circuit::{Phase, Program, ProgramContext};
+use quorate_circuit::{Phase, ProgramContext};
 use quorate_math::Field;
 use quorate_types::ids::{Attempt, Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
@@ -16,6 +16,7 @@ use super::{Outcome, RandomnessSource};
 use crate::decided_plan::DecidedPlan;
 use crate::evaluation::JobRandomness;
 use crate::job_order::JobPosition;
+use crate::lazy_program::LazyProgram;
 
 /// A job that is due, or the preparation of a job.
 #[derive(Clone)]
@@ -27,7 +28,7 @@ pub struct Assignment {
     /// The time from which its tasks and messages are ranked.
     pub due_at: Timestamp,
     /// What is computed.
-    pub program: Arc<Program>,
+    pub program: LazyProgram,
     /// Whose inputs it is computed on.
     pub program_context: ProgramContext,
     /// Where its masks come from.
@@ -84,7 +85,7 @@ pub(crate) struct OpenJob {
     /// When the job becomes due at the latest.
     pub deadline: Timestamp,
     /// What is computed.
-    pub program: Arc<Program>,
+    pub program: LazyProgram,
     /// The banks that are expected to submit.
     pub program_context: ProgramContext,
     /// The keys with which the parties deal to each other.

@@ -8,6 +8,7 @@ use quorate_types::ids::PlanDigest;
 use super::job::{JobState, Summary, get_summary_key};
 use super::{Engine, RunState, RunStatus, list_snapshot_names};
 use crate::context::Context;
+use crate::lazy_program::LazyProgram;
 use crate::storage::{BlobName, StoredState};
 
 /// The names of the snapshots whose jobs are not started, each with the summary of a committed result.
@@ -43,6 +44,13 @@ impl Engine {
     /// Records that the job of `plan` is archived. It then only fetches and serves its result.
     pub(crate) fn mark_archived(&mut self, context: &mut Context, plan: PlanDigest) {
         self.update_job(context, plan, |job, _| job.state.is_archived = true);
+    }
+
+    /// Replaces the program of `plan` with an equal one.
+    pub(crate) fn replace_program(&mut self, plan: PlanDigest, program: LazyProgram) {
+        if let Some(job) = self.scheduler.get_job_mut(plan) {
+            job.state.assignment.program = program;
+        }
     }
 
     /// Returns whether the snapshots of `plan` are being read.

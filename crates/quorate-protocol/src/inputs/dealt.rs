@@ -73,13 +73,12 @@ impl InputStore for DealtInputs {
             let BundleOpener {
                 roster, bank, job, ..
             } = opener;
-            let layout = opener.program.get_input_layout(bank.to_index());
             DealtHeader::verify_upload(
                 &blobs[0],
                 roster,
                 (*bank, &keys),
                 job.0,
-                &layout,
+                opener.get_layout(),
                 &blobs[1..],
             )?;
             bundle.parts.clear();

@@ -97,7 +97,7 @@ impl MaskedInputs {
             roster: self.roster.clone(),
             identity: self.identity.clone(),
             party,
-            program: job.get_program()?,
+            layouts: job.input_layouts.clone()?,
             bank: PartyId(bank as u8),
             job: record.get_source_digest(&job.instance),
         })

@@ -6,30 +6,35 @@ use bytes::Bytes;
 use quorate_api::bundle::{BundleError, OpenedBundle, VerifiedHeader};
 use quorate_api::input_shares::InputShares;
 use quorate_api::plan::BundleId;
-use quorate_circuit::{InputKind, InputPart, Program};
+use quorate_circuit::{InputKind, InputPart};
 use quorate_types::identity::Identity;
 use quorate_types::ids::{JobDigest, PartyId};
 use quorate_types::roster::Roster;
+
+use crate::directory::InputLayouts;
 
 #[derive(Clone)]
 pub(crate) struct BundleOpener {
     pub roster: Arc<Roster>,
     pub identity: Arc<Identity>,
     pub party: PartyId,
-    pub program: Arc<Program>,
+    pub layouts: Arc<InputLayouts>,
     pub bank: PartyId,
     /// The digest of the job that the bundle was submitted to.
     pub job: JobDigest,
 }
 
 impl BundleOpener {
+    pub(super) fn get_layout(&self) -> &[InputPart] {
+        (self.layouts.banks.get(self.bank.to_index())).map_or(&[], Vec::as_slice)
+    }
+
     pub(super) fn verify_masked_bundle(
         &self,
         header: &[u8],
         bundle: BundleId,
     ) -> Result<BundleId, BundleError> {
-        let layout = self.program.get_input_layout(self.bank.to_index());
-        let opened = self.open_header(header, &layout)?;
+        let opened = self.open_header(header, self.get_layout())?;
         let expected = (opened.get_parts().iter())
             .map(|part| (part.digest, part.layout.get_size_bytes() as u64));
         let actual = bundle
@@ -48,18 +53,17 @@ impl BundleOpener {
         index: usize,
         part: Bytes,
     ) -> Result<InputShares, BundleError> {
-        let layout = self.program.get_input_layout(self.bank.to_index());
         // A carried input has the length of its own list.
-        let carried_layout = vec![InputPart {
+        let carried_layout = [InputPart {
             kind: InputKind::Integers,
             length: part.len() / size_of::<u64>(),
             is_bank_randomness: false,
         }];
-        let layouts = std::iter::once(layout)
-            .chain(self.program.get_bit_input_layout())
-            .chain([carried_layout]);
+        let layouts = std::iter::once(self.get_layout())
+            .chain(self.layouts.bit_input.as_deref())
+            .chain([&carried_layout[..]]);
         let opened = layouts
-            .map(|layout| self.open_header(header, &layout))
+            .map(|layout| self.open_header(header, layout))
             .find(|opened| !matches!(opened, Err(BundleError::WrongLayout)));
         opened
             .ok_or(BundleError::WrongLayout)??

@@ -261,7 +261,7 @@ fn assign_plan(
             },
             ..program.create_context(parameters)
         },
-        program,
+        program: program.into(),
         randomness,
         needs_dealers,
         v1_preparation,

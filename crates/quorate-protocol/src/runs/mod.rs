@@ -223,12 +223,41 @@ impl Runs {
         for id in BTreeSet::from_iter(ids) {
             self.repair_results(resources, &id);
         }
+        self.limit_programs(resources);
         (self.archive_repair).handle_tick(context, resources, &self.result_check);
         if self.result_check.has_marker()
             && self.archive_repair.count_jobs() == 0
             && self.count_missing_blobs(context, resources) == 0
         {
             self.result_check.delete_marker(context);
+        }
+    }
+
+    /// Lets the ended jobs drop their decoded programs while all programs exceed their part of the budget.
+    fn limit_programs(&self, resources: &mut Resources) {
+        let unfinished_ids = self
+            .iter_discarded_results(resources)
+            .map(|(_, id)| id.clone());
+        for id in Vec::from_iter(unfinished_ids) {
+            resources.directory.restore_program(&id);
+        }
+        let (directory, engine) = (&mut resources.directory, &mut resources.engine);
+        if !directory.check_program_excess(engine.get_memory_budget_bytes()) {
+            return;
+        }
+        let is_settled = |(id, job): &(&JobId, &Job)| {
+            let has_result = |plan: &HashedPlan| engine.has_committed_result(plan.digest);
+            job.get_program().is_some()
+                && (job.get_failure().is_some()
+                    || self.started_plans.get(id).is_some_and(has_result))
+        };
+        let ids = directory.get_jobs().iter().filter(is_settled);
+        for id in Vec::from_iter(ids.map(|(id, _)| id.clone())) {
+            if let Some(program) = directory.drop_program(&id)
+                && let Some(plan) = self.started_plans.get(&id)
+            {
+                engine.replace_program(plan.digest, program);
+            }
         }
     }
 

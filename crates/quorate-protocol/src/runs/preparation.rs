@@ -143,7 +143,7 @@ impl Runs {
                     job: job.digest,
                 },
                 due_at: priority.to_rank(),
-                program,
+                program: program.into(),
                 program_context: ProgramContext {
                     phase: Phase::Preparation,
                     ..ProgramContext::from_cluster(directory.get_roster().get_parameters())

@@ -85,7 +85,7 @@ impl Randomness {
                     included_banks: banks.collect(),
                     ..program.create_context(directory.get_roster().get_parameters())
                 },
-                program,
+                program: directory.borrow_program(job, program),
                 keys: keys.clone(),
             });
             pass_decisions(context, directory, engine, job);

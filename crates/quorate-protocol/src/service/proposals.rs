@@ -327,7 +327,7 @@ pub(super) fn cancel_job(
         Some(Closing::Cancelled { .. }) => Ok(Some(ResponseBody::Done)),
         // A job whose program is invalid has never run and never will.
         Some(Closing::Run { .. })
-            if job.get_program().is_none()
+            if job.input_layouts.is_none()
                 && matches!(job.get_failure(), Some(JobFailure::Execution(_))) =>
         {
             Ok(Some(ResponseBody::Done))

@@ -78,8 +78,6 @@ pub(crate) struct Uploads {
     transfers: Receiver,
     /// Per open job and bank, the bundles that were stored.
     quotas: BTreeMap<JobId, BTreeMap<PartyId, UploadQuota>>,
-    /// The jobs whose programs a bundle has waited for since the last tick.
-    jobs_without_program: BTreeSet<JobId>,
     unverified_bytes: usize,
     unverified_count: usize,
     unwritten: Vec<UnwrittenUpload>,
@@ -100,7 +98,6 @@ impl Uploads {
             roster,
             identity,
             quotas: BTreeMap::new(),
-            jobs_without_program: BTreeSet::new(),
             unverified_bytes: 0,
             unverified_count: 0,
             unwritten: Vec::new(),
@@ -206,9 +203,6 @@ impl Uploads {
             (resources.directory.get_job(&id.job)).is_some_and(|job| is_closed_to(job, id.header))
         });
         self.verify_bundles(context, resources);
-        for id in std::mem::take(&mut self.jobs_without_program) {
-            resources.directory.request_program(&id);
-        }
         let lists = (resources.directory.iter_open_jobs())
             .filter_map(|(_, job)| job.instance.get_specification().counterparties)
             .map(|list| list.digest);
@@ -374,8 +368,7 @@ impl Uploads {
         if is_closed_to(job, header) {
             return Err(Refusal::JobClosed(id.clone()));
         }
-        let Some(program) = job.get_program() else {
-            self.jobs_without_program.insert(job.get_id());
+        let Some(layouts) = job.input_layouts.clone() else {
             return Ok(false);
         };
         if (self.quotas.get(id).and_then(|quotas| quotas.get(&bank)))
@@ -387,7 +380,7 @@ impl Uploads {
             roster: self.roster.clone(),
             identity: self.identity.clone(),
             party: context.party,
-            program,
+            layouts,
             bank,
             job: job.digest,
         };

@@ -96,7 +96,7 @@ mod tests {
                 plan: PlanDigest(Digest([plan; 32])),
                 position: crate::job_order::JobPosition::from_index(0),
                 due_at: Timestamp::default(),
-                program: Arc::new(Program::Report(ReportParameters::new(64, 1))),
+                program: Arc::new(Program::Report(ReportParameters::new(64, 1))).into(),
                 program_context: ProgramContext {
                     phase: match plan == preparation {
                         true => Phase::Preparation,

@@ -84,7 +84,7 @@ pub(crate) fn build_assignment(mode: Mode, randomness: Arc<dyn RandomnessSource>
         plan: PLAN,
         position: crate::job_order::JobPosition::from_index(0),
         due_at: Timestamp::default(),
-        program: Arc::new(Program::Report(get_report_parameters())),
+        program: Arc::new(Program::Report(get_report_parameters())).into(),
         program_context: ProgramContext {
             is_dealt: mode == Mode::Dealt,
             phase: match mode {

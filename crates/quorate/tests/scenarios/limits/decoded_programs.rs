@@ -7,6 +7,8 @@ use quorate_circuit::custom::{
     Array, BinaryOperator, Definition, Input, Notation, Operation, Output,
 };
 use quorate_client::{Job, JobParameters, compute_program_digest};
+use quorate_protocol::message::Message;
+use quorate_types::ids::Digest;
 
 use super::large_payloads::start_cluster;
 use super::small_budget::set_budget;
@@ -15,8 +17,9 @@ use crate::cluster::{Cluster, sleep_seconds};
 const BUDGET_BYTES: usize = 8 << 20;
 const ADDITION_COUNT: usize = 400;
 
-/// Creates a job whose program adds `addend` to the first bank's input, [`ADDITION_COUNT`] times.
-async fn create_job(cluster: &Cluster, name: &str, addend: i64) -> Job {
+/// Returns a job whose program adds `addend` to the first bank's input, [`ADDITION_COUNT`] times, and the
+/// digest of that program.
+fn build_parameters(cluster: &Cluster, name: &str, addend: i64) -> (JobParameters, Digest) {
     let banks = cluster.desk.get_bank_names();
     let constant = Operation::Constant {
         shape: Vec::new(),
@@ -43,6 +46,11 @@ async fn create_job(cluster: &Cluster, name: &str, addend: i64) -> Job {
     let digest = compute_program_digest(&program);
     let mut parameters = JobParameters::new(name.parse().unwrap(), Program::Custom(program));
     parameters.deadline = Duration::from_secs(3600);
+    (parameters, digest)
+}
+
+async fn create_job(cluster: &Cluster, name: &str, addend: i64) -> Job {
+    let (parameters, digest) = build_parameters(cluster, name, addend);
     let job = cluster.create_job(&parameters).await.unwrap();
     job.with_approval(digest)
 }
@@ -105,7 +113,6 @@ async fn programs_of_open_jobs_are_shared_and_bounded_and_every_job_still_ends()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "exceeds BUDGET_BYTES")]
 async fn programs_of_jobs_with_inputs_stay_within_the_budget() {
     let cluster = &start_cluster(false).await;
     set_budget(cluster, 0..4, BUDGET_BYTES).await;
@@ -116,6 +123,73 @@ async fn programs_of_jobs_with_inputs_stay_within_the_budget() {
         submission.await.unwrap();
     }
     let size_bytes = get_program_bytes(cluster).await;
+    assert!(
+        size_bytes <= BUDGET_BYTES,
+        "program_bytes={size_bytes} exceeds BUDGET_BYTES"
+    );
+}
+
+/// Creates 48 jobs with different programs, each of which becomes due with its input.
+async fn submit_to_jobs(cluster: &Cluster) -> Vec<Job> {
+    let mut jobs = Vec::new();
+    for addend in 0..48 {
+        let job = create_job(cluster, &format!("job-{addend}"), addend).await;
+        let submission =
+            cluster.banks[0].submit_input(&job, vec![7], false, cluster.get_deadline());
+        submission.await.unwrap();
+        jobs.push(job);
+    }
+    jobs
+}
+
+#[tokio::test(start_paused = true)]
+async fn ended_jobs_release_and_repair_their_results_without_their_decoded_programs() {
+    for is_dealt in [false, true] {
+        let cluster = &start_cluster(is_dealt).await;
+        set_budget(cluster, 0..4, BUDGET_BYTES).await;
+        let jobs = submit_to_jobs(cluster).await;
+        assert!(get_program_bytes(cluster).await <= BUDGET_BYTES / 8);
+        cluster.lock_world().wipe_disk(3);
+        cluster.start_parties([3]);
+        sleep_seconds(10).await;
+        cluster.stop_parties([2]);
+        for (addend, job) in (0..).zip(&jobs) {
+            let outputs = cluster.wait_for_result(job).await.unwrap().to_outputs();
+            let expected = 7 + addend * ADDITION_COUNT as i64;
+            assert_eq!(outputs.unwrap()[0].values, [expected]);
+        }
+        assert!(get_program_bytes(cluster).await <= BUDGET_BYTES / 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn programs_of_jobs_that_wait_for_their_deadlines_stay_within_the_budget() {
+    for is_dealt in [false, true] {
+        let cluster = &start_cluster(is_dealt).await;
+        set_budget(cluster, 0..4, BUDGET_BYTES).await;
+        for addend in 0..48 {
+            let (mut parameters, digest) =
+                build_parameters(cluster, &format!("job-{addend}"), addend);
+            parameters.waits_for_deadline = true;
+            let job = cluster.create_job(&parameters).await.unwrap();
+            let (job, deadline) = (job.with_approval(digest), cluster.get_deadline());
+            let submission = cluster.banks[0].submit_input(&job, vec![7], false, deadline);
+            submission.await.unwrap();
+        }
+        assert!(get_program_bytes(cluster).await <= BUDGET_BYTES / 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "exceeds BUDGET_BYTES")]
+async fn programs_of_due_jobs_stay_within_the_budget() {
+    let cluster = &start_cluster(false).await;
+    set_budget(cluster, 0..4, BUDGET_BYTES).await;
+    let is_held_back = |_, _, message: &Message| matches!(message, Message::Engine(_));
+    (cluster.run_with_drops(is_held_back, submit_to_jobs(cluster))).await;
+    let world = cluster.lock_world();
+    let size_bytes = (world.nodes[0].party.as_ref().unwrap().get_statistics()).program_bytes;
+    drop(world);
     assert!(
         size_bytes <= BUDGET_BYTES,
         "program_bytes={size_bytes} exceeds BUDGET_BYTES"
