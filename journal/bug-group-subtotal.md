@@ -14,7 +14,7 @@ A suspect row was compared only with the rows of its own counterparty.
 
 It is also compared with the adjacent rows of the file, if they include a row of its counterparty. Only rounding is tolerated there.
 
-A subtotal under an ID without other rows still passes: it cannot be told from the one row of `Total SA`.
+[A later fix](bug-unlabelled-subtotals.md) covers an ID without other rows.
 
 ## Test
 

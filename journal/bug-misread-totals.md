@@ -30,4 +30,4 @@ The word alone: it refuses Total SA and comments such as `lump sum`. The sum alo
 
 `input check` of 40,000 rows with two ignored text columns takes 39 ms instead of 25 ms (medians of 15 alternating runs on a
 loaded machine); with only the two required columns the time is unchanged. A bank's file is parsed twice if a counterparty with several rows has such a word. A real `Total` is refused where it cannot be told
-from a footer, and the message says how to mark it. A subtotal without any known word still counts twice.
+from a footer, and the message says how to mark it. [A later fix](bug-unlabelled-subtotals.md) covers other labels.

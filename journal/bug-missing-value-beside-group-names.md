@@ -15,7 +15,7 @@ Any groups without digits counted as categories, and `0` counted as missing only
 In `group_id`, only `NA` can be a category, among country codes or at most 8 regions. `0` is missing beside any group with a letter.
 A `group_by` column keeps its rules, since `unknown` is a usual sector.
 
-`NA` beside at most 7 names still forms a group, and so do these words in a column that also has an empty cell.
+[A later fix](bug-unlabelled-footers-and-groups.md) covers `NA` beside few names.
 
 ## Test
 

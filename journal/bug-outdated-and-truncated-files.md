@@ -23,9 +23,8 @@ A CSV file that is cut off at a line break is, byte for byte, a complete file wi
 integer is a complete file without a last line break. No reader can refuse these and accept the complete ones; `--expect-rows` and
 `--expect-total` supply the missing fact. The same holds for a formula over another workbook.
 
-Other outdated formulas within the workbook could be detected, and are not: other functions, approximate lookups, and keys with
-wildcards, padding or letters outside ASCII. That takes a spreadsheet engine, and each deviation from the real one would refuse a
-correct file. Lookups are checked only until each cell has been read 64 times on average, which keeps the time linear.
+Lookups are checked only until each cell has been read 64 times on average, which keeps the time linear.
+[A later fix](bug-unchecked-formulas.md) covers other functions.
 
 ## Rejected
 
@@ -34,7 +33,7 @@ libraries set that flag even when their caller supplies the values.
 
 ## Test
 
-`crates/quorate-files/tests/exports/formulas.rs` and `lines.rs`. `an_outdated_value_of_any_function_is_refused` is expected to fail.
+`crates/quorate-files/tests/exports/formulas.rs` and `lines.rs`.
 
 ## Cost
 

@@ -6,7 +6,9 @@ import re
 from collections.abc import Iterator
 from datetime import date, time
 from decimal import Decimal
+from fractions import Fraction
 from typing import Any, TypeAlias
+from uuid import UUID
 
 import numpy as np
 
@@ -29,6 +31,8 @@ _NARROW_FLOAT_TYPES = {
     "float32": np.float32,
     "float[": np.float32,
 }
+# The package and the name of each type whose text is how its package writes it into a CSV file.
+_LABEL_TYPES = {("pandas", "Period"), ("pandas", "Interval")}
 
 
 def iter_values(column: Any) -> Iterator[Any]:
@@ -73,6 +77,12 @@ def convert_cell(value: object) -> Cell:
     if isinstance(value, Decimal):
         style = "f" if abs(value.adjusted()) <= _MAX_EXPONENT else "e"
         return _MISSING_CELL if value.is_nan() else (Decimal.__format__(value, style), NUMBER)
+    if isinstance(value, Fraction):
+        return _convert_fraction(value)
+    if isinstance(value, UUID):
+        return UUID.__str__(value), TEXT
+    if (type(value).__module__.partition(".")[0], type(value).__name__) in _LABEL_TYPES:
+        return str(value), TEXT
     if value is None or value is np.ma.masked or type(value).__name__ in ("NAType", "NaTType"):
         return _MISSING_CELL
     if isinstance(value, date | time):
@@ -87,7 +97,7 @@ def convert_cell(value: object) -> Cell:
 def convert_id(value: object) -> Cell:
     """Returns the cell of an ID that is not in a data frame."""
     cell = convert_cell(value)
-    is_id = isinstance(value, str) or (_is_integer(value) and not isinstance(value, bool))
+    is_id = isinstance(value, str | UUID) or (_is_integer(value) and not isinstance(value, bool))
     if is_id and cell[1] != UNSUPPORTED:
         return cell
     raise InvalidInputError(f"an ID must be a string or an integer, not {value!r}")
@@ -99,6 +109,15 @@ def convert_amount(value: object, name: str = "an amount") -> Cell:
     if kind == UNSUPPORTED:
         raise InvalidInputError(f"{name} has the type {text}, expected a number or a string")
     return (text, kind) if text or isinstance(value, str) else ("nan", NUMBER)
+
+
+def _convert_fraction(value: Fraction) -> Cell:
+    """Returns all decimal digits of `value`, if they end."""
+    for place_count in range(min(value.denominator.bit_length(), _MAX_EXPONENT)):
+        digits, remainder = divmod(value.numerator * 10**place_count, value.denominator)
+        if remainder == 0:
+            return convert_cell(Decimal((digits < 0, Decimal(digits).as_tuple().digits, -place_count)))
+    return "Fraction without a finite decimal form", UNSUPPORTED
 
 
 def _is_integer(value: object) -> bool:

@@ -71,7 +71,7 @@ def _convert_array(name: str, values: Any) -> npt.NDArray[Any]:
     require_positional(name, values)
     if hasattr(values, "columns") and len(values.columns) > 0:
         return _convert_array(name, [values[label] for label in values.columns]).T
-    if isinstance(values, Sequence) and not isinstance(values, str | bytes):
+    if isinstance(values, Sequence) and not isinstance(values, str | bytes | memoryview):
         items = [
             item if type(item) in (bool, int, float, Decimal) else _convert_array(name, item)[()]
             for item in values
@@ -111,7 +111,7 @@ def _scale_element(name: str, index: int, element: object, decimal_places: int) 
     if is_number and not isinstance(element, np.timedelta64):
         return int(scale_values(name, np.asarray(element), decimal_places))
     cause = "is not a finite number"
-    if isinstance(element, int) or (isinstance(element, Decimal) and element.is_finite()):
+    if isinstance(element, int | Fraction) or (isinstance(element, Decimal) and element.is_finite()):
         scaled = Fraction(element) * 10**decimal_places
         if abs(scaled) >= _INTEGER_LIMIT:
             cause = "is out of range"

@@ -94,7 +94,7 @@ pub enum FileErrorKind {
     AmbiguousFooter(String),
     /// An ID or a group stands for a missing value.
     #[error(
-        "{column} {text:?} stands for a missing value or an error; write the real ID, or leave the cell empty if the counterparty has no group"
+        "{column} {text:?} stands for a missing value or an error; write the real ID, or leave the cell empty if the counterparty has no group; a real group of this name needs a row with it as the counterparty_id"
     )]
     MissingValueId {
         /// The name of the column.
@@ -120,6 +120,11 @@ pub enum FileErrorKind {
         "the saved value of the formula in {0:?} is outdated, since its operands give another; recalculate and save the workbook in a spreadsheet, or write its value instead"
     )]
     OutdatedFormula(String),
+    /// The formula in this cell is not evaluated here, and the workbook distrusts its saved values.
+    #[error(
+        "the workbook asks to be recalculated, so the saved value of the formula in {0:?} may be outdated; open and save the workbook in a spreadsheet, or write the value instead"
+    )]
+    UncheckedFormula(String),
     /// A formula may be a total of other rows.
     #[error(
         "{0} is a formula over other rows of its column, so they may count twice; delete the row if it is a subtotal, or write its value instead"
@@ -130,6 +135,16 @@ pub enum FileErrorKind {
         "the row is labelled as a total, so the other rows of {0:?} would count twice; delete the subtotal rows"
     )]
     LabelledTotal(String),
+    /// A row is labelled as a total of other counterparties.
+    #[error(
+        "the row of {0:?} is labelled as a total, so the rows of its group would count twice; delete the subtotal rows or, if every row is an exposure, confirm their sum with --expect-total"
+    )]
+    GroupTotal(String),
+    /// A row has the sum of this many other rows, and the file shows that this is no chance.
+    #[error(
+        "the amount is the sum of {0} other rows, so it looks like a subtotal and they would count twice; delete the subtotal rows or, if every row is an exposure, confirm their sum with --expect-total"
+    )]
+    UnlabelledTotal(usize),
     /// A workbook's cell does not determine an ID.
     #[error("{column} {text:?} is saved as {cause}; export the IDs as text")]
     InexactId {
@@ -193,6 +208,17 @@ pub enum FileErrorKind {
     /// No row near the top has the required columns.
     #[error("no header row with the columns {}", .0.join(","))]
     MissingHeader(Vec<String>),
+    /// A new list lacks a heading that its series keeps.
+    #[error(
+        "no header row with the columns {}; the series keeps --column {kept}, so assign another heading with --column NAME=HEADING, or drop an optional column with --column name= or --column group_id=",
+        .headings.join(",")
+    )]
+    MissingKeptHeader {
+        /// The headings that the file needs.
+        headings: Vec<String>,
+        /// The stored value of the option `column`.
+        kept: Box<str>,
+    },
     /// The header names a column twice.
     #[error("the header has the column {0} twice")]
     DuplicateColumn(&'static str),

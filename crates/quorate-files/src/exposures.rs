@@ -1,5 +1,6 @@
 //! A bank's exposures, netted per counterparty.
 
+use std::cell::LazyCell;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -15,10 +16,12 @@ use crate::net_table::{BATCH_SIZE, NetTable};
 use crate::options::InputOptions;
 use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
 use crate::subtotals::{SubtotalCheck, has_total_cell};
+use crate::sum_row_markers::MarkerCheck;
+use crate::sum_rows::{RowAmounts, SumRows};
 use crate::table::cell::has_total_word;
 use crate::table::{
-    Cell, Column, ColumnType, MAX_ROW_COUNT, OutsideRow, Row, TableLayout, TableSource, parse_file,
-    read_table,
+    Cell, Column, ColumnType, MAX_ROW_COUNT, OutsideRow, Row, TableLayout, TableSource,
+    TableSummary, parse_file, read_table,
 };
 
 /// The size of a legal entity identifier.
@@ -42,6 +45,9 @@ pub struct Exposures {
     outside_rows: Vec<OutsideRow>,
     /// The line and the ID of a row that totals all others. It is an unknown ID unless it is listed.
     footer: Option<(usize, String)>,
+    /// The same for the rows that are labelled as the totals of groups.
+    group_totals: Vec<(usize, String)>,
+    sum_rows: SumRows,
     is_empty_allowed: bool,
     is_skip_allowed: bool,
 }
@@ -76,6 +82,8 @@ impl Exposures {
             .and_then(|mut summary| {
                 builder.add_ambiguous_rows()?;
                 let footer = builder.check_total_rows(source)?;
+                let sum_rows = builder.check_sum_rows(source, &summary)?;
+                (builder.qualifiers).set_amount_heading(&summary.headings[1]);
                 let ignored_columns = &mut summary.layout.ignored_columns;
                 (builder.qualifiers).read_further_columns(
                     source,
@@ -89,6 +97,7 @@ impl Exposures {
                     layout: summary.layout,
                     outside_rows: summary.outside_rows,
                     footer,
+                    sum_rows,
                     ..builder.finish_rows(file_name)?
                 };
                 let table = &exposures.net_exposures;
@@ -221,6 +230,9 @@ impl Exposures {
             let error = FileErrorKind::AmbiguousFooter(id.clone()).attach_line(*line);
             return Err(error.attach_file(&self.file_name));
         }
+        (self.check_group_totals(list))
+            .and_then(|()| self.sum_rows.check_listed_rows(list))
+            .map_err(|error| error.attach_file(&self.file_name))?;
         let table = &self.net_exposures;
         let mut known_count = 0;
         let mut amounts = Vec::with_capacity(list.len());
@@ -256,6 +268,18 @@ impl Exposures {
         Err(kind.attach_line(line).attach_file(&self.file_name))
     }
 
+    /// Refuses the total of a group under an ID of `list`.
+    fn check_group_totals(&self, list: &CounterpartyList) -> Result<(), LineError> {
+        let listed_ids = LazyCell::new(|| {
+            HashSet::from_iter(list.iter_counterparties().map(|row| normalize_id(row.id)))
+        });
+        let mut totals = self.group_totals.iter();
+        (totals.find(|(_, id)| listed_ids.contains(&normalize_id(id))))
+            .map_or(Ok(()), |(line, id)| {
+                Err(FileErrorKind::GroupTotal(id.clone()).attach_line(*line))
+            })
+    }
+
     /// Refuses a row outside the table that has one of `known_ids` and a number.
     fn check_outside_rows<'a>(
         &self,
@@ -284,6 +308,7 @@ impl Exposures {
 
 /// A row that depends on later rows: its amount is like `1,234`.
 struct DeferredRow {
+    index: usize,
     line: usize,
     id: String,
     amount: Zeroizing<String>,
@@ -297,6 +322,8 @@ struct ExposuresBuilder<'a> {
     qualifiers: Qualifiers,
     parser: DecimalParser,
     ambiguous_rows: Vec<DeferredRow>,
+    row_amounts: RowAmounts,
+    group_totals: Vec<(usize, String)>,
     /// The normalized IDs of the rows with a word like `Total`.
     labelled_ids: HashSet<String>,
 }
@@ -314,6 +341,8 @@ impl<'a> ExposuresBuilder<'a> {
                 Rounding::NoiseOnly
             }),
             ambiguous_rows: Vec::new(),
+            row_amounts: RowAmounts::with_capacity(entry_count),
+            group_totals: Vec::new(),
             labelled_ids: HashSet::default(),
         }
     }
@@ -327,7 +356,8 @@ impl<'a> ExposuresBuilder<'a> {
         if has_total_cell(row) {
             self.labelled_ids.insert(normalize_id(id.text).into());
         }
-        match self.add_amount(line, id.text, amount) {
+        let index = self.row_amounts.push_row(line, id.text);
+        match self.add_amount(index, line, id.text, amount) {
             Err(FileErrorKind::Amount {
                 cause: AmountError::Ambiguous,
                 ..
@@ -335,6 +365,7 @@ impl<'a> ExposuresBuilder<'a> {
             outcome => return outcome,
         }
         self.ambiguous_rows.push(DeferredRow {
+            index,
             line,
             id: id.text.to_owned(),
             amount: amount.text.to_owned().into(),
@@ -357,8 +388,15 @@ impl<'a> ExposuresBuilder<'a> {
     }
 
     #[inline]
-    fn add_amount(&mut self, line: usize, id: &str, amount: Cell<'_>) -> Result<(), FileErrorKind> {
+    fn add_amount(
+        &mut self,
+        index: usize,
+        line: usize,
+        id: &str,
+        amount: Cell<'_>,
+    ) -> Result<(), FileErrorKind> {
         let hundredths = self.parse_amount(line, amount)?;
+        self.row_amounts.hundredths[index] = hundredths;
         self.net_exposures.push_row(line, id, hundredths);
         check_limit(
             "the number of counterparties",
@@ -369,8 +407,13 @@ impl<'a> ExposuresBuilder<'a> {
 
     fn add_ambiguous_rows(&mut self) -> Result<(), LineError> {
         for row in std::mem::take(&mut self.ambiguous_rows) {
-            self.add_amount(row.line, &row.id, Cell::new(&row.amount, row.is_number))
-                .map_err(|kind| kind.attach_line(row.line))?;
+            self.add_amount(
+                row.index,
+                row.line,
+                &row.id,
+                Cell::new(&row.amount, row.is_number),
+            )
+            .map_err(|kind| kind.attach_line(row.line))?;
         }
         self.net_exposures.merge_rows();
         Ok(())
@@ -386,8 +429,7 @@ impl<'a> ExposuresBuilder<'a> {
         for id in &self.labelled_ids {
             let ids = [id.into()];
             let nets = table.find_entries(&ids).flatten();
-            nets.filter(|net| net.first_line < net.last_line)
-                .for_each(|net| check.select_id(table.get_spelling(net)));
+            nets.for_each(|net| check.select_id(table.get_spelling(net)));
         }
         // A total of all rows precedes or follows them.
         let outer_entries = [
@@ -406,7 +448,35 @@ impl<'a> ExposuresBuilder<'a> {
             check.add_row(row, || self.parse_amount(row.line, row.cells[1]))
         })?;
         check.check_subtotals()?;
+        if self.options.expect_total.is_none() {
+            self.group_totals = check.find_parent_subtotals();
+        }
         Ok(check.find_footer(total, self.row_count))
+    }
+
+    /// Refuses a subtotal that the amounts reveal, and returns the sum rows for the check against a list.
+    /// A control total confirms that every row counts.
+    fn check_sum_rows(
+        &self,
+        source: TableSource<'_>,
+        summary: &TableSummary<4>,
+    ) -> Result<SumRows, LineError> {
+        if self.options.expect_total.is_some() {
+            return Ok(SumRows::default());
+        }
+        let has_repeated_ids = self.net_exposures.get_entries().len() < self.row_count;
+        let sum_rows = self.row_amounts.find_sum_rows(has_repeated_ids);
+        sum_rows.check_counterparties()?;
+        let ignored_columns =
+            (summary.ignored_indices.iter().copied()).zip(&summary.layout.ignored_columns);
+        if let Some(mut check) = MarkerCheck::new(&self.row_amounts, &sum_rows, ignored_columns) {
+            read_table(source, &COLUMNS, self.options, |row| {
+                check.add_row(row);
+                Ok(())
+            })?;
+            check.check_markers()?;
+        }
+        Ok(sum_rows)
     }
 
     /// [`Self::add_ambiguous_rows`] must precede this.
@@ -426,6 +496,8 @@ impl<'a> ExposuresBuilder<'a> {
             layout: TableLayout::default(),
             outside_rows: Vec::new(),
             footer: None,
+            group_totals: self.group_totals,
+            sum_rows: SumRows::default(),
             is_empty_allowed: self.options.allow_empty,
             is_skip_allowed: self.options.skip_unknown,
         };

@@ -9,31 +9,17 @@ use foldhash::{HashMap, HashSet};
 
 use crate::counterparties::{CounterpartyList, normalize_id};
 use crate::error::{FileErrorKind, truncate_cell};
-use crate::table::cell::is_any_of;
+use crate::table::cell::{is_any_of, iter_words};
 
-/// How databases, data frames and people write a missing value.
-const MISSING_VALUES: &[&str] = &[
-    "null",
-    "(null)",
-    "<null>",
-    "[null]",
-    "\\n",
-    "nan",
-    "nat",
-    "<na>",
-    "n/a",
-    "n.a.",
-    "n.a",
-    "n/v",
-    "k.a.",
-    "(blank)",
-    "(empty)",
-    "(leer)",
-    "(none)",
-    "undefined",
+/// How databases, data frames and people write a missing value, without punctuation and spaces.
+const MISSING_VALUES: &[&str] = &["null", "nan", "nat", "undefined"];
+
+/// The same for values that are missing only with punctuation, as in `n/a`, `n. a.` and `(blank)`.
+const PUNCTUATED_VALUES: &[&str] = &[
+    "na", "nv", "nd", "ka", "blank", "empty", "leer", "vide", "none",
 ];
 
-/// Missing values that can also be a category, as `NA` is among regions.
+/// The same for missing values that can also be a category, as `NA` is among regions.
 const AMBIGUOUS_VALUES: &[&str] = &[
     "na",
     "none",
@@ -41,17 +27,34 @@ const AMBIGUOUS_VALUES: &[&str] = &[
     "unknown",
     "missing",
     "blank",
+    "empty",
     "tbd",
-    "not applicable",
-    "not available",
-    "no group",
+    "tbc",
+    "notapplicable",
+    "notavailable",
+    "notassigned",
+    "notset",
+    "unassigned",
+    "ungrouped",
+    "nogroup",
+    "noparent",
+    "standalone",
+    "keine",
+    "ohne",
+    "unbekannt",
+    "aucun",
 ];
 
-/// A `group_id` column with more distinct names holds companies, not regions.
-const MAX_REGION_COUNT: usize = 8;
+/// The words of the regions beside which `NA` is North America.
+const REGION_WORDS: &[&str] = &[
+    "emea", "apac", "apj", "aspac", "latam", "mena", "mea", "ssa", "cee", "cis", "dach", "eu",
+    "eea", "uk", "anz", "row", "europe", "asia", "pacific", "africa", "america", "americas",
+    "oceania", "nordics", "latin", "middle", "north", "south", "east", "west", "central", "rest",
+    "of", "world",
+];
 
-/// The longest ISO code of a country.
-const MAX_COUNTRY_CODE_BYTES: usize = 3;
+/// This many groups of one form show that a larger group of another form is a missing value.
+const MIN_UNIFORM_GROUP_COUNT: usize = 3;
 
 /// The error values of spreadsheets that do not end in `!` or `?`.
 const ERROR_VALUES: &[&str] = &[
@@ -60,7 +63,9 @@ const ERROR_VALUES: &[&str] = &[
 
 /// Refuses an `id` that is a spreadsheet's error value, or its rounded display of a long number.
 pub(crate) fn check_exported_id(column: &'static str, id: &str) -> Result<(), FileErrorKind> {
-    if id.starts_with('#') && (id.ends_with(['!', '?', '#']) || is_any_of(ERROR_VALUES, id)) {
+    if id.starts_with('#') && (id.ends_with(['!', '?', '#']) || is_any_of(ERROR_VALUES, id))
+        || id.starts_with("Err:")
+    {
         return Err(build_missing_value_error(column, id));
     }
     if let [
@@ -95,26 +100,35 @@ pub(crate) fn check_group_ids<'a>(
     let has_categories = LazyCell::new(|| {
         let mut others = texts
             .clone()
-            .filter(|text| !is_any_of(AMBIGUOUS_VALUES, text))
+            .filter(|text| !is_spelling_of(AMBIGUOUS_VALUES, text))
             .peekable();
         others.peek().is_some()
             && others
                 .all(|text| text.len() > 1 && !text.contains(char::is_numeric) && !is_listed(text))
     });
     let has_regions = LazyCell::new(|| {
-        (texts.clone()).all(|text| text.len() <= MAX_COUNTRY_CODE_BYTES)
-            || HashSet::from_iter(texts.clone().map(normalize_id)).len() <= MAX_REGION_COUNT
+        let is_country =
+            |text: &str| text.len() == 2 && text.bytes().all(|byte| byte.is_ascii_uppercase());
+        texts.clone().any(is_region) || *has_categories && texts.clone().all(is_country)
     });
     // The names of companies look like categories, so a `group_id` is one only as the region `NA`.
     let is_category = |text: &str| {
-        *has_categories && (column != "group_id" || is_any_of(&["na"], text) && *has_regions)
+        let is_na = is_spelling_of(&["na"], text);
+        is_na && (*has_empty_cell || *has_regions)
+            || column != "group_id" && (*has_empty_cell || *has_categories)
     };
+    let odd_group = (column == "group_id" && !*has_empty_cell)
+        .then(|| find_odd_group(texts.clone(), is_listed))
+        .flatten();
     // A lookup of an empty cell gives 0. Groups that are numbered from 0 also have 1.
     let is_zero_missing = LazyCell::new(|| {
         let is_id = |text: &str| {
             is_listed(text) || column == "group_id" && text.contains(char::is_alphabetic)
         };
-        texts.clone().any(is_id) && !texts.clone().any(|text| text == "1")
+        texts.clone().any(is_id)
+            && !texts
+                .clone()
+                .any(|text| text.trim_start_matches('0') == "1")
     });
     // For each integer that is written like `1001.0` anywhere, whether it is also written without that.
     let float_spellings = LazyCell::new(|| {
@@ -130,12 +144,17 @@ pub(crate) fn check_group_ids<'a>(
     });
     for (index, text) in groups.filter(|(_, text)| !text.is_empty()) {
         check_exported_id(column, text).map_err(|kind| (index, kind))?;
-        let is_missing = is_any_of(MISSING_VALUES, text)
-            || text
-                .chars()
-                .all(|character| "-\u{2013}\u{2014}.?".contains(character))
-            || is_any_of(AMBIGUOUS_VALUES, text) && !*has_empty_cell && !is_category(text)
-            || text == "0" && !*has_empty_cell && *is_zero_missing;
+        let is_missing = is_spelling_of(MISSING_VALUES, text)
+            || is_any_of(&["\\n"], text)
+            || text.contains(|character: char| "/\\.([<".contains(character))
+                && is_spelling_of(PUNCTUATED_VALUES, text)
+            || text.chars().all(|character| {
+                character.is_ascii_punctuation() && !"$+".contains(character)
+                    || " \u{2013}\u{2014}\u{2212}\u{2026}".contains(character)
+            })
+            || is_spelling_of(AMBIGUOUS_VALUES, text) && !is_category(text)
+            || odd_group == Some(text) && !is_category(text) && !is_region(text)
+            || text.bytes().all(|byte| byte == b'0') && !*has_empty_cell && *is_zero_missing;
         if is_missing && !is_listed(text) {
             return Err((index, build_missing_value_error(column, text)));
         }
@@ -147,6 +166,42 @@ pub(crate) fn check_group_ids<'a>(
         }
     }
     Ok(())
+}
+
+/// Returns whether the letters and digits of `text` are one of the lower-case `values`.
+fn is_spelling_of(values: &[&str], text: &str) -> bool {
+    let characters = (text.chars().filter(|character| character.is_alphanumeric()))
+        .map(|character| character.to_ascii_lowercase());
+    values
+        .iter()
+        .any(|value| value.chars().eq(characters.clone()))
+}
+
+/// Returns whether `text` is like `EMEA`, `EU27` or `Asia Pacific`.
+fn is_region(text: &str) -> bool {
+    let words = iter_words(text).map(|word| word.trim_end_matches(char::is_numeric));
+    let mut words = words.filter(|word| !word.is_empty()).peekable();
+    words.peek().is_some() && words.all(|word| is_any_of(REGION_WORDS, word))
+}
+
+/// Returns the only group that is neither a code with a digit nor a listed ID, if it has more than twice
+/// the members of any other. That is how a word for "no group" shows in any language.
+fn find_odd_group<'a>(
+    texts: impl Iterator<Item = &'a str> + Clone,
+    is_listed: impl Fn(&str) -> bool,
+) -> Option<&'a str> {
+    let is_odd = |text: &&str| !text.contains(char::is_numeric) && !is_listed(text);
+    let mut odd_texts = texts.clone().filter(is_odd);
+    let odd_text = odd_texts.next()?;
+    if odd_texts.any(|text| text != odd_text) {
+        return None;
+    }
+    let mut member_counts = HashMap::<_, usize>::default();
+    texts.for_each(|text| *member_counts.entry(text).or_default() += 1);
+    let odd_count = member_counts.remove(odd_text)?;
+    (member_counts.len() >= MIN_UNIFORM_GROUP_COUNT
+        && member_counts.values().all(|count| odd_count > 2 * count))
+    .then_some(odd_text)
 }
 
 /// Returns the significant digits of an integer, and whether it is written like `1001.0`.

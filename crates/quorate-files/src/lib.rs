@@ -23,6 +23,8 @@ mod qualifiers;
 mod report;
 mod report_set;
 mod subtotals;
+mod sum_row_markers;
+mod sum_rows;
 mod table;
 
 pub use amount::{

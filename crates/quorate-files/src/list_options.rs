@@ -105,6 +105,14 @@ impl ListFile {
             outcome =
                 (outcomes.find(|other| find_missing_part(other).is_none())).unwrap_or(outcome);
         }
+        if let (Err(FileError { kind, .. }), Some(column)) = (&mut outcome, &kept.column)
+            && let FileErrorKind::MissingHeader(headings) = kind
+        {
+            *kind = FileErrorKind::MissingKeptHeader {
+                headings: std::mem::take(headings),
+                kept: column.as_str().into(),
+            };
+        }
         Ok(Self {
             options: named.add_omitted(file_name, kept)?,
             ..outcome?

@@ -8,6 +8,7 @@ use jiff::tz::Offset;
 
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::options::InputOptions;
+use crate::table::cell::iter_words;
 use crate::table::{Column, ColumnType, TableSource, matches_column, read_table_with_headings};
 
 pub(crate) const CURRENCY_COLUMN: Column = Column {
@@ -60,6 +61,8 @@ struct Qualifier {
     is_currency: bool,
     /// Whether the heading is like `report_date`. Databases write a date as its midnight.
     has_date_heading: bool,
+    /// Whether the heading of the amounts names this currency, as `exposure_eur` does.
+    is_in_amount_heading: bool,
     /// The first line that has a value, and its text.
     first_value: Option<(usize, String)>,
 }
@@ -95,6 +98,14 @@ impl Qualifiers {
         self.0[1].has_date_heading = is_date_heading(heading);
     }
 
+    /// Takes the heading of the amounts. If it names their currency, further currencies describe other things.
+    pub(crate) fn set_amount_heading(&mut self, heading: &str) {
+        self.0[0].is_in_amount_heading =
+            (self.0[0].first_value.as_ref()).is_some_and(|(_, currency)| {
+                iter_words(heading).any(|word| word.eq_ignore_ascii_case(currency))
+            });
+    }
+
     /// Reads the `ignored_columns` of `source` that have a further heading of a qualifier, and
     /// removes them from there. A qualifier with an assigned heading has no further headings.
     pub(crate) fn read_further_columns(
@@ -105,9 +116,11 @@ impl Qualifiers {
         options: &InputOptions,
         ignored_columns: &mut Vec<String>,
     ) -> Result<(), LineError> {
-        let aliases = (QUALIFIER_COLUMNS.iter().zip(assigned_headings))
-            .filter(|(_, heading)| heading.is_none())
-            .flat_map(|(column, _)| column.aliases)
+        let aliases = (QUALIFIER_COLUMNS.iter().zip(assigned_headings).zip(&self.0))
+            .filter(|((_, heading), qualifier)| {
+                heading.is_none() && !qualifier.is_in_amount_heading
+            })
+            .flat_map(|((column, _), _)| column.aliases)
             .filter(|alias| {
                 ignored_columns
                     .iter()
@@ -172,6 +185,7 @@ impl Qualifier {
             name,
             is_currency: is_currency_name(name),
             has_date_heading: is_date_heading(name),
+            is_in_amount_heading: false,
             first_value: None,
         }
     }

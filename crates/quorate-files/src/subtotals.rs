@@ -3,6 +3,7 @@
 //! `Total` is also a company and a word of comments. So a row is suspect only if it has more such
 //! words than another row of its counterparty. Unless its label is unmistakable, its amount must
 //! also be the sum of such rows, or of adjacent rows that include one, as a group's subtotal is.
+//! A group's subtotal may also be the only row of its parent. That takes a label which few names have.
 
 use std::collections::BTreeMap;
 
@@ -12,10 +13,15 @@ use zeroize::Zeroizing;
 use crate::counterparties::normalize_id;
 use crate::error::{FileErrorKind, LineError};
 use crate::table::Row;
-use crate::table::cell::{count_total_words, has_total_word, is_total_label};
+use crate::table::cell::{
+    count_total_words, has_total_word, is_subtotal_label, is_total_label, is_total_phrase,
+};
 
 /// A total may differ from the sum of its rounded rows by one part in this many.
 const ROUNDING_TOLERANCE_DIVISOR: i128 = 10_000;
+
+/// The most rows that a group's subtotal is compared with, which keeps the time linear.
+const MAX_GROUP_ROW_COUNT: usize = 1024;
 
 struct ExaminedRow {
     line: usize,
@@ -28,6 +34,10 @@ struct ExaminedRow {
     label_count: usize,
     /// Whether an ignored cell has other words, such as a name.
     has_description: bool,
+    /// Whether an ignored cell is like `Subtotal`, which no name is.
+    has_subtotal_label: bool,
+    /// Whether an ignored cell is like `Acme Total`.
+    has_total_phrase: bool,
 }
 
 #[derive(Default)]
@@ -80,9 +90,13 @@ impl SubtotalCheck {
             word_count: 0,
             label_count: 0,
             has_description: false,
+            has_subtotal_label: false,
+            has_total_phrase: false,
         };
         (row.visit_ignored_cells)(&mut |_, text| {
             let is_label = is_total_label(text, id);
+            examined_row.has_subtotal_label |= is_label && is_subtotal_label(text);
+            examined_row.has_total_phrase |= is_total_phrase(text);
             examined_row.word_count += count_total_words(text);
             examined_row.label_count += usize::from(is_label);
             examined_row.has_description |= !is_label && text.starts_with(char::is_alphabetic);
@@ -105,28 +119,76 @@ impl SubtotalCheck {
         })
     }
 
-    /// Returns the line of one of a counterparty's `rows` that totals the adjacent rows of the file,
-    /// among them another of `rows`. A sum ends at any of `suspect_indices`, which keeps the time linear.
+    /// Returns the line of one of a counterparty's `rows` that totals consecutive rows of the file, among
+    /// them another of `rows`. They adjoin the total, or start or end with the counterparty's details.
     fn find_group_subtotal(
         &self,
         rows: &[ExaminedRow],
         suspect_indices: &HashSet<usize>,
     ) -> Option<usize> {
-        let is_sum_of = |total: &ExaminedRow, indices: &mut dyn Iterator<Item = usize>| {
-            let (mut sum, mut has_own_row) = (0, false);
-            let indices = indices.take_while(|index| !suspect_indices.contains(index));
-            indices.zip(1..).any(|(index, row_count)| {
-                sum += i128::from(self.amounts[index]);
-                has_own_row |= rows.binary_search_by_key(&index, |row| row.index).is_ok();
-                // A relative tolerance would match some prefix of a long file by chance.
-                has_own_row && sum != 0 && (*total.hundredths - sum).abs() <= row_count / 2
-            })
-        };
+        let mut details = (rows.iter()).filter(|row| !suspect_indices.contains(&row.index));
+        let first_index = details.next()?.index;
+        let last_index = details.next_back().map_or(first_index, |row| row.index);
+        let is_own = |index| rows.binary_search_by_key(&index, |row| row.index).is_ok();
         let subtotal = iter_suspects(rows).find(|row| {
-            is_sum_of(row, &mut (0..row.index).rev())
-                || is_sum_of(row, &mut (row.index + 1..self.amounts.len()))
+            let (adjacent, distant) = ((row.index, row.index + 1), (last_index + 1, first_index));
+            self.has_summands(row, adjacent, suspect_indices, |index, _| is_own(index))
+                || self.has_summands(row, distant, suspect_indices, |_, count| count > 1)
         });
         subtotal.map(|row| row.line)
+    }
+
+    /// Returns whether `total` is the sum of the rows before `end` or of those from `start`, up to any of
+    /// `label_indices`. One of them must satisfy `is_evidence`, which takes its index and its count.
+    fn has_summands(
+        &self,
+        total: &ExaminedRow,
+        (end, start): (usize, usize),
+        label_indices: &HashSet<usize>,
+        is_evidence: impl Fn(usize, i128) -> bool,
+    ) -> bool {
+        let is_sum_of = |indices: &mut dyn Iterator<Item = usize>| {
+            let (mut sum, mut has_evidence, mut is_whole) =
+                (0, false, *total.hundredths % 100 == 0);
+            let indices = indices.take_while(|index| !label_indices.contains(index));
+            (indices.take(MAX_GROUP_ROW_COUNT).zip(1..)).any(|(index, row_count)| {
+                sum += i128::from(self.amounts[index]);
+                has_evidence |= is_evidence(index, row_count);
+                is_whole &= self.amounts[index] % 100 == 0;
+                // A relative tolerance would match some prefix of a long file by chance.
+                let tolerance = match is_whole {
+                    true => (100 * (row_count / 2)).min(sum.abs() / 100),
+                    false => row_count / 2,
+                };
+                has_evidence && sum != 0 && (*total.hundredths - sum).abs() <= tolerance
+            })
+        };
+        is_sum_of(&mut (0..end).rev()) || is_sum_of(&mut (start..self.amounts.len()))
+    }
+
+    /// Returns the lines and the IDs of the rows that total other counterparties, by their line. Such a row
+    /// is like `Subtotal` in a file with other rows, or like `Acme Total` and the sum of several neighbors.
+    pub(crate) fn find_parent_subtotals(&self) -> Vec<(usize, String)> {
+        let rows = (self.rows_by_id.values()).flat_map(|(id, rows)| {
+            rows.iter()
+                .map(move |row| (id, row, rows.len() == 1 && !has_total_word(id)))
+        });
+        let label_count = rows
+            .clone()
+            .filter(|(_, row, _)| row.has_subtotal_label)
+            .count();
+        let phrase_rows = rows.clone().filter(|(_, row, _)| row.has_total_phrase);
+        let phrase_indices = HashSet::from_iter(phrase_rows.map(|(_, row, _)| row.index));
+        let subtotals = rows.filter(|&(_, row, is_only_row)| {
+            let bounds = (row.index, row.index + 1);
+            row.has_subtotal_label && *row.hundredths != 0 && label_count < self.amounts.len()
+                || row.has_total_phrase
+                    && is_only_row
+                    && self.has_summands(row, bounds, &phrase_indices, |_, count| count > 1)
+        });
+        let mut subtotals = Vec::from_iter(subtotals.map(|(id, row, _)| (row.line, id.clone())));
+        subtotals.sort_unstable();
+        subtotals
     }
 
     /// Returns the line and the ID of a row like `Total,300` that is the sum of all other rows.

@@ -3,6 +3,7 @@
 //! A missing cell shifts the following ones to the left, and an unquoted `1,234.56` shifts them to
 //! the right. Both must be told from harmless rows that omit or add empty cells at their end.
 
+use super::cell::{is_any_of, iter_words};
 use super::header::{Header, Schema, matches_column};
 use super::records::Record;
 use crate::amount::is_numeric;
@@ -18,6 +19,11 @@ const TEXT_HEADINGS: [&str; 8] = [
     "remarks",
     "description",
     "name",
+];
+
+/// Words in the headings of columns that mix small integers and text, as 3 and `NR`.
+const CODE_HEADING_WORDS: &[&str] = &[
+    "rating", "grade", "stage", "score", "class", "tier", "bucket", "level", "cqs", "tenor",
 ];
 
 /// Text that a column of numbers may contain.
@@ -43,6 +49,8 @@ pub(super) struct AlignmentCheck {
     has_later_number: bool,
     /// Whether the column after `number_index` has text.
     is_next_column_text: bool,
+    /// Whether that column is named like `rating`.
+    has_next_codes: bool,
 }
 
 impl AlignmentCheck {
@@ -75,6 +83,7 @@ impl AlignmentCheck {
             possible_split: None,
             has_later_number: false,
             is_next_column_text,
+            has_next_codes: number_index.is_some_and(|index| has_code_heading(header, index + 1)),
         }
     }
 
@@ -160,6 +169,7 @@ impl AlignmentCheck {
         let is_certain = matches!(next_text.as_bytes(), [b'0', _, _, b'.', ..]);
         if self.separator == b','
             && (is_certain || self.possible_split.is_none())
+            && !(self.has_next_codes && is_code(next_text))
             && may_be_split(record, number_index)
         {
             let error = build_split_error(record, number_index);
@@ -180,6 +190,18 @@ pub(super) fn has_text_heading<const N: usize>(header: &Header<N>, index: usize)
                 .iter()
                 .any(|name| matches_column(heading, name))
     })
+}
+
+/// Returns whether the column at `index` is named like `rating`.
+pub(super) fn has_code_heading<const N: usize>(header: &Header<N>, index: usize) -> bool {
+    header.ignored_columns.iter().any(|(other_index, heading)| {
+        *other_index == index && iter_words(heading).any(|word| is_any_of(CODE_HEADING_WORDS, word))
+    })
+}
+
+/// Returns whether `text` is an integer that can be a step of a rating scale.
+pub(super) fn is_code(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'0'..=b'9'] | [b'1' | b'2', b'0'..=b'9'])
 }
 
 /// Returns whether `text` shows that its column does not hold numbers.

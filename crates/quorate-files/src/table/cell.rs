@@ -2,7 +2,7 @@
 
 /// Longer text is not examined for numbers, headings or labels. Many cells of a workbook can share
 /// one long string, so the work per cell must not depend on its length.
-pub(super) const MAX_EXAMINED_BYTES: usize = 256;
+pub(crate) const MAX_EXAMINED_BYTES: usize = 256;
 
 /// What spreadsheets and report writers call a row that totals other rows. Each can also be a word
 /// of a name or a comment.
@@ -46,6 +46,9 @@ const SUBTOTAL_LABELS: &[&str] = &[
     "sub-total",
     "sub total",
     "grand total",
+    "group total",
+    "gruppensumme",
+    "konzernsumme",
     "zwischensumme",
     "gesamtsumme",
     "gesamtergebnis",
@@ -106,6 +109,16 @@ pub(crate) fn is_subtotal_label(text: &str) -> bool {
         || (text.match_indices(is_word_boundary)).any(|(index, boundary)| {
             is_label(&text[..index]) || is_label(&text[index + boundary.len()..])
         })
+}
+
+/// Returns whether `text` is like `Acme Total` or `Total for Acme`, and unlike `Total SA`.
+pub(crate) fn is_total_phrase(text: &str) -> bool {
+    let mut words = iter_words(text);
+    let has_preposition = words.next().is_some_and(|word| is_any_of(&["total"], word))
+        && words
+            .next()
+            .is_some_and(|word| is_any_of(&["for", "of"], word));
+    has_total_word(text) && (has_preposition || iter_words(text).last().is_some_and(has_total_word))
 }
 
 /// Returns the number of words in `text` that are like `Total`.

@@ -245,17 +245,14 @@ impl<'a, const N: usize> Schema<'a, N> {
 
 impl<const N: usize> Header<N> {
     pub(super) fn into_summary(self, outside_rows: Vec<OutsideRow>) -> TableSummary<N> {
-        let ignored_columns = self
-            .ignored_columns
-            .into_iter()
-            .map(|(_, heading)| heading)
-            .collect();
+        let (ignored_indices, ignored_columns) = self.ignored_columns.into_iter().unzip();
         TableSummary {
             layout: TableLayout {
                 ignored_columns,
                 ..TableLayout::default()
             },
             column_indices: self.indices,
+            ignored_indices,
             headings: self.headings,
             outside_rows,
         }

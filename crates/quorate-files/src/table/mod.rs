@@ -70,6 +70,8 @@ pub(crate) struct TableSummary<const N: usize> {
     pub(crate) layout: TableLayout,
     /// The index in a row of each column.
     pub(crate) column_indices: [Option<usize>; N],
+    /// The index in a row of each of [`TableLayout::ignored_columns`].
+    pub(crate) ignored_indices: Vec<usize>,
     /// The heading of each column as the file spells it.
     pub(crate) headings: [String; N],
     /// The rows above the header and the first rows of other sheets, which must not be data.

@@ -21,6 +21,17 @@ fn a_saved_value_that_its_operands_contradict_is_refused() {
         ("SUMIFS(Sheet3!C1:C9,Sheet3!A1:A9,A2,Sheet3!B1:B9,2)", "4"),
         ("Sheet1!C2*Sheet2!B1+G2", "5.4"),
         ("C2*rate", "5.4"),
+        ("D2-C2^2+(-2^2)", "-15"),
+        ("PRODUCT(C2:E2)+AVERAGE(C2:E2)", "35.5"),
+        ("SUMPRODUCT(Sheet3!B1:B9,Sheet3!C1:C9)", "13"),
+        ("IF(AND(E2=\"TEXT\",OR(E2<>A2,C2=D2)),C2,D2)", "5"),
+        (
+            "INDEX(Sheet3!C:C,MATCH(\"b\",Sheet3!A:A,0))+INDEX(C2:E2,2)",
+            "8",
+        ),
+        ("INDEX(Sheet3!A1:C9,4,3)", "4"),
+        ("_xlfn.XLOOKUP(\"B\",Sheet3!A:A,Sheet3!C:C,0)", "2"),
+        ("VLOOKUP(3,Sheet3!C2:C4,1)", "2"),
         ("SUM('Sheet2'!B:B)", "1.08"),
     ] {
         let cases = [
@@ -171,12 +182,43 @@ fn a_merged_currency_applies_although_its_first_row_is_a_total() {
 }
 
 #[test]
-#[should_panic(expected = "[A 7.00]")]
 fn an_outdated_value_of_any_function_is_refused() {
-    assert_sheet_cases(&[(
-        "exposure|a|b\nA|=SUMPRODUCT(C2:C2,D2:D2)->7|1|5",
-        OUTDATED_REFUSAL,
-    )]);
+    let refusal = "the workbook asks to be recalculated";
+    assert_sheet_cases(&[
+        (
+            "exposure|a|b\nA|=SUMPRODUCT(C2:C2,D2:D2)->7|1|5",
+            OUTDATED_REFUSAL,
+        ),
+        ("exposure|a|b\nA|=NPV(C2,D2)->7|1|5", refusal),
+        ("exposure|a|b\nA|=SUMPRODUCT(C2:D2*C2:D2)->7|1|5", refusal),
+        (
+            "exposure|a|b\nA|=C2->7|=LEN(D2&D2)->7|5",
+            "\"Sheet1!C2\" may be",
+        ),
+        ("exposure|a|b\nA|7|=NPV(D2,D2)->7|5", "[A 7.00]"),
+    ]);
+    let request = r#"</sheetData><sheetCalcPr fullCalcOnLoad="1"/>"#;
+    assert_cases(&[(request, refusal), ("</sheetData>", "[A 2.50]")], |end| {
+        let bytes = build_calculated_workbook("=NPV(C2,D2)->2.5|1|5");
+        read_amounts(
+            edit_parts(&bytes, |text| text.replace("</sheetData>", end)),
+            json!({}),
+        )
+    });
+}
+
+/// Returns a workbook that does not ask to be recalculated, with `cells` from the amount on.
+fn build_calculated_workbook(cells: &str) -> Vec<u8> {
+    let bytes = build_workbook(&[&format!("counterparty_id|exposure|a|b\nA|{cells}")]);
+    edit_parts(&bytes, |text| text.replace(r#" fullCalcOnLoad="1""#, ""))
+}
+
+/// A known issue: only a spreadsheet engine could tell this workbook from a correct one.
+#[test]
+#[should_panic(expected = "the outdated value is submitted")]
+fn an_outdated_value_is_refused_although_the_workbook_claims_to_be_calculated() {
+    let amounts = read_amounts(build_calculated_workbook("=NPV(C2,D2)->7|1|5"), json!({}));
+    assert_ne!(amounts, "[A 7.00]", "the outdated value is submitted");
 }
 
 #[test]

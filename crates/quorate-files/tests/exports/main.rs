@@ -8,8 +8,11 @@ mod amounts;
 mod formulas;
 mod ids;
 mod lines;
+mod list_shapes;
+mod lookups;
 mod open_misreads;
 mod qualifiers;
+mod sum_rows;
 mod totals;
 mod workbook_cells;
 

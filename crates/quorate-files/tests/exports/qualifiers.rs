@@ -83,3 +83,20 @@ fn midnight_is_a_day_only_under_the_heading_of_a_date() {
         ),
     ]);
 }
+
+#[test]
+fn a_heading_that_names_the_currency_of_the_amounts_overrides_that_of_the_deals() {
+    let cases = [
+        ("exposure_eur", "[A 100.00, B 2.00]"),
+        ("EAD (EUR)", "[A 100.00, B 2.00]"),
+        ("ead", "line 3: ccy \"EUR\" differs from \"JPY\""),
+    ];
+    assert_cases(&cases, |heading| {
+        read_amounts(
+            format!(
+                "counterparty_id,reporting_currency,ccy,{heading}\nA,EUR,JPY,100\nB,EUR,EUR,2\n"
+            ),
+            json!({"column": format!("exposure={heading}")}),
+        )
+    });
+}

@@ -90,3 +90,23 @@ fn a_column_of_numbers_and_text_may_follow_the_amount() {
         ("exposure|comment\nA|730|500.25\nB|2.55|2027", refusal),
     ]);
 }
+
+#[test]
+fn ratings_may_follow_integer_amounts() {
+    let (expected, refusal) = ("[A 1000.00, B 25.00, C 7.00]", "may be one number");
+    assert_sheet_cases(&[
+        ("exposure|pd_band\nA|1000|3\nB|25|NR\nC|7|5", expected),
+        (
+            "exposure|Internal rating\nA|1000|3\nB|25|NR\nC|7|NR",
+            expected,
+        ),
+        ("exposure|months\nA|1000|36\nB|25|open\nC|7|60", expected),
+        ("exposure|rating\nA|730|500\nB|25|NR", refusal),
+        ("exposure|type\nA|730|50\nB|25|loan", refusal),
+        ("exposure|comment\nA|730|50\nB|25|loan\nC|7|25", refusal),
+    ]);
+    assert_csv_cases(&[
+        ("exposure,rating\nA,1000,3\nB,25,NR\nC,7,5\n", expected),
+        ("exposure,rating\nA,730,500\nB,25,NR\n", refusal),
+    ]);
+}

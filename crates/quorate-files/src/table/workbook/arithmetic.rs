@@ -1,32 +1,39 @@
-//! Evaluates the formulas that consist of `+ - * / %` and the functions of [`super::functions`].
+//! Evaluates the formulas that consist of `+ - * / ^ %` and the functions of [`super::functions`].
 //!
 //! Any other formula has no value here, and neither has one on which spreadsheets may disagree.
 
 use super::formula::parse_reference;
-use super::functions::{Argument, CellRange, CellValue, RangeReader, apply_function};
+use super::functions::{
+    Argument, COMPARISON_MARGIN, CellRange, EvaluationError, RangeReader, apply_function,
+};
+use super::operand::CellValue;
 use super::tokens::{iter_tokens, unquote_sheet_name};
 
 /// Spreadsheets allow 64 levels of functions.
 const MAX_DEPTH: usize = 64;
 
-/// Numbers whose relative difference is below this may compare as equal.
-const COMPARISON_MARGIN: f64 = 1e-9;
-
-/// Returns the value of `formula`, whose references must be resolved.
-pub(super) fn evaluate_formula(formula: &str, read_range: RangeReader<'_>) -> Option<f64> {
+/// Returns the value of `formula`, whose references must be resolved. It is NaN if the formula gives an error.
+pub(super) fn evaluate_formula(
+    formula: &str,
+    read_range: RangeReader<'_>,
+) -> Result<f64, EvaluationError> {
     let tokens = Vec::from_iter(iter_tokens(formula).filter(|token| !token.trim().is_empty()));
     let mut parser = Parser {
         tokens: &tokens,
         read_range,
+        error: EvaluationError::Unsupported,
     };
     parser.take_token("=");
-    let value = parser.evaluate_sum(0)?;
-    (parser.tokens.is_empty() && value.is_finite()).then_some(value)
+    let value = parser.evaluate_sum(0).filter(|_| parser.tokens.is_empty());
+    (Some(value.ok_or(parser.error)?).filter(|value| !value.is_infinite()))
+        .ok_or(EvaluationError::Indeterminate)
 }
 
 struct Parser<'a, 'b> {
     tokens: &'a [&'a str],
     read_range: RangeReader<'b>,
+    /// The cause, once a method has returned `None`.
+    error: EvaluationError,
 }
 
 impl Parser<'_, '_> {
@@ -34,23 +41,35 @@ impl Parser<'_, '_> {
         self.tokens.first() == Some(&token) && self.tokens.split_off_first().is_some()
     }
 
+    /// Returns `value`, which only its operands can have made `None`.
+    fn require_determinate<T>(&mut self, value: Option<T>) -> Option<T> {
+        if value.is_none() {
+            self.error = EvaluationError::Indeterminate;
+        }
+        value
+    }
+
     fn evaluate_sum(&mut self, depth: usize) -> Option<f64> {
         let mut value = self.evaluate_product(depth)?;
-        // A factor takes its own sign.
-        while matches!(self.tokens.first(), Some(&("+" | "-"))) {
-            value += self.evaluate_product(depth)?;
+        loop {
+            if self.take_token("+") {
+                value += self.evaluate_product(depth)?;
+            } else if self.take_token("-") {
+                value -= self.evaluate_product(depth)?;
+            } else {
+                return Some(value);
+            }
         }
-        Some(value)
     }
 
     fn evaluate_product(&mut self, depth: usize) -> Option<f64> {
-        let mut value = self.evaluate_factor(depth)?;
+        let mut value = self.evaluate_power(depth)?;
         loop {
             if self.take_token("*") {
-                value *= self.evaluate_factor(depth)?;
+                value *= self.evaluate_power(depth)?;
             } else if self.take_token("/") {
                 // NaN stands for the error of a division by zero.
-                let divisor = self.evaluate_factor(depth)?;
+                let divisor = self.evaluate_power(depth)?;
                 value /= if divisor == 0.0 { f64::NAN } else { divisor };
             } else {
                 return Some(value);
@@ -58,11 +77,25 @@ impl Parser<'_, '_> {
         }
     }
 
+    /// As in spreadsheets, `-2^2` is 4 and `2^3^2` is 64.
+    fn evaluate_power(&mut self, depth: usize) -> Option<f64> {
+        let mut value = self.evaluate_factor(depth)?;
+        while self.take_token("^") {
+            let exponent = self.evaluate_factor(depth)?;
+            let is_defined =
+                exponent.is_finite() && (value > 0.0 || value < 0.0 && exponent.fract() == 0.0);
+            value = self.require_determinate(is_defined.then(|| value.powf(exponent)))?;
+        }
+        Some(value)
+    }
+
     fn evaluate_factor(&mut self, depth: usize) -> Option<f64> {
         let depth = Some(depth + 1).filter(|&depth| depth <= MAX_DEPTH)?;
         if let Some((range, rest)) = parse_range(self.tokens) {
             self.tokens = rest;
-            return Argument::Range(range).read_number(self.read_range);
+            let cell = Argument::Range(Some(range).filter(|range| range.first == range.last)?);
+            let value = cell.read_number(self.read_range);
+            return self.require_determinate(value);
         }
         let value = match *self.tokens.split_off_first()? {
             "+" => self.evaluate_factor(depth)?,
@@ -70,7 +103,9 @@ impl Parser<'_, '_> {
             "(" => self.evaluate_sum(depth).filter(|_| self.take_token(")"))?,
             function if self.take_token("(") => {
                 let arguments = self.evaluate_arguments(depth)?;
-                apply_function(function, &arguments, self.read_range)?
+                let value = apply_function(function, &arguments, self.read_range);
+                self.error = value.err().unwrap_or(self.error);
+                value.ok()?
             }
             number if number.starts_with(char::is_alphabetic) => return None,
             number => number.parse().ok()?,
@@ -85,24 +120,48 @@ impl Parser<'_, '_> {
     fn evaluate_arguments(&mut self, depth: usize) -> Option<Vec<Argument>> {
         let mut arguments = Vec::new();
         loop {
-            let argument;
-            (argument, self.tokens) = match (parse_range(self.tokens), self.tokens) {
-                (Some((range, rest @ ["," | ")", ..])), _) => (Argument::Range(range), rest),
-                (_, ["FALSE", rest @ ..]) => (Argument::Value(CellValue::Number(0.0)), rest),
-                (_, [token, rest @ ..]) if token.starts_with('"') => (
-                    Argument::Value(CellValue::from_text(token.trim_matches('"'))),
-                    rest,
-                ),
-                _ => (
-                    Argument::Value(CellValue::Number(self.evaluate_comparison(depth)?)),
-                    self.tokens,
-                ),
+            let argument = match self.take_text_comparison() {
+                Some(is_true) => {
+                    Argument::Value(CellValue::Number(self.require_determinate(is_true)?.into()))
+                }
+                None => match parse_operand(self.tokens) {
+                    Some((argument, rest @ ["," | ")", ..])) => {
+                        self.tokens = rest;
+                        argument
+                    }
+                    _ => Argument::Value(CellValue::Number(self.evaluate_comparison(depth)?)),
+                },
             };
             arguments.push(argument);
             if !self.take_token(",") {
                 return self.take_token(")").then_some(arguments);
             }
         }
+    }
+
+    /// Takes an argument like `C2="USD"` that compares a label. Returns whether it holds, if that is certain.
+    fn take_text_comparison(&mut self) -> Option<Option<bool>> {
+        let (left, is_equal, rest) = match parse_operand(self.tokens)? {
+            (left, ["=", rest @ ..]) => (left, true, rest),
+            (left, ["<", ">", rest @ ..]) => (left, false, rest),
+            _ => return None,
+        };
+        let (right, rest @ ["," | ")", ..]) = parse_operand(rest)? else {
+            return None;
+        };
+        let [left, right] = [left, right].map(|operand| operand.read_value(self.read_range));
+        let (left, right) = (left?, right?);
+        let is_number = |value| matches!(value, None | Some(CellValue::Number(_)));
+        if is_number(left) && is_number(right) {
+            return None;
+        }
+        self.tokens = rest;
+        let is_match = right.and_then(|right| {
+            left.unwrap_or(CellValue::EmptyText)
+                .matches_key(right)
+                .filter(|_| left.is_some() || matches!(right, CellValue::Label(_)))
+        });
+        Some(is_match.map(|is_match| is_match == is_equal))
     }
 
     /// Returns a sum, or 1 or 0 for a comparison of two.
@@ -115,9 +174,26 @@ impl Parser<'_, '_> {
         let right = self.evaluate_sum(depth)?;
         let is_true =
             is_less && left < right || is_greater && left > right || is_equal && left == right;
-        (left == right || (left - right).abs() > COMPARISON_MARGIN * left.abs().max(1.0))
-            .then_some(f64::from(is_true))
+        let is_certain =
+            left == right || (left - right).abs() > COMPARISON_MARGIN * left.abs().max(1.0);
+        self.require_determinate(is_certain.then_some(f64::from(is_true)))
     }
+}
+
+/// Returns the range, the text or the Boolean that `tokens` start with, and the other tokens.
+fn parse_operand<'a>(tokens: &'a [&'a str]) -> Option<(Argument, &'a [&'a str])> {
+    if let Some((range, rest)) = parse_range(tokens) {
+        return Some((Argument::Range(range), rest));
+    }
+    let (value, rest) = match tokens {
+        [name @ ("FALSE" | "TRUE"), "(", ")", rest @ ..]
+        | [name @ ("FALSE" | "TRUE"), rest @ ..] => (CellValue::Boolean(*name == "TRUE"), rest),
+        [text, rest @ ..] if text.starts_with('"') => {
+            (CellValue::from_text(text.trim_matches('"'), false), rest)
+        }
+        _ => return None,
+    };
+    Some((Argument::Value(value), rest))
 }
 
 /// Returns the range that `tokens` start with, and the other tokens.

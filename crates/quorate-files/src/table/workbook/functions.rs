@@ -1,50 +1,25 @@
 //! The spreadsheet functions with which banks usually compute an amount.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 
+use super::operand::CellValue;
 use super::references::Position;
-use crate::table::cell::MAX_EXAMINED_BYTES;
 
 /// A number this close to a half may be rounded either way.
 const ROUNDING_MARGIN: f64 = 1e-3;
 
-/// A cell as an operand.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum CellValue {
-    Number(f64),
-    /// Text that is no number. It has a hash if it matches only itself, ignoring letter case.
-    Label(Option<u64>),
-    /// Text without visible characters. Unlike an empty cell, it is not 0 in arithmetic.
-    EmptyText,
-    /// An error, a missing value, or text that a spreadsheet may read as a number.
-    Unknown,
-}
+/// Numbers whose relative difference is below this may compare as equal.
+pub(super) const COMPARISON_MARGIN: f64 = 1e-9;
 
-impl CellValue {
-    pub(super) fn from_text(text: &str) -> Self {
-        if text.len() > MAX_EXAMINED_BYTES {
-            return Self::Label(None);
-        }
-        if !text.contains(char::is_alphabetic) || text.parse::<f64>().is_ok() {
-            return Self::Unknown;
-        }
-        let is_plain = text.is_ascii() && !text.contains(['*', '?', '~', '<', '>', '=', '"']);
-        let mut hasher = DefaultHasher::new();
-        text.to_ascii_lowercase().hash(&mut hasher);
-        Self::Label(is_plain.then(|| hasher.finish()))
-    }
-
-    /// Returns whether this cell has the `key` of a lookup, if all spreadsheets agree on that.
-    fn matches_key(self, key: Self) -> Option<bool> {
-        match (self, key) {
-            (Self::Number(_) | Self::Label(_), Self::Number(_))
-            | (Self::Label(Some(_)), Self::Label(Some(_))) => Some(self == key),
-            (Self::EmptyText, Self::Number(_) | Self::Label(Some(_))) => Some(false),
-            _ => None,
-        }
-    }
+/// Why a formula has no value here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum EvaluationError {
+    /// It has another function or operator.
+    Unsupported,
+    /// Its operands give a value on which spreadsheets may disagree.
+    Indeterminate,
 }
 
 /// A rectangle of cells.
@@ -57,6 +32,20 @@ pub(super) struct CellRange {
 }
 
 impl CellRange {
+    /// Returns the cell at `offset` from the first one, if the range has it.
+    fn select_cell(&self, offset: Position) -> Option<Argument> {
+        let size = self.get_size();
+        (offset.0 <= size.0 && offset.1 <= size.1).then(|| {
+            let position = (self.first.0 + offset.0, self.first.1 + offset.1);
+            Argument::Range(self.select_cells(position, position))
+        })
+    }
+
+    /// Returns whether the range is one row or one column.
+    fn is_vector(&self) -> bool {
+        matches!(self.get_size(), (0, _) | (_, 0))
+    }
+
     fn get_size(&self) -> Position {
         (self.last.0 - self.first.0, self.last.1 - self.first.1)
     }
@@ -81,7 +70,7 @@ pub(super) enum Argument {
 
 impl Argument {
     /// Returns the value of a scalar, which is `None` inside for an empty cell.
-    fn read_value(&self, read_range: RangeReader<'_>) -> Option<Option<CellValue>> {
+    pub(super) fn read_value(&self, read_range: RangeReader<'_>) -> Option<Option<CellValue>> {
         match self {
             Self::Value(value) => Some(Some(*value)),
             Self::Range(range) if range.first == range.last => {
@@ -95,19 +84,32 @@ impl Argument {
         match self.read_value(read_range)? {
             None => Some(0.0),
             Some(CellValue::Number(number)) => Some(number),
+            // A comparison does not convert a Boolean cell.
+            Some(CellValue::Boolean(value)) if matches!(self, Self::Value(_)) => Some(value.into()),
             Some(_) => None,
         }
     }
 }
 
-/// Returns the value of the function `name`, if it is known and has a number for these `arguments`.
+/// Returns the value of the function `name`.
 pub(super) fn apply_function(
     name: &str,
     arguments: &[Argument],
     read_range: RangeReader<'_>,
-) -> Option<f64> {
-    match (name.to_ascii_uppercase().as_str(), arguments) {
+) -> Result<f64, EvaluationError> {
+    let mut error = EvaluationError::Indeterminate;
+    let name = name.to_ascii_uppercase();
+    let read_finite = |argument: &Argument, read_range: RangeReader<'_>| {
+        (argument.read_number(read_range)).filter(|number| number.is_finite())
+    };
+    let mut compute_value = || match (name.trim_start_matches("_XLFN."), arguments) {
         ("SUM", _) => Some(read_numbers(arguments, read_range)?.iter().sum()),
+        ("PRODUCT", _) => (read_numbers(arguments, read_range)?.into_iter())
+            .reduce(|product, number| product * number),
+        ("AVERAGE", _) => {
+            let numbers = read_numbers(arguments, read_range)?;
+            Some(numbers.iter().sum::<f64>() / numbers.len() as f64)
+        }
         ("MIN", _) => read_numbers(arguments, read_range)?
             .into_iter()
             .reduce(f64::min),
@@ -115,14 +117,30 @@ pub(super) fn apply_function(
             .into_iter()
             .reduce(f64::max),
         ("ABS", [number]) => Some(number.read_number(read_range)?.abs()),
-        ("IFERROR", [number, _]) => number
-            .read_number(read_range)
-            .filter(|number| number.is_finite()),
+        ("IFERROR", [number, default]) => match number.read_number(read_range)? {
+            error if error.is_nan() => default.read_number(read_range),
+            number => Some(number),
+        },
+        // Rows that are hidden or filtered may or may not count.
+        ("SUBTOTAL", _) => None,
+        ("IFNA", [number, _]) => read_finite(number, read_range),
         ("IF", [condition, if_true, if_false]) => {
-            let condition = condition
-                .read_number(read_range)
-                .filter(|number| number.is_finite())?;
+            let condition = read_finite(condition, read_range)?;
             if condition == 0.0 { if_false } else { if_true }.read_number(read_range)
+        }
+        (name @ ("AND" | "OR"), _) => {
+            let conditions = read_numbers(arguments, read_range)?.into_iter();
+            let combine = |left, right| {
+                if name == "AND" {
+                    left && right
+                } else {
+                    left || right
+                }
+            };
+            conditions
+                .map(|number| number != 0.0)
+                .reduce(combine)
+                .map(f64::from)
         }
         ("ROUND", [number, place_count]) => {
             let factor = 10f64.powf(place_count.read_number(read_range)?.trunc());
@@ -139,25 +157,134 @@ pub(super) fn apply_function(
                 read_range,
             )
         }
-        (
-            "VLOOKUP",
-            [
-                key,
-                Argument::Range(table),
-                column,
-                Argument::Value(CellValue::Number(0.0)),
-            ],
-        ) => {
+        ("SUMPRODUCT", [Argument::Range(first), others @ ..]) => {
+            sum_products(first, others, read_range)
+        }
+        ("VLOOKUP", [key, Argument::Range(table), column, mode @ ..]) if mode.len() <= 1 => {
             let offset = (column.read_number(read_range)? as usize).checked_sub(1)?;
             let keys = table.select_cells(table.first, (table.first.0, table.last.1));
-            let &(_, line_offset) = find_matches(&keys, key, read_range)?
-                .first()
-                .filter(|_| offset <= table.get_size().0)?;
-            let position = (table.first.0 + offset, table.first.1 + line_offset);
-            Argument::Range(table.select_cells(position, position)).read_number(read_range)
+            let is_exact = match mode {
+                [mode] => read_finite(mode, read_range)? == 0.0,
+                _ => false,
+            };
+            let found_offset = match is_exact {
+                true => find_matches(&keys, key, read_range)?.first().copied(),
+                false => Some(find_lower_bound(&keys, key, read_range)?),
+            };
+            let Some((_, line_offset)) = found_offset else {
+                return Some(f64::NAN);
+            };
+            (table.select_cell((offset, line_offset))?).read_number(read_range)
+        }
+        (
+            "XLOOKUP",
+            [
+                key,
+                Argument::Range(keys),
+                Argument::Range(values),
+                default @ ..,
+            ],
+        ) if default.len() <= 1 && keys.is_vector() && keys.get_size() == values.get_size() => {
+            match (find_matches(keys, key, read_range)?.first(), default) {
+                (Some(&offset), _) => values.select_cell(offset)?.read_number(read_range),
+                (None, [default]) => default.read_number(read_range),
+                (None, _) => Some(f64::NAN),
+            }
+        }
+        (
+            "MATCH",
+            [
+                key,
+                Argument::Range(keys),
+                Argument::Value(CellValue::Number(0.0)),
+            ],
+        ) if keys.is_vector() => {
+            let offsets = find_matches(keys, key, read_range)?;
+            Some(
+                offsets
+                    .first()
+                    .map_or(f64::NAN, |offset| (offset.0 + offset.1 + 1) as f64),
+            )
+        }
+        ("INDEX", [Argument::Range(table), numbers @ ..])
+            if numbers.len() == 2 || numbers.len() == 1 && table.is_vector() =>
+        {
+            if (numbers.iter())
+                .any(|number| number.read_number(read_range).is_some_and(f64::is_nan))
+            {
+                return Some(f64::NAN);
+            }
+            let offsets = (numbers.iter())
+                .map(|number| (read_finite(number, read_range)? as usize).checked_sub(1));
+            let offset = match offsets.collect::<Option<Vec<_>>>()?[..] {
+                [line, column] => (column, line),
+                [line] if table.get_size().0 == 0 => (0, line),
+                ref offsets => (offsets[0], 0),
+            };
+            table.select_cell(offset)?.read_number(read_range)
+        }
+        _ => {
+            error = EvaluationError::Unsupported;
+            None
+        }
+    };
+    compute_value().ok_or(error)
+}
+
+/// Returns the sum of the products of the corresponding cells of `first` and the `others`.
+fn sum_products(
+    first: &CellRange,
+    others: &[Argument],
+    read_range: RangeReader<'_>,
+) -> Option<f64> {
+    let mut read_factors = |range: &CellRange| {
+        let factors = read_range(range)?
+            .into_iter()
+            .map(|(offset, value)| match value {
+                CellValue::Number(number) => Some((offset, number)),
+                CellValue::Label(_) | CellValue::EmptyText => Some((offset, 0.0)),
+                _ => None,
+            });
+        factors.collect::<Option<BTreeMap<_, _>>>()
+    };
+    let mut products = read_factors(first)?;
+    for other in others {
+        let factors = match other {
+            Argument::Range(range) if range.get_size() == first.get_size() => read_factors(range)?,
+            _ => return None,
+        };
+        for (offset, product) in &mut products {
+            *product *= factors.get(offset).unwrap_or(&0.0);
+        }
+    }
+    Some(products.values().sum())
+}
+
+/// Returns the offset of the last of `keys` that is at most `key`, if all are ascending numbers.
+fn find_lower_bound(
+    keys: &CellRange,
+    key: &Argument,
+    read_range: RangeReader<'_>,
+) -> Option<Position> {
+    let key = key.read_value(read_range)??;
+    let bounds = read_range(keys)?.into_iter().map(|cell| match (cell, key) {
+        // A computed key may differ from a bound by its rounding error.
+        ((offset, CellValue::Number(bound)), CellValue::Number(key))
+            if bound == key || (bound - key).abs() > COMPARISON_MARGIN * key.abs().max(1.0) =>
+        {
+            Some((offset, bound, bound <= key))
         }
         _ => None,
-    }
+    });
+    let bounds = bounds.collect::<Option<Vec<_>>>()?;
+    let is_ascending = bounds.is_sorted_by(|left, right| left.1 < right.1);
+    Some(
+        bounds
+            .iter()
+            .rfind(|bound| bound.2)
+            .filter(|_| is_ascending)?
+            .0,
+    )
 }
 
 /// Returns the numbers among `arguments`. A range may also have labels.
@@ -172,7 +299,7 @@ fn read_numbers(arguments: &[Argument], read_range: RangeReader<'_>) -> Option<V
             match value {
                 CellValue::Number(number) => numbers.push(number),
                 CellValue::Label(_) | CellValue::EmptyText => {}
-                CellValue::Unknown => return None,
+                _ => return None,
             }
         }
     }
@@ -186,7 +313,7 @@ fn find_matches(
     read_range: RangeReader<'_>,
 ) -> Option<Vec<Position>> {
     let (key, mut offsets) = (key.read_value(read_range)??, Vec::new());
-    key.matches_key(key)?;
+    CellValue::EmptyText.matches_key(key)?;
     for (offset, value) in read_range(keys)? {
         offsets.extend(value.matches_key(key)?.then_some(offset));
     }
@@ -214,9 +341,6 @@ fn sum_matches<'a>(
     let offsets = match_counts
         .into_iter()
         .filter(|&(_, count)| count == condition_count);
-    let cells = Vec::from_iter(offsets.map(|(offset, _)| {
-        let position = (amounts.first.0 + offset.0, amounts.first.1 + offset.1);
-        Argument::Range(amounts.select_cells(position, position))
-    }));
+    let cells = Vec::from_iter(offsets.filter_map(|(offset, _)| amounts.select_cell(offset)));
     Some(read_numbers(&cells, read_range)?.iter().sum())
 }

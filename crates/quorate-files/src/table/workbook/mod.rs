@@ -4,6 +4,7 @@ mod arithmetic;
 mod formula;
 mod functions;
 mod number_format;
+mod operand;
 mod package;
 mod references;
 mod rows;

@@ -1,16 +1,19 @@
 //! Refuses a formula whose saved value contradicts the cells that it reads.
 //!
 //! A library that edits a template changes the inputs of its formulas, and keeps their old values.
+//! If the file asks to be recalculated, a formula that cannot be checked is refused too.
 
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 
 use super::arithmetic::evaluate_formula;
-use super::functions::{CellRange, CellValue};
-use super::package::{Package, SheetEntry, Workbook};
+use super::functions::{CellRange, EvaluationError};
+use super::operand::CellValue;
+use super::package::{Calculation, Package, SheetEntry, Workbook};
 use super::references::{Formula, FormulaResolver, Position, format_position};
 use super::sheet::SheetReader;
+use super::xml::XmlReader;
 use crate::error::{FileErrorKind, LineError};
 
 /// Overlapping ranges are evaluated until each cell has been read this many times on average.
@@ -30,6 +33,8 @@ struct SavedCells<'a, 'b> {
     workbook: &'a Workbook,
     /// By the index of the sheet. A sheet that cannot be read is `None`.
     sheets: HashMap<usize, Option<BTreeMap<Position, SavedCell>>>,
+    /// Whether the workbook, or any of `sheets`, asks to be recalculated when it is opened.
+    needs_recalculation: bool,
     remaining_read_count: usize,
     /// The sheet index and the position of each formula that an operand has led to.
     reached: HashSet<(usize, Position)>,
@@ -46,7 +51,7 @@ pub(super) fn check_saved_values(
         .sheets
         .iter()
         .position(|other| other.path == sheet.path);
-    let Some(sheet_index) = sheet_index.filter(|_| !workbook.has_inexact_formulas) else {
+    let Some(sheet_index) = sheet_index else {
         return Ok(());
     };
     package.reset_budget();
@@ -54,6 +59,7 @@ pub(super) fn check_saved_values(
         package,
         workbook,
         sheets: HashMap::default(),
+        needs_recalculation: workbook.calculation == Calculation::Deferred,
         remaining_read_count: 0,
         reached: HashSet::default(),
     };
@@ -83,12 +89,25 @@ pub(super) fn check_saved_values(
                 }
                 Some(operands)
             });
-            if value
-                .is_some_and(|value| (value - saved).abs() > compute_tolerance(saved, magnitude))
-            {
-                let cell = format!("{}!{}", sheet.name, format_position(position));
-                return Err(FileErrorKind::OutdatedFormula(cell).attach_line(root.1));
-            }
+            let build_error = match value {
+                Ok(value)
+                    if (value.is_nan()
+                        || (value - saved).abs() > compute_tolerance(saved, magnitude))
+                        && !workbook.has_inexact_formulas =>
+                {
+                    FileErrorKind::OutdatedFormula
+                }
+                // No recalculation of this workbook changes a value of another, as in `[1]Sheet1!A1`.
+                Err(EvaluationError::Unsupported)
+                    if cells.needs_recalculation
+                        && !text.trim_start_matches('=').starts_with('[') =>
+                {
+                    FileErrorKind::UncheckedFormula
+                }
+                _ => continue,
+            };
+            let cell = format!("{}!{}", sheet.name, format_position(position));
+            return Err(build_error(cell).attach_line(root.1));
         }
     }
     Ok(())
@@ -110,6 +129,12 @@ impl SavedCells<'_, '_> {
                 .package
                 .read_part(&self.workbook.sheets[index].path)
                 .ok()?;
+            if text.contains("sheetCalcPr")
+                && let Some(element) = XmlReader::new(&text).find_element("sheetCalcPr").ok()?
+            {
+                self.needs_recalculation |=
+                    element.parse_flag("fullCalcOnLoad").ok()? == Some(true);
+            }
             let mut reader = SheetReader::new(&text, self.workbook).ok()?;
             reader.keeps_empty_text = true;
             let (mut row, mut cells) = (Vec::new(), BTreeMap::new());

@@ -8,8 +8,8 @@ use jiff::civil::{Time, date};
 
 use super::build_workbook_error;
 use super::formula::parse_reference;
-use super::functions::CellValue;
 use super::number_format::NumberFormat;
+use super::operand::CellValue;
 use super::package::{Calculation, Workbook};
 use super::references::Formula;
 use super::xml::{Element, XmlReader};
@@ -47,6 +47,7 @@ pub(super) struct SheetCell<'a> {
     pub(super) text: Cow<'a, str>,
     /// Whether the saved text has padding, which a lookup compares too.
     is_trimmed: bool,
+    is_boolean: bool,
     value_type: ValueType<'a>,
     pub(super) origin: Origin,
     pub(super) formula: Option<Formula>,
@@ -75,10 +76,8 @@ impl<'a> SheetCell<'a> {
                 .map_or(CellValue::Unknown, CellValue::Number),
             ValueType::Error => CellValue::Unknown,
             ValueType::Text if self.text.is_empty() => CellValue::EmptyText,
-            ValueType::Text => match CellValue::from_text(&self.text) {
-                CellValue::Label(_) if self.is_trimmed => CellValue::Label(None),
-                value => value,
-            },
+            ValueType::Text if self.is_boolean => CellValue::Boolean(self.text == "true"),
+            ValueType::Text => CellValue::from_text(&self.text, self.is_trimmed),
         }
     }
 
@@ -294,6 +293,7 @@ impl<'a> SheetReader<'a> {
             column_index,
             text,
             is_trimmed,
+            is_boolean: type_name.as_deref() == Some("b"),
             value_type,
             origin,
             formula,

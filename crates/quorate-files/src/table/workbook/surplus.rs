@@ -6,7 +6,7 @@
 use super::sheet::{Origin, SheetCell};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::table::ColumnType;
-use crate::table::alignment::{has_text_heading, is_text};
+use crate::table::alignment::{has_code_heading, has_text_heading, is_code, is_text};
 use crate::table::header::{Header, MAX_HEADER_ROW, OutsideRow, RowLocation, Schema};
 
 pub(super) struct SurplusCheck {
@@ -17,8 +17,11 @@ pub(super) struct SurplusCheck {
     can_shift_ids: bool,
     /// Whether the column after `number_index` is named like `comment`, or has no heading.
     is_next_column_text: bool,
-    /// Whether that column has text.
-    has_next_text: bool,
+    /// Whether that column is named like `rating`.
+    has_next_codes: bool,
+    /// The number of cells of that column with text, and with an integer below 100.
+    next_text_count: usize,
+    next_code_count: usize,
     /// Whether that column has a number that no split explains, as ratings have beside `NR`.
     has_next_number: bool,
     /// The refusal of the first row whose number and next cell are like 12 and 500.
@@ -53,7 +56,9 @@ impl SurplusCheck {
             is_next_column_text: number_index.is_some_and(|index| {
                 !has_heading(index + 1) || has_text_heading(header, index + 1)
             }),
-            has_next_text: false,
+            has_next_codes: number_index.is_some_and(|index| has_code_heading(header, index + 1)),
+            next_text_count: 0,
+            next_code_count: 0,
             has_next_number: false,
             possible_split: None,
             outside_rows: Vec::new(),
@@ -74,7 +79,10 @@ impl SurplusCheck {
         };
         let number = self.number_index.and_then(find_constant);
         let next_cell = self.number_index.and_then(|index| find_constant(index + 1));
-        self.has_next_text |= next_cell.is_some_and(|cell| is_text(&cell.text));
+        self.next_text_count += usize::from(next_cell.is_some_and(|cell| is_text(&cell.text)));
+        let has_code = next_cell.is_some_and(|cell| is_code(&cell.text));
+        self.next_code_count +=
+            usize::from(next_cell.is_some_and(|cell| matches!(cell.text.parse(), Ok(0..100u8))));
         let split_number = number
             .zip(next_cell)
             .and_then(|(left, right)| join_numbers(left, right));
@@ -89,7 +97,7 @@ impl SurplusCheck {
                 FileErrorKind::CellWithoutHeading(truncate_cell(&cell.text)).attach_line(line)
             );
         }
-        if let Some(text) = split_number {
+        if let Some(text) = split_number.filter(|_| !(self.has_next_codes && has_code)) {
             (self.possible_split)
                 .get_or_insert_with(|| FileErrorKind::SplitNumber(text).attach_line(line));
         }
@@ -108,7 +116,8 @@ impl SurplusCheck {
 
     /// Refuses a row that the whole sheet shows to be ambiguous. Returns the rows beside the table.
     pub(super) fn finish_rows(self) -> Result<Vec<OutsideRow>, LineError> {
-        let expects_text = self.is_next_column_text || self.has_next_text && !self.has_next_number;
+        let is_mostly_text = self.next_text_count >= self.next_code_count.max(1);
+        let expects_text = self.is_next_column_text || is_mostly_text && !self.has_next_number;
         match self.possible_split {
             Some(error) if expects_text => Err(error),
             _ => Ok(self.outside_rows),

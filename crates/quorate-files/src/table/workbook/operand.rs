@@ -1,0 +1,109 @@
+//! The value of a cell for the formulas that read it, and which keys of a lookup it matches.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+
+use crate::table::cell::{MAX_EXAMINED_BYTES, is_any_of};
+
+/// Numbers whose relative difference is below this may have the same 15 digits.
+const DIGIT_MARGIN: f64 = 1e-14;
+
+/// A cell as an operand.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum CellValue {
+    /// NaN stands for an error that a formula gives.
+    Number(f64),
+    Boolean(bool),
+    /// Text that is no number.
+    Label(TextKey),
+    /// Text such as `1001`, which some functions read as a number.
+    Digits(f64, TextKey),
+    /// Text without visible characters. Unlike an empty cell, it is not 0 in arithmetic.
+    EmptyText,
+    /// An error, a missing value, or text that a spreadsheet may read as a number or a date.
+    Unknown,
+}
+
+/// What a lookup compares of a text.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct TextKey {
+    /// Texts with equal hashes match. It ignores the case of ASCII letters.
+    exact_hash: Option<u64>,
+    /// Texts with different hashes do not match. It also ignores spaces, ligatures and character width.
+    folded_hash: u64,
+    /// Whether the text has a wildcard or an operator, and so matches others.
+    is_pattern: bool,
+}
+
+impl TextKey {
+    fn new(text: &str, is_trimmed: bool) -> Self {
+        let hash_text = |text: String| FixedState::default().hash_one(text);
+        let narrow_character = |character: char| match character {
+            '\u{ff01}'..='\u{ff5e}' => char::from((character as u32 - 0xfee0) as u8),
+            _ => character,
+        };
+        let characters = text.chars().take(MAX_EXAMINED_BYTES).map(narrow_character);
+        let visible = characters
+            .filter(|character| character.is_alphanumeric() || character.is_ascii_graphic());
+        // The upper case of `ß` is `SS`.
+        let folded = String::from_iter(visible.flat_map(char::to_uppercase));
+        let is_long = text.len() > MAX_EXAMINED_BYTES;
+        Self {
+            exact_hash: (!is_trimmed && !is_long).then(|| hash_text(text.to_ascii_lowercase())),
+            folded_hash: hash_text(folded.replace('Æ', "AE").replace('Œ', "OE")),
+            is_pattern: is_long || text.contains(['*', '?', '~', '<', '>', '=', '"']),
+        }
+    }
+
+    fn is_identical(self, key: Self) -> bool {
+        self.exact_hash.is_some() && self.exact_hash == key.exact_hash
+    }
+}
+
+impl CellValue {
+    /// `is_trimmed` is whether the saved text has padding, which a lookup compares too.
+    pub(super) fn from_text(text: &str, is_trimmed: bool) -> Self {
+        let key = TextKey::new(text, is_trimmed);
+        if text.len() > MAX_EXAMINED_BYTES {
+            return Self::Label(key);
+        }
+        match text.parse::<f64>() {
+            Ok(number) if text.bytes().all(|byte| byte.is_ascii_digit()) => {
+                Self::Digits(number, key)
+            }
+            Err(_)
+                if text.contains(char::is_alphabetic) && !is_any_of(&["true", "false"], text) =>
+            {
+                Self::Label(key)
+            }
+            _ => Self::Unknown,
+        }
+    }
+
+    /// Returns whether this cell has the `key` of a lookup, if all spreadsheets agree on that.
+    pub(super) fn matches_key(self, key: Self) -> Option<bool> {
+        use CellValue::{Boolean, Digits, EmptyText, Label, Number, Unknown};
+        match (self, key) {
+            (Unknown, _) | (_, Unknown | EmptyText) => None,
+            (_, Label(key)) if key.is_pattern => None,
+            (_, Number(key)) if key.is_nan() => None,
+            (Label(text) | Digits(_, text), Label(key) | Digits(_, key))
+                if text.is_identical(key) =>
+            {
+                Some(true)
+            }
+            (Label(text), Label(key)) => (text.folded_hash != key.folded_hash).then_some(false),
+            (Number(_), Number(_)) | (Boolean(_), Boolean(_)) => Some(self == key),
+            // `SUMIF` compares the first 15 digits as a number, and `VLOOKUP` does not.
+            (Digits(number, _) | Number(number), Digits(key, _) | Number(key)) => {
+                ((number - key).abs() > DIGIT_MARGIN * key.abs()).then_some(false)
+            }
+            (Boolean(_), Number(number) | Digits(number, _))
+            | (Number(number) | Digits(number, _), Boolean(_)) => {
+                (number != 0.0 && number != 1.0).then_some(false)
+            }
+            _ => Some(false),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The keys of lookups and conditions, as spreadsheets compare them.
+
+use super::*;
+
+/// Returns the outcome for `formula` with the saved `value`. `Sheet2` has keys, amounts and flags.
+fn read_formula(formula: &str, value: &str) -> String {
+    let mut workbook = Workbook::new();
+    add_sheet(
+        &mut workbook,
+        &format!("counterparty_id|exposure\nA|={formula}->{value}"),
+    );
+    let sheet = add_sheet(&mut workbook, "Geschäftspartner|ead|intragroup");
+    let rows = [
+        ("1001", 70, false),
+        ("1002", 3, true),
+        ("Müller", 11, false),
+        ("EUR", 20, false),
+        ("EUR", 50, true),
+        ("Padded ", 1, true),
+    ];
+    for ((key, amount, flag), row) in rows.into_iter().zip(1..) {
+        sheet.write(row, 0, key).unwrap();
+        sheet.write(row, 1, amount).unwrap();
+        sheet.write(row, 2, flag).unwrap();
+    }
+    read_amounts(
+        workbook.save_to_buffer().unwrap(),
+        json!({"sheet": "Sheet1"}),
+    )
+}
+
+#[test]
+fn a_lookup_is_checked_with_any_kind_of_key() {
+    for (formula, value) in [
+        ("SUMIF(Sheet2!A:A,Sheet2!A2,Sheet2!B:B)", "70"),
+        ("SUMIF(Sheet2!A:A,\"müller\",Sheet2!B:B)", "11"),
+        (
+            "SUMIFS(Sheet2!B:B,Sheet2!A:A,\"eur\",Sheet2!C:C,FALSE)",
+            "20",
+        ),
+        ("SUMIF(Sheet2!C:C,TRUE,Sheet2!B:B)", "54"),
+        ("IFERROR(VLOOKUP(A2,Sheet2!A:B,2,FALSE),4)", "4"),
+        ("IFERROR(INDEX(Sheet2!B:B,MATCH(A2,Sheet2!A:A,0)),4)", "4"),
+        ("_xlfn.XLOOKUP(A2,Sheet2!A:A,Sheet2!B:B,4)", "4"),
+        ("IF(Sheet2!A5=\"EUR\",Sheet2!B5,0)", "20"),
+        ("IF(Sheet2!A9=\"EUR\",1,2)", "2"),
+        ("IF(Sheet2!C3=TRUE,1,2)", "1"),
+    ] {
+        let cases = [(value, &*format!("[A {value}.00]")), ("90", "is outdated")];
+        assert_cases(&cases, |value| read_formula(formula, value));
+    }
+    let actual = read_formula("VLOOKUP(A2,Sheet2!A:B,2,FALSE)", "90");
+    assert!(actual.contains("is outdated"), "{actual}");
+}
+
+#[test]
+fn a_key_on_which_spreadsheets_may_disagree_contradicts_no_value() {
+    for formula in [
+        "SUMIF(Sheet2!A:A,1001,Sheet2!B:B)",
+        "SUMIF(Sheet2!A:A,\"01001\",Sheet2!B:B)",
+        "SUMIF(Sheet2!A:A,\"MÜLLER\",Sheet2!B:B)",
+        "SUMIF(Sheet2!A:A,\"Padded\",Sheet2!B:B)",
+        "SUMIF(Sheet2!C:C,0,Sheet2!B:B)",
+        "SUMIF(Sheet2!C:C,\"FALSE\",Sheet2!B:B)",
+    ] {
+        assert_eq!(read_formula(formula, "90"), "[A 90.00]", "{formula}");
+    }
+}

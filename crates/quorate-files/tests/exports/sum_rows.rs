@@ -1,0 +1,193 @@
+//! Subtotals without a known label, and the ordinary rows that are sums by chance.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const REFUSAL: &str = "so it looks like a subtotal";
+
+#[test]
+fn a_subtotal_with_an_unknown_label_is_refused() {
+    for label in ["All", "TotalExposure", "Kokku", "Σ", ""] {
+        assert_csv_cases(&[
+            (
+                &format!("name,exposure\nA,Acme,100\nA,Acme,200\nA,{label},300\n"),
+                "line 4: the amount is the sum of 2 other rows",
+            ),
+            (
+                &format!("Obligor,exposure\nA,{label},300\nB,Bolt,5\na,Acme,100\nA,Acme,200\n"),
+                "line 2: the amount is the sum of 2 other rows",
+            ),
+        ]);
+    }
+    assert_csv_cases(&[
+        ("type,exposure\nA,loan,1\nA,swap,2\nA,(all),3\n", REFUSAL),
+        (
+            "type,exposure\nA,swap,7\nA,loan,1\nA,loan,2\nA,LoansTotal,3\n",
+            REFUSAL,
+        ),
+        (
+            "name,exposure\nA,Acme,100\nB,Bolt,200\nA,Acme Group,300\n",
+            REFUSAL,
+        ),
+    ]);
+    assert_sheet_cases(&[("name|exposure\nA|Acme|1\nA|Acme|2\nA|All|3", REFUSAL)]);
+}
+
+#[test]
+fn a_sum_that_lacks_a_cell_of_all_other_rows_is_refused() {
+    assert_csv_cases(&[
+        (
+            "facility,exposure\nA,F1,100\nA,F2,200\nA,,300\nB,F3,5\nB,,5\nC,F4,0\nC,,0\n",
+            "line 4: the amount is the sum",
+        ),
+        ("exposure,ccy\nA,100,EUR\nA,200,EUR\nA,300,\n", REFUSAL),
+        (
+            "facility,exposure\nA,F1,100\nA,F2,200\nA,,300\nB,,5\n",
+            "[A 600.00, B 5.00]",
+        ),
+    ]);
+}
+
+#[test]
+fn a_sum_that_chance_does_not_explain_is_refused_without_any_label() {
+    assert_csv_cases(&[
+        ("exposure\nA,1234.56\nA,100.07\nA,1334.63\n", REFUSAL),
+        ("exposure\nA,1334.64\nA,1234.56\nA,100.07\n", REFUSAL),
+        (
+            "exposure\nA,9234.56\nB,1\nA,-700.07\nB,2\nA,8534.49\n",
+            REFUSAL,
+        ),
+        ("exposure\nA,100\nA,200\nA,300\nB,5\nB,7\nB,12\n", REFUSAL),
+        (
+            "exposure\nA,9234.56\nB,7000.07\nC,16234.63\nG7,1\n",
+            "line 4: the amount is the sum",
+        ),
+        (
+            "exposure\nA,\"9,234\"\nB,\"7,000.07\"\nC,16234.07\n",
+            REFUSAL,
+        ),
+    ]);
+}
+
+#[test]
+fn a_sum_under_an_unlisted_id_is_an_unknown_id() {
+    let text = "counterparty_id,exposure\nA,9234.56\nB,7000.07\nAll,16234.63\n";
+    assert!(read_amounts(text, json!({})).contains("unknown counterparty_id \"All\""));
+    assert_eq!(
+        read_amounts(text, json!({"skip_unknown": true})),
+        "[A 9234.56, B 7000.07]"
+    );
+}
+
+#[test]
+fn a_control_total_confirms_that_a_sum_is_an_exposure() {
+    let text = "counterparty_id,name,exposure\nA,Acme,1234.56\nA,Acme,100.07\nA,,1334.63\n";
+    assert!(read_amounts(text, json!({})).contains("--expect-total"));
+    assert_eq!(
+        read_amounts(text, json!({"expect_total": "2669.26"})),
+        "[A 2669.26]"
+    );
+}
+
+#[test]
+fn an_ordinary_row_may_be_the_sum_of_others() {
+    assert_csv_cases(&[
+        ("exposure\nA,100\nA,200\nA,300\n", "[A 600.00]"),
+        ("exposure\nA,1234.57\nA,1234.57\nA,2469.14\n", "[A 4938.28]"),
+        ("exposure\nA,612.37\nA,387.63\nA,1000\n", "[A 2000.00]"),
+        (
+            "exposure\nA,123.47\nA,987.61\nA,-987.61\nA,123.47\n",
+            "[A 246.94]",
+        ),
+        (
+            "type,exposure\nA,loan,100\nA,loan,200\nA,swap,300\n",
+            "[A 600.00]",
+        ),
+        ("name,exposure\nA,Acme,300\nA,,100\nA,,200\n", "[A 600.00]"),
+        ("name,exposure\nA,Acme,100\nA,,100\nA,,200\n", "[A 400.00]"),
+        (
+            "name,exposure\nA,Acme,1\nA,Acme,2\nA,Acme Ltd,3\nB,Bolt,4\nB,Bolt AG,5\n",
+            "[A 6.00, B 9.00]",
+        ),
+        (
+            "region,exposure\nA,EU,1\nA,US,2\nA,All,3\nB,All,9\n",
+            "[A 6.00, B 9.00]",
+        ),
+    ]);
+}
+
+/// Returns 1 to 6 amounts per counterparty, as multiples of `unit` hundredths with up to `digit_count` digits.
+fn generate_amounts(
+    random: &mut impl Rng,
+    id_count: usize,
+    unit: i64,
+    digit_count: u32,
+) -> Vec<Vec<i64>> {
+    let mut generate_rows = |_| {
+        Vec::from_iter((0..random.random_range(1..=6)).map(|_| {
+            let sign = if random.random_ratio(1, 10) { -1 } else { 1 };
+            let limit = 10i64.pow(random.random_range(digit_count.div_ceil(2)..=digit_count));
+            sign * unit * random.random_range(1..limit)
+        }))
+    };
+    Vec::from_iter((0..id_count).map(&mut generate_rows))
+}
+
+fn is_accepted(amounts: &[Vec<i64>]) -> bool {
+    let (mut list, mut text) = (
+        "counterparty_id\n".to_owned(),
+        "counterparty_id,exposure\n".to_owned(),
+    );
+    for (index, rows) in amounts.iter().enumerate() {
+        list += &format!("C{index}\n");
+        text.extend((rows.iter()).map(|&row| format!("C{index},{}\n", format_amount(row.into()))));
+    }
+    let list = CounterpartyList::parse_bytes("list", list.as_bytes()).unwrap();
+    Exposures::parse_bytes("bank", text.as_bytes())
+        .and_then(|exposures| exposures.compute_net_amounts(&list))
+        .is_ok()
+}
+
+#[test]
+fn random_files_are_refused_only_with_subtotals() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for (id_count, file_count) in [(30, 100), (300, 10), (10_000, 1)] {
+        for (unit, digit_count) in [(100_000_000, 1), (100_000, 3), (100, 5), (1, 7), (1, 11)] {
+            for _ in 0..file_count {
+                let mut amounts = generate_amounts(&mut random, id_count, unit, digit_count);
+                assert!(is_accepted(&amounts), "{amounts:?}");
+                for rows in amounts.iter_mut().filter(|rows| rows.len() > 1) {
+                    rows.push(rows.iter().sum());
+                }
+                assert!(!is_accepted(&amounts), "{amounts:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_subtotal_of_a_group_is_refused_wherever_it_is() {
+    let refusal = "is labelled as a total";
+    let cases = [
+        ("B,UK,100\nB,UK,200\nA,Subtotal,300", refusal),
+        ("B,UK,100\nC,US,7\nA,Grand Total,300", refusal),
+        ("B,UK,100\nC,US,200\nA,Acme Total,300", refusal),
+        ("A,Total for Acme,300\nB,UK,100\nC,US,200", refusal),
+        ("A,AG,100\nB,UK,200\nA,Acme Total,301", refusal),
+        (
+            "A,AG,100\nB,UK,200\nC,SA,5\nG7,US,2\nA,Acme Total,300",
+            refusal,
+        ),
+        ("B,UK,100\nC,US,200\nA,Total SA,300", "[A 300.00, B"),
+        ("B,UK,100\nC,US,200\nA,Groupe Total,350", "[A 350.00, B"),
+        ("A,Subtotal,1\nB,Subtotal,2", "[A 1.00, B 2.00]"),
+    ];
+    assert_cases(&cases, |rows| {
+        read_amounts(
+            format!("counterparty_id,name,exposure\n{rows}\n"),
+            json!({}),
+        )
+    });
+}

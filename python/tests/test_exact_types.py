@@ -1,0 +1,56 @@
+"""Further types that have one exact text or value."""
+
+from decimal import Decimal
+from fractions import Fraction
+from uuid import UUID
+
+import numpy as np
+import pandas as pd
+import pytest
+from test_conversion import evaluate_expression
+
+from quorate import InvalidInputError
+
+ID = UUID(int=5)
+
+
+def test_fractions_periods_and_uuids_are_converted_exactly(clients):
+    desk, *banks = clients
+    desk.create_report("exact", pd.DataFrame({"counterparty_id": [ID, "B"]}), deadline="1h")
+    with pytest.raises(InvalidInputError, match="Fraction without a finite decimal form"):
+        banks[0].submit_exposures("exact", {"B": Fraction(1, 3)})
+    with pytest.raises(InvalidInputError, match="decimal places"):
+        banks[0].submit_exposures("exact", {"B": Fraction(1, 8)})
+    frame = pd.DataFrame(
+        {
+            "counterparty_id": [ID, "B"],
+            "exposure": [Fraction(5), Fraction(-1, 4)],
+            "as_of": pd.Period("2027-01-08"),
+        }
+    )
+    banks[0].submit_exposures("exact", frame)
+    banks[1].submit_exposures("exact", {ID: Fraction(1, 50)})
+    for bank in banks[2:]:
+        bank.submit_exposures("exact", {})
+    rows = desk.get_report("exact").rows
+    assert [(row.counterparty_id, row.total_exposure) for row in rows] == [
+        (str(ID), Decimal("5.02")),
+        ("B", Decimal("-0.25")),
+    ]
+
+
+def test_periods_and_intervals_are_groups(clients):
+    for name, groups, expected in [
+        ("periods", pd.period_range("2027Q1", periods=2, freq="Q"), ["2027Q1", "2027Q2"]),
+        ("intervals", pd.cut([1, 7], [0, 5, 10]), ["(0, 5]", "(5, 10]"]),
+    ]:
+        frame = pd.DataFrame({"counterparty_id": ["A", "B"], "group_id": groups})
+        clients[0].create_report(name, frame, deadline="1h")
+        assert [row.group_id for row in clients[0].get_counterparties(name)] == expected
+
+
+def test_a_program_takes_a_memoryview_of_any_shape_and_fractions():
+    values = [[1, 2], [3, 4]]
+    assert evaluate_expression(lambda x: x, memoryview(np.array(values)), (2, 2)) == values
+    actual = evaluate_expression(lambda x: x, [Fraction(1, 2), 2], 2, decimal_places=1)
+    assert actual == [Decimal("0.5"), 2]
