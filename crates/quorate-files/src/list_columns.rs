@@ -18,7 +18,7 @@ const MAX_LIMIT_HUNDREDTHS: i64 = 100 * AMOUNT_LIMIT_HUNDREDTHS;
 pub(crate) struct ListCell {
     pub(crate) line: usize,
     pub(crate) text: String,
-    is_number: bool,
+    pub(crate) is_number: bool,
 }
 
 /// Reads each column once.

@@ -9,10 +9,11 @@ use serde::Deserialize;
 use crate::counterparties::{CounterpartyList, check_id, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::group_ids::check_group_ids;
-use crate::list_columns::ListColumns;
+use crate::list_columns::{ListCell, ListColumns};
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
 use crate::output::escape_terminal_text;
+use crate::table::cell::trim_decimal_zeros;
 use crate::table::{ColumnType, TableSource};
 
 const MAX_DEFINITION_BYTES: usize = 64 << 10;
@@ -146,7 +147,23 @@ impl ReportDefinition {
                 columns.read_text(column, ColumnType::Category)?,
                 normalize_id(value),
             );
-            sources.retain(|&source| normalize_id(&cells[source].text) == value);
+            let number = trim_decimal_zeros(&value);
+            let is_match = |cell: &ListCell| match cell.is_number {
+                true => trim_decimal_zeros(&cell.text) == number,
+                false => normalize_id(&cell.text) == value,
+            };
+            // `1.1` and `1.10` can be two codes, but `2` and `2.00` are hardly ever.
+            let near_miss = sources.iter().map(|&source| &cells[source]).find(|cell| {
+                !is_match(cell) && !number.contains('.') && trim_decimal_zeros(&cell.text) == number
+            });
+            if let Some(cell) = near_miss {
+                let cause = format!(
+                    "{column:?} has {:?}, which may or may not be {value:?}; write them alike",
+                    truncate_cell(&cell.text)
+                );
+                return Err(self.build_error(&cause).attach_line(cell.line));
+            }
+            sources.retain(|&source| is_match(&cells[source]));
         }
         if sources.is_empty() {
             return Err(self

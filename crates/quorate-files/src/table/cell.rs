@@ -149,6 +149,14 @@ pub(crate) fn has_total_word(text: &str) -> bool {
     count_total_words(text) > 0
 }
 
+/// Returns `text` without the zeros that end its decimal places, as `2` for `2.00`.
+pub(crate) fn trim_decimal_zeros(text: &str) -> &str {
+    match text.contains('.') && text.parse::<f64>().is_ok() && !text.contains(['e', 'E']) {
+        true => text.trim_end_matches('0').trim_end_matches('.'),
+        false => text,
+    }
+}
+
 /// Returns the runs of letters and digits in `text`.
 pub(crate) fn iter_words(text: &str) -> impl Iterator<Item = &str> {
     text.split(is_word_boundary).filter(|word| !word.is_empty())

@@ -1,6 +1,6 @@
 //! Footers and missing groups that their form reveals, and the IDs that resemble them.
 
-use quorate_files::{ListFile, ListFileOptions};
+use quorate_files::{ListFile, ListFileOptions, ReportDefinition};
 
 use super::*;
 
@@ -99,4 +99,38 @@ fn the_refusal_of_a_kept_heading_names_the_option_that_drops_it() {
     assert!(message.contains("keeps --column name=legal"), "{message}");
     assert!(message.contains("with --column name= "), "{message}");
     assert!(read_list(Some("name=")).is_ok());
+}
+
+#[test]
+fn the_format_of_a_number_drops_no_row_and_splits_no_group() {
+    let count_rows = |bytes: &[u8], option: &str| {
+        let text = format!("[[report]]\nname = 'r'\n{option}");
+        let definitions = ReportDefinition::parse_file("set", text.as_bytes()).unwrap();
+        let (source, options) = (TableSource::Bytes(bytes), InputOptions::default());
+        match ListFile::parse_table("list", source, &options, definitions) {
+            Ok(file) => format!("{} rows", file.reports[0].rows.get_output_row_count()),
+            Err(error) => error.to_string(),
+        }
+    };
+    let refusal = "displays in another format";
+    let sheet =
+        "counterparty_id|stage|weight|code\nA|2|0.5|7~000\nB|2~0.00|0.5~0.00|7~000\nC|20|5|8";
+    let cases = [
+        ("where = { stage = '2' }", "2 rows"),
+        ("where = { stage = '2.00' }", "2 rows"),
+        ("where = { weight = '0.5' }", "2 rows"),
+        ("where = { code = '007' }", "2 rows"),
+        ("group_by = 'code'", "2 rows"),
+        ("group_by = 'weight'", refusal),
+    ];
+    assert_cases(&cases, |option| {
+        count_rows(&build_workbook(&[sheet]), option)
+    });
+    let cases = [("2", "may or may not be"), ("1.1", "1 rows")];
+    assert_cases(&cases, |value| {
+        let text = b"counterparty_id,code\nA,2\nB,2.00\nC,1.1\nD,1.10\n";
+        count_rows(text, &format!("where = {{ code = '{value}' }}"))
+    });
+    let list = build_workbook(&["counterparty_id|group_id\nA|0.5\nB|0.5~0.00"]);
+    assert!(read_groups(list).contains(refusal));
 }

@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 
+use foldhash::HashMap;
+
 use super::formula::{Aggregation, find_column_dependency, parse_reference};
 use super::package::{SheetEntry, Workbook};
 use super::references::{FormulaResolver, Position};
@@ -10,7 +12,7 @@ use super::sheet::{Origin, SheetCell, SheetReader};
 use super::surplus::SurplusCheck;
 use super::xml::XmlReader;
 use crate::counterparties::normalize_id;
-use crate::error::{FileErrorKind, LineError};
+use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::table::cell::{has_total_word, is_total_label};
 use crate::table::header::{Header, Schema};
 use crate::table::{Cell, ColumnType, Row};
@@ -122,6 +124,8 @@ impl<const N: usize> SheetTable<'_, N> {
         let (mut has_nonzero_formula, mut zero_formula_error) = (false, None);
         // The ID of the last data row, and a skipped total that a later data row must belong to.
         let (mut previous_id, mut leading_total) = (Cow::Borrowed(""), None);
+        // How each number is displayed, by column and saved value, in the columns that group rows.
+        let mut group_spellings = HashMap::default();
         while let Some(line) = reader.read_row(&mut cells)? {
             has_nonzero_formula |= cells.iter().any(|cell| cell.origin == Origin::Formula);
             let selected = (self.header.indices)
@@ -176,6 +180,20 @@ impl<const N: usize> SheetTable<'_, N> {
                 let value = value
                     .map_err(|kind| kind.attach_line(line))?
                     .unwrap_or_default();
+                if let Some(cell) = cell.filter(|cell| cell.is_typed_number())
+                    && position > 0
+                    && column.column_type == ColumnType::Id
+                    && *(group_spellings.entry((position, cell.text.clone())))
+                        .or_insert_with(|| value.0.clone())
+                        != value.0
+                {
+                    return Err(FileErrorKind::InexactId {
+                        column: column.name,
+                        text: truncate_cell(&value.0),
+                        cause: "a number that an earlier row displays in another format",
+                    }
+                    .attach_line(line));
+                }
                 values[position] =
                     merged_ranges[position].resolve_value(line, value, column.column_type);
             }

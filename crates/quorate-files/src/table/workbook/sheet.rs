@@ -15,7 +15,7 @@ use super::references::Formula;
 use super::xml::{Element, XmlReader};
 use crate::amount::is_numeric;
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
-use crate::table::cell::trim_padding;
+use crate::table::cell::{trim_decimal_zeros, trim_padding};
 use crate::table::{Column, ColumnType};
 
 const MAX_COLUMN_COUNT: usize = 16_384;
@@ -64,6 +64,11 @@ impl<'a> SheetCell<'a> {
             ValueType::Text => is_numeric(&self.text),
             ValueType::Error => false,
         }
+    }
+
+    /// Returns whether the cell is saved as a number.
+    pub(super) fn is_typed_number(&self) -> bool {
+        matches!(self.value_type, ValueType::Number(_))
     }
 
     /// Returns the value that the cell has for other formulas.
@@ -134,10 +139,14 @@ impl<'a> SheetCell<'a> {
         if !is_id || *format == NumberFormat::Plain {
             return Ok((digits.into(), true));
         }
+        let is_category = column.column_type == ColumnType::Category;
         match format.format_id(&digits) {
+            Some(id) if is_category && trim_decimal_zeros(&id) == digits => {
+                Ok((digits.into(), true))
+            }
             Some(id) => Ok((id.into(), false)),
             // A filter on a percentage compares its number.
-            None if column.column_type == ColumnType::Category => Ok((digits.into(), true)),
+            None if is_category => Ok((digits.into(), true)),
             None => Err(build_id_error(
                 "a number whose format displays other digits",
             )),
