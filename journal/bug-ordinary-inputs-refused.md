@@ -9,6 +9,7 @@ Found by models testing the fixes of the file readers.
 | ratings beside `NR`, after whole amounts | Each rating could be the hundredths of its amount. | The heading, or a majority of such integers, makes it a column of numbers. |
 | `SUMIFS(..., FALSE)` | The criterion was the number 0, and the cells were text. | Booleans are operands of their own. |
 | Python's `Fraction`, `UUID`, `Period` and `Interval` | They were not among the known types. | Each has one exact text. A fraction without a finite decimal form stays refused. |
+| a program's data frame with a further column of Booleans, `Decimal` amounts or one date | Any column but floats counted as labels. | These cannot tell rows apart. |
 | a `memoryview` with 2 dimensions | It is a `Sequence` that cannot be iterated. | NumPy converts it. |
 | a list without a heading that its series keeps | The refusal did not name its cause. | It names the kept option, and `--column name=`. |
 

@@ -116,7 +116,9 @@ def _convert_fraction(value: Fraction) -> Cell:
     for place_count in range(min(value.denominator.bit_length(), _MAX_EXPONENT)):
         digits, remainder = divmod(value.numerator * 10**place_count, value.denominator)
         if remainder == 0:
-            return convert_cell(Decimal((digits < 0, Decimal(digits).as_tuple().digits, -place_count)))
+            return convert_cell(
+                Decimal((digits < 0, Decimal(digits).as_tuple().digits, -place_count))
+            )
     return "Fraction without a finite decimal form", UNSUPPORTED
 
 

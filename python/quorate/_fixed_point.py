@@ -8,6 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 import numpy.typing as npt
 
+from quorate._deadline import iter_until_deadline
 from quorate._labels import require_positional
 from quorate.errors import InvalidInputError
 
@@ -19,6 +20,8 @@ MAX_DECIMAL_PLACES = 18
 _INTEGER_LIMIT = 2**63
 # A float identifies a decimal of at most 15 digits.
 _FLOAT_LIMIT = 1e15
+# The timeout is checked after at most 256 batches.
+_BATCH_SIZE = 256
 
 
 def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray[np.int64]:
@@ -39,7 +42,10 @@ def scale_values(name: str, values: Numbers, decimal_places: int) -> npt.NDArray
         scaled = np.rint(array * factor)
         _require_all(name, scaled / factor == array, _describe_excess(decimal_places))
         return np.asarray(scaled, dtype=np.int64)
-    elements = [_scale_element(name, *item, decimal_places) for item in enumerate(array.flat)]
+    elements = [
+        _scale_element(name, *item, decimal_places)
+        for item in iter_until_deadline(enumerate(array.flat))
+    ]
     return np.array(elements, dtype=np.int64).reshape(array.shape)
 
 
@@ -72,9 +78,11 @@ def _convert_array(name: str, values: Any) -> npt.NDArray[Any]:
     if hasattr(values, "columns") and len(values.columns) > 0:
         return _convert_array(name, [values[label] for label in values.columns]).T
     if isinstance(values, Sequence) and not isinstance(values, str | bytes | memoryview):
+        if set(map(type, values)) in ({np.float16}, {np.float32}):
+            return _convert_array(name, np.array(values))
         items = [
             item if type(item) in (bool, int, float, Decimal) else _convert_array(name, item)[()]
-            for item in values
+            for item in iter_until_deadline(values)
         ]
         try:
             return np.asarray(items)
@@ -85,13 +93,19 @@ def _convert_array(name: str, values: Any) -> npt.NDArray[Any]:
     array = np.asarray(values)
     if array.dtype.kind != "f" or array.dtype.itemsize == 8:
         return array
-    return np.array([_convert_float(item) for item in array.flat]).reshape(array.shape)
+    if array.dtype.itemsize > 8:
+        items = [_convert_float(item) for item in iter_until_deadline(array.flat)]
+        return np.array(items).reshape(array.shape)
+    narrow, wide = array.ravel(), np.empty(array.size)
+    with np.printoptions(legacy=False):
+        for start in iter_until_deadline(range(0, array.size, _BATCH_SIZE)):
+            batch = slice(start, start + _BATCH_SIZE)
+            wide[batch] = narrow[batch].astype(str).astype(np.float64)
+    return wide.reshape(array.shape)
 
 
 def _convert_float(value: np.floating[Any]) -> float | Decimal:
-    """Returns a float or a `Decimal` with the shortest decimal of `value`."""
-    if value.itemsize < 8:
-        return float(np.format_float_scientific(value))
+    """Returns a float or a `Decimal` with the shortest decimal of a `value` of over 64 bits."""
     return float(value) if float(value) == value else Decimal(np.format_float_scientific(value))
 
 
@@ -111,7 +125,9 @@ def _scale_element(name: str, index: int, element: object, decimal_places: int) 
     if is_number and not isinstance(element, np.timedelta64):
         return int(scale_values(name, np.asarray(element), decimal_places))
     cause = "is not a finite number"
-    if isinstance(element, int | Fraction) or (isinstance(element, Decimal) and element.is_finite()):
+    if isinstance(element, int | Fraction) or (
+        isinstance(element, Decimal) and element.is_finite()
+    ):
         scaled = Fraction(element) * 10**decimal_places
         if abs(scaled) >= _INTEGER_LIMIT:
             cause = "is out of range"

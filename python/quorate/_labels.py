@@ -4,9 +4,12 @@ The arrays of a program have no labels, so there is nothing to align an index wi
 """
 
 import re
+from datetime import date
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 
 from quorate.errors import InvalidInputError
 
@@ -50,8 +53,23 @@ def require_positional_rows(frame: Any, other_columns: list[Any]) -> None:
 def _may_label_rows(heading: str, column: Any) -> bool:
     if heading.lower() == "index":
         return not _is_position_range(column)
-    is_measurement = np.asarray(column).dtype.kind == "f" and not _KEY_HEADING.fullmatch(heading)
-    return not is_measurement and not _NOTE_HEADING.fullmatch(heading)
+    if _KEY_HEADING.fullmatch(heading):
+        return True
+    return not _NOTE_HEADING.fullmatch(heading) and not _is_attribute(np.asarray(column))
+
+
+def _is_attribute(values: npt.NDArray[Any]) -> bool:
+    """Returns whether `values` are amounts, flags or one date, none of which tell rows apart."""
+    if values.dtype.kind in "fb":
+        return True
+    elements = values.ravel().tolist()
+    if all(isinstance(element, bool) for element in elements):
+        return True
+    # A database also returns an integer ID as a `Decimal`, but without decimal places.
+    if all(isinstance(element, Decimal) for element in elements):
+        return any(element.as_tuple().exponent != 0 for element in elements)
+    is_time = values.dtype.kind == "M" or isinstance(elements[0], date)
+    return is_time and len(set(elements)) == 1
 
 
 def _is_position_range(labels: Any) -> bool:

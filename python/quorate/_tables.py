@@ -104,7 +104,7 @@ def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
     ]
     require_positional_rows(table, other_columns)
     columns = _list_columns(table)
-    return {name: list(_find_column(columns, name)) for name in names}
+    return {name: list(iter_until_deadline(_find_column(columns, name))) for name in names}
 
 
 def _iter_rows(table: Any) -> Iterator[Any]:

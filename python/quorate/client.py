@@ -203,7 +203,8 @@ class Client:
         elif options:
             raise InvalidInputError(f"the options {list(options)} apply only to a file")
         else:
-            table = program._encode_input(client.get_name(), arrays)
+            with timer:
+                table = program._encode_input(client.get_name(), arrays)
         receipt = client.submit_arrays(
             _select_job(job_id, as_of, timer.started_at),
             (program._program, approved_program is not None),

@@ -7,8 +7,10 @@ from uuid import UUID
 import numpy as np
 import pandas as pd
 import pytest
+from local_cluster import RISK_DESK
 from test_conversion import evaluate_expression
 
+import quorate
 from quorate import InvalidInputError
 
 ID = UUID(int=5)
@@ -54,3 +56,24 @@ def test_a_program_takes_a_memoryview_of_any_shape_and_fractions():
     assert evaluate_expression(lambda x: x, memoryview(np.array(values)), (2, 2)) == values
     actual = evaluate_expression(lambda x: x, [Fraction(1, 2), 2], 2, decimal_places=1)
     assert actual == [Decimal("0.5"), 2]
+
+
+@pytest.mark.parametrize("values", [np.ones(3, dtype=np.float32), [Decimal(1)] * 3])
+def test_the_conversion_of_arrays_ends_at_the_timeout(clients, values):
+    builder = quorate.ProgramBuilder(clients[0].banks)
+    array = builder.declare_input("x", 3, minimum=0, maximum=1)
+    builder.declare_output("y", array, RISK_DESK)
+    program = builder.build_program()
+    with pytest.raises(quorate.ClusterTimeoutError, match="while converting"):
+        clients[1].submit_arrays("absent", {"x": values}, approved_program=program, timeout=1e-9)
+
+
+def test_a_further_column_of_a_program_is_refused_only_if_it_may_label_the_rows():
+    def evaluate_frame(values):
+        return evaluate_expression(lambda x: x, pd.DataFrame({"x": [1, 2], "other": values}), 2)
+
+    for values in (pd.to_datetime(["2027-01-06"] * 2), [True, False], [Decimal("1.50")] * 2):
+        assert evaluate_frame(values) == [1, 2]
+    for values in (pd.to_datetime(["2027-01-07", "2027-01-06"]), [Decimal(1002), Decimal(1001)]):
+        with pytest.raises(InvalidInputError, match="has labels"):
+            evaluate_frame(values)
