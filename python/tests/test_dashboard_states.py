@@ -205,3 +205,13 @@ def test_an_open_job_is_listed_behind_a_full_page_of_newer_jobs(page, executable
         expect(get_own_input(page, "oldest")).to_have_text("not saved yet")
         page.get_by_label("Search jobs").fill("old")
         expect(page.locator("#jobs a")).to_have_text(["oldest"])
+
+        # The page of older open jobs becomes empty, which without a quorum is a timeout.
+        desk.cancel_job("oldest")
+        expect(page.locator("#jobs a")).to_have_count(0)
+        for party in (3, 4):
+            cluster.run_command("cluster", "link", cluster.directory, f"--party={party}", "--cut")
+        expect(page.locator("#quorum-error")).to_contain_text("Jobs are paused")
+        page.reload()
+        page.get_by_label("Search jobs").fill("newer-999")
+        expect(page.locator("#jobs a")).to_have_text(["newer-999"])

@@ -10,6 +10,8 @@ import { JobSelection } from "./selection.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
 const JOB_PAGE_SIZE = 1000;
+/** The server waits 2 s for a quorum before it answers without one. */
+const PARTIAL_PAGE_TIMEOUT_SECONDS = 4;
 const MAX_STATUS_AGE_MILLISECONDS = 7000;
 
 function signOut() {
@@ -56,7 +58,9 @@ async function fetchJobs() {
   const jobs = await fetchJson("jobs");
   if (jobs.length < JOB_PAGE_SIZE) return jobs;
   const query = new URLSearchParams({ collecting: true, after: jobs.at(-1).id });
-  return jobs.concat(await fetchJson(`jobs?${query}`));
+  // Below quorum an empty page is a timeout, so the older jobs get little time and may be unknown.
+  if (jobs.every((job) => job.has_quorum)) return jobs.concat(await fetchJson(`jobs?${query}`));
+  return jobs.concat(await fetchJson(`jobs?${query}`, PARTIAL_PAGE_TIMEOUT_SECONDS).catch(() => []));
 }
 
 function pollJobs(organization) {
