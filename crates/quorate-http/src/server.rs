@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use crate::api::{self, ApiState};
 use crate::error::{ApiError, ErrorCode};
 use crate::monitoring::{Metrics, record_request};
+use crate::timed_stream::TimedStream;
 use crate::token::Token;
 use crate::{dashboard, guard};
 
@@ -154,12 +155,11 @@ async fn serve_connection(
     mut stop_signal: watch::Receiver<()>,
 ) {
     let _ = stream.set_nodelay(true);
-    // Unlike a timer around each write, the kernel notices a reader that frees little of the buffer.
-    let _ = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(write_timeout));
+    let io = TokioIo::new(TimedStream::new(&mut stream, write_timeout));
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
+        .serve_connection(io, TowerToHyperService::new(router));
     let result = tokio::select! {
         result = &mut connection => result,
         _ = stop_signal.changed() => {
@@ -196,13 +196,17 @@ mod tests {
 
     /// Returns a connection that has requested a large response, and the task that serves it.
     async fn request_large_response() -> io::Result<(TcpStream, JoinHandle<()>)> {
+        request_response(RESPONSE_BYTES).await
+    }
+
+    async fn request_response(size_bytes: usize) -> io::Result<(TcpStream, JoinHandle<()>)> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let mut client = TcpStream::connect(listener.local_addr()?).await?;
         client
             .write_all(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
             .await?;
         let (stream, _) = listener.accept().await?;
-        let router = Router::new().route("/", get(async || vec![0u8; RESPONSE_BYTES]));
+        let router = Router::new().route("/", get(async move || vec![0u8; size_bytes]));
         let task = tokio::spawn(async move {
             let stop_signal = watch::Sender::new(());
             serve_connection(stream, router, TEST_TIMEOUT, stop_signal.subscribe()).await;
@@ -214,6 +218,17 @@ mod tests {
     async fn an_unread_response_closes_its_connection() -> io::Result<()> {
         let (_client, task) = request_large_response().await?;
         Ok(tokio::time::timeout(30 * TEST_TIMEOUT, task).await??)
+    }
+
+    /// TCP shows no read that frees less than a receive window, so this reader stands for a very slow one.
+    #[tokio::test]
+    async fn a_response_that_fits_the_send_buffer_outlasts_the_timeout() -> io::Result<()> {
+        const SIZE_BYTES: usize = 512 << 10;
+        let (mut client, _task) = request_response(SIZE_BYTES).await?;
+        tokio::time::sleep(2 * TEST_TIMEOUT).await;
+        let size_bytes = tokio::io::copy(&mut client, &mut tokio::io::sink()).await?;
+        assert!(size_bytes as usize > SIZE_BYTES);
+        Ok(())
     }
 
     #[tokio::test]
