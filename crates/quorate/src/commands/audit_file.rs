@@ -1,4 +1,4 @@
-//! Writes receipts and certificates. No write destroys a different document.
+//! Writes receipts and certificates. No write destroys a different document of another command.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -29,6 +29,8 @@ pub struct AuditFile {
     path: PathBuf,
     /// Stays open, so that the reader of a FIFO gets every document of the command.
     stream: Option<File>,
+    /// The previous document of this command. If `path` names a file, the next one replaces it.
+    previous_document: Option<AuditDocument>,
 }
 
 /// What a path names after its symbolic links are resolved.
@@ -55,7 +57,11 @@ impl AuditFile {
                 fs::create_dir_all(&directory)?;
                 NamedTempFile::new_in(directory)?;
             }
-            io::Result::Ok(Self { path, stream: None })
+            io::Result::Ok(Self {
+                path,
+                stream: None,
+                previous_document: None,
+            })
         };
         prepare_directory().map_err(|error| ConfigError::new(path, error))
     }
@@ -80,7 +86,11 @@ impl AuditFile {
         let text = serde_json::to_string_pretty(document)? + "\n";
         let write_text = async {
             match resolve_target(&path)? {
-                Target::Entry(target) => write_file(&target, &text, client.get_roster(), document),
+                Target::Entry(target) => {
+                    let previous = self.previous_document.replace(document.clone());
+                    let replaced = previous.as_ref().filter(|_| path == self.path);
+                    write_file(&target, &text, client.get_roster(), document, replaced)
+                }
                 Target::Stream(target) => {
                     let timeout = deadline - client.compute_deadline(Duration::ZERO);
                     let stream = write_stream(self.stream.take(), target, text);
@@ -139,13 +149,14 @@ async fn write_stream(stream: Option<File>, path: PathBuf, text: String) -> io::
     tokio::task::spawn_blocking(write_text).await?
 }
 
-/// Makes `path` a file with `document`, whose JSON is `text`. Other content is renamed first. No step
-/// overwrites a name, so concurrent commands keep each other's documents too.
+/// Makes `path` a file with `document`, whose JSON is `text`. Content other than `replaced` is renamed first.
+/// No other step overwrites a name, so concurrent commands keep each other's documents too.
 fn write_file(
     path: &Path,
     text: &str,
     roster: &Roster,
     document: &AuditDocument,
+    replaced: Option<&AuditDocument>,
 ) -> io::Result<()> {
     let directory = path.parent().unwrap_or(path);
     let mut file = NamedTempFile::new_in(directory)?;
@@ -161,6 +172,10 @@ fn write_file(
             Ok(metadata) if metadata.is_file() && metadata.len() > 0 => {
                 if has_same_statement(path, roster, document) {
                     File::open(path)?.sync_all()?;
+                    break;
+                }
+                if replaced.is_some_and(|replaced| has_same_statement(path, roster, replaced)) {
+                    file.persist(path)?;
                     break;
                 }
                 rename_superseded_file(path)?;

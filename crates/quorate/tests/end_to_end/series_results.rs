@@ -270,3 +270,16 @@ fn pages_and_metrics_describe_the_series() {
             == [1.0, 1.0, 0.0].map(Some)
     });
 }
+
+#[test]
+fn a_follower_replaces_its_own_certificate_in_a_named_file() {
+    let series = EndedSeries::run_series();
+    let directory = series.cluster.get_working_directory().join("audit");
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::write(directory.join("latest.json"), "other content").unwrap();
+    series.run_command("job result hourly@1 --follow --certificate audit/latest.json");
+    let text = std::fs::read_to_string(directory.join("latest.json")).unwrap();
+    assert!(text.contains(&series.ids[1]), "{text}");
+    // The other file has the content that the command found.
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 2);
+}
