@@ -104,7 +104,7 @@ impl Client {
         self.run_operation(python, timeout, async move |client, deadline| {
             Ok(Program(
                 client
-                    .get_job(&id, deadline)
+                    .get_job_for_display(&id, deadline)
                     .await?
                     .require_custom_program()?
                     .clone(),
@@ -121,7 +121,7 @@ impl Client {
     ) -> PyResult<Vec<(String, String, Option<String>)>> {
         let id = parse_job_id(id)?;
         self.run_operation(python, timeout, async move |client, deadline| {
-            let job = client.get_job(&id, deadline).await?;
+            let job = client.get_job_for_display(&id, deadline).await?;
             let rows = job.require_counterparties()?.iter_counterparties();
             Ok(rows
                 .map(|row| {

@@ -121,8 +121,13 @@ impl<'a, E: Environment> Exchange<'a, E> {
         }
         for (&party, body) in &self.individual_bodies {
             if parties.contains(party) {
-                self.channel
-                    .send_request(PartySet::from_iter([party]), body);
+                let target = PartySet::from_iter([party]);
+                if (self.client.environment.get_connected_parties()).contains(party) {
+                    self.channel.send_request(target, body);
+                } else {
+                    let parties = (self.resend_times.keys().copied().collect(), target);
+                    (self.relay).forward_request(self.client, &mut self.channel, parties, body);
+                }
                 parties = parties.without_party(party);
             }
         }
@@ -131,7 +136,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
         }
     }
 
-    /// Replaces the request to `party` by `body`, which is never relayed.
+    /// Replaces the request to `party` by `body`. It is relayed whenever it is sent without a connection.
     pub(crate) fn send_individual_request(&mut self, party: PartyId, body: RequestBody) {
         self.individual_bodies.insert(party, body);
         self.send_request(PartySet::from_iter([party]));

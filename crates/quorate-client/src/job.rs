@@ -28,9 +28,23 @@ use crate::status::format_time;
 
 /// Another process's download is awaited until it makes no progress for this long.
 const LOCK_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
-/// The lock of all downloads of a bank that do not start at its own party.
-const REMOTE_DOWNLOAD_LOCK_NAME: &str = "remote";
+/// The downloads of a bank that do not start at its own party share a lock per power of this size ratio.
+const LOCK_SIZE_RATIO: u64 = 4;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The clocks are compared if no party has sent a final definition after this time.
+const CLOCK_CHECK_DELAY: Duration = Duration::from_millis(500);
+
+/// What the definition of an occurrence is read for, which decides whether it must be final.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadPurpose {
+    /// It need not be, before the amendment deadline.
+    Display,
+    /// It must be, once this host's clock is past the amendment deadline, unless the call ends before
+    /// the parties' clocks are. The caller acts on the list as soon as the occurrence opens.
+    Submission,
+    /// It must be.
+    AwaitedResult,
+}
 
 /// The public description of one job. Clones are cheap, and any client can use them.
 #[derive(Clone, Debug)]
@@ -170,18 +184,22 @@ pub(crate) async fn read_instance<E: Environment>(
 ) -> Result<(PartyId, JobInstance), ClientError> {
     let scheduled = read_schedule(client, id, should_wait, deadline).await?;
     let id = scheduled.1.get_id();
-    match read_amendments(client, scheduled, should_wait, deadline).await {
+    let purpose = match should_wait {
+        true => ReadPurpose::AwaitedResult,
+        false => ReadPurpose::Display,
+    };
+    match read_amendments(client, scheduled, purpose, deadline).await {
         Err(ClientError::Timeout { .. }) if should_wait => Err(ClientError::Unfinished(id)),
         outcome => outcome,
     }
 }
 
-/// Gives `instance` the definition of its occurrence. That is final with `should_wait` or after the
-/// amendment deadline, and otherwise has every amendment that has succeeded.
+/// Gives `instance` the definition of its occurrence. That is final if `purpose` requires it or after
+/// the amendment deadline, and otherwise has every amendment that has succeeded.
 pub(crate) async fn read_amendments<E: Environment>(
     client: &Client<E>,
     (party, instance): (PartyId, JobInstance),
-    should_wait: bool,
+    purpose: ReadPurpose,
     deadline: Timestamp,
 ) -> Result<(PartyId, JobInstance), ClientError> {
     let amendment_deadline = instance.get_amendment_deadline();
@@ -189,6 +207,7 @@ pub(crate) async fn read_amendments<E: Environment>(
     if amendment_deadline.is_none() && instance.occurrence <= Some(1) {
         return Ok((party, instance));
     }
+    let should_wait = purpose == ReadPurpose::AwaitedResult;
     if !should_wait && Some(client.get_wall_time()) < amendment_deadline {
         return read_latest_definition(client, &instance, deadline).await;
     }
@@ -197,10 +216,29 @@ pub(crate) async fn read_amendments<E: Environment>(
         requires_final: true,
     };
     let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
-    loop {
-        let (party, answer) = exchange.receive_answer().await?;
-        if let Some(instance) = accept_occurrence(client, &instance, answer) {
-            return Ok((party, instance));
+    let read_final_definition = async {
+        loop {
+            let (party, answer) = exchange.receive_answer().await?;
+            if let Some(instance) = accept_occurrence(client, &instance, answer) {
+                return Ok((party, instance));
+            }
+        }
+    };
+    // The amendment deadline may have passed only by a fast clock of this host.
+    let detect_fast_clock = async {
+        (client.sleep_until(client.compute_scaled_deadline(CLOCK_CHECK_DELAY))).await;
+        client.compare_clocks(deadline).await.ok()?;
+        let max_wait = match purpose {
+            ReadPurpose::Display => Duration::ZERO,
+            _ => deadline - client.environment.get_time(),
+        };
+        Some(amendment_deadline? - client.get_wall_time() > max_wait)
+    };
+    tokio::select! {
+        biased;
+        outcome = read_final_definition => outcome,
+        Some(true) = detect_fast_clock, if !should_wait => {
+            read_latest_definition(client, &instance, deadline).await
         }
     }
 }
@@ -299,12 +337,19 @@ pub(crate) async fn download_through_cache<E: Environment>(
         (client.environment).run_blocking(move || disk.read_file(&name).filter(is_intact))
     };
     // Concurrent downloads over a bank's slow link would take each other's traffic for slow sources.
+    // A list does not wait for much larger ones, whose downloads may outlast the deadline of its job.
     let first_lock_name = match client.roster.get_party(client.member) {
-        Some(own_party) if own_party != first_party => REMOTE_DOWNLOAD_LOCK_NAME,
-        _ => &name,
+        Some(own_party) if own_party != first_party => {
+            let size_class = content.size_bytes.ilog(LOCK_SIZE_RATIO);
+            format!(
+                "{}-{own_party}-{size_class}",
+                client.roster.get_fingerprint()
+            )
+        }
+        _ => name.clone(),
     };
     // The process that holds a lock may be stopped. Its waiters then compete for the next lock.
-    let (mut lock_name, mut lock_count, mut lock) = (first_lock_name.to_owned(), 0, None);
+    let (mut lock_name, mut lock_count, mut lock) = (first_lock_name.clone(), 0, None);
     let (mut marker, mut progressed_at) = (None, client.environment.get_time());
     loop {
         if let Some(data) = read_file().await {

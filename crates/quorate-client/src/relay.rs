@@ -55,18 +55,7 @@ impl Relay {
         if connected.is_empty() || targets.is_empty() || elapsed < upload_time {
             return;
         }
-        let generate_nonce = || Digest(client.environment.generate_seed()).to_prefix();
-        let nonce = *self.nonce.get_or_insert_with(generate_nonce);
-        // The parties that have given their final answer are the likeliest to work.
-        let mut relays = (connected - parties)
-            .iter()
-            .chain((connected & parties).iter());
-        let relay = relays.nth(self.attempt_count % connected.len());
-        self.attempt_count += 1;
-        let request = RelayedRequest {
-            nonce,
-            body: encode_value(body).into(),
-        };
+        let size_bytes = self.forward_request(client, channel, (parties, targets), body);
         let interval = match has_quorum {
             true => elapsed.clamp(ATTEMPT_INTERVAL, MAX_ATTEMPT_INTERVAL),
             false => ATTEMPT_INTERVAL,
@@ -74,12 +63,37 @@ impl Relay {
         self.next_attempt_at = (client.compute_scaled_deadline(ATTEMPT_INTERVAL))
             .max(client.compute_deadline(interval))
             + upload_time
-            + estimate_transfer_time(request.body.len() as u64);
+            + estimate_transfer_time(size_bytes as u64);
+    }
+
+    /// Has one connected party pass `body` on to `targets`, and returns its encoded size. `parties` owe an answer.
+    pub(crate) fn forward_request<E: Environment>(
+        &mut self,
+        client: &Client<E>,
+        channel: &mut E::Channel,
+        (parties, targets): (PartySet, PartySet),
+        body: &RequestBody,
+    ) -> usize {
+        let connected = client.environment.get_connected_parties();
+        let generate_nonce = || Digest(client.environment.generate_seed()).to_prefix();
+        let nonce = *self.nonce.get_or_insert_with(generate_nonce);
+        // The parties that have given their final answer are the likeliest to work.
+        let mut relays = (connected - parties)
+            .iter()
+            .chain((connected & parties).iter());
+        let relay = relays.nth(self.attempt_count % connected.len().max(1));
+        self.attempt_count += 1;
+        let request = RelayedRequest {
+            nonce,
+            body: encode_value(body).into(),
+        };
+        let size_bytes = request.body.len();
         let request = Box::new(Signed::new(&client.identity, client.member, request));
         channel.send_request(
             relay.into_iter().collect(),
             &RequestBody::Relay(targets, request),
         );
+        size_bytes
     }
 
     /// Returns a relayed response to this request as if its party had sent it directly.

@@ -17,7 +17,9 @@ use crate::cluster::ClusterStatus;
 use crate::creation::{JobParameters, await_completion, find_repeated_program, store_content};
 use crate::environment::Environment;
 use crate::error::ClientError;
-use crate::job::{Job, build_as_of_error, download_job, read_amendments, read_schedule};
+use crate::job::{
+    Job, ReadPurpose, build_as_of_error, download_job, read_amendments, read_schedule,
+};
 use crate::listing::ListOptions;
 use crate::options::parse_time;
 use crate::restatement::RestatementOptions;
@@ -100,6 +102,18 @@ impl<E: Environment> Client<E> {
         self.get_job_as_of(id, None, deadline).await
     }
 
+    /// Like [`Self::get_job`], for a caller that does not submit. It never waits for an occurrence to open.
+    pub async fn get_job_for_display(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
+        let scheduled = read_schedule(self, id, true, deadline).await?;
+        let (party, instance) =
+            read_amendments(self, scheduled, ReadPurpose::Display, deadline).await?;
+        download_job(self, party, instance, deadline).await
+    }
+
     /// Like [`Self::get_job`], for amounts that refer to the RFC 3339 time `as_of`. That time selects
     /// the occurrence of a series, and must fit any other job.
     pub async fn get_job_as_of(
@@ -116,7 +130,8 @@ impl<E: Environment> Client<E> {
             instance = (instance.find_by_as_of_time(as_of).filter(is_named))
                 .ok_or_else(|| build_as_of_error(&instance, as_of))?;
         }
-        let (party, instance) = read_amendments(self, (party, instance), false, deadline).await?;
+        let (party, instance) =
+            read_amendments(self, (party, instance), ReadPurpose::Submission, deadline).await?;
         download_job(self, party, instance, deadline).await
     }
 

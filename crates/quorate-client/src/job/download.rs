@@ -50,6 +50,17 @@ struct Source {
     is_speculative: bool,
 }
 
+impl Source {
+    fn new(window: usize) -> Self {
+        Self {
+            request: None,
+            window,
+            last_request: None,
+            is_speculative: false,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct CompletedRequest {
     chunk_count: usize,
@@ -153,6 +164,9 @@ impl<'a, E: Environment> Download<'a, E> {
             }
             if now >= hedge_at {
                 self.raise_source_count(self.received_count - previous_count);
+                if self.received_count == previous_count {
+                    self.add_relayed_sources();
+                }
                 (hedge_at, previous_count) = (now + hedge_delay, self.received_count);
                 first_window = MIN_WINDOW;
             }
@@ -187,7 +201,7 @@ impl<'a, E: Environment> Download<'a, E> {
         }
     }
 
-    /// Adds connected parties up to the target count. Each can fetch the blob, so nothing is relayed.
+    /// Adds connected parties up to the target count.
     fn add_sources(&mut self, window: usize) {
         let connected = self.client.environment.get_connected_parties();
         let active_count = (self.sources.keys()).filter(|&&party| connected.contains(party));
@@ -200,13 +214,24 @@ impl<'a, E: Environment> Download<'a, E> {
             let is_speculative = self.sources.is_empty()
                 && self.client.roster.get_party(self.client.member) == Some(party);
             let source = Source {
-                request: None,
-                window: if is_speculative { MAX_WINDOW } else { window },
                 is_speculative,
-                last_request: None,
+                ..Source::new(if is_speculative { MAX_WINDOW } else { window })
             };
             self.sources.insert(party, source);
         }
+    }
+
+    /// Adds unconnected parties, which the connected ones relay, if none of those is left to try. A party
+    /// can fetch a blob that it lacks, but not while it lags or its disk hangs.
+    fn add_relayed_sources(&mut self) {
+        let connected = self.client.environment.get_connected_parties();
+        if connected.is_empty() || (self.candidates.iter()).any(|&party| connected.contains(party))
+        {
+            return;
+        }
+        let count = self.sources.len().min(self.candidates.len());
+        let parties = self.candidates.drain(..count);
+        (self.sources).extend(parties.map(|party| (party, Source::new(MIN_WINDOW))));
     }
 
     /// Gives each idle source a range, if there is one for it.

@@ -150,7 +150,7 @@ async fn get_specification(
     JobPath(id): JobPath,
     Parameters { deadline, .. }: Parameters,
 ) -> Result<Json<JobDescription>, ApiError> {
-    let job = state.client.get_job(&id, deadline).await?;
+    let job = state.client.get_job_for_display(&id, deadline).await?;
     Ok(Json(job.build_description(state.client.get_roster())))
 }
 
@@ -164,7 +164,11 @@ async fn get_counterparties(
     JobPath(id): JobPath,
     Parameters { deadline, .. }: Parameters,
 ) -> Result<impl IntoResponse, ApiError> {
-    let list = state.client.get_job(&id, deadline).await?.counterparties;
+    let list = state
+        .client
+        .get_job_for_display(&id, deadline)
+        .await?
+        .counterparties;
     let list = list.ok_or_else(|| {
         ApiError::new(
             ErrorCode::NotFound,

@@ -69,7 +69,7 @@ async fn get_program(
     JobPath(id): JobPath,
     Parameters { deadline, .. }: Parameters,
 ) -> Result<impl IntoResponse, ApiError> {
-    let job = state.client.get_job(&id, deadline).await?;
+    let job = state.client.get_job_for_display(&id, deadline).await?;
     let encode_program = move || Ok(job.require_custom_program()?.to_json());
     let text = state
         .run_blocking(&state.client, deadline, encode_program)

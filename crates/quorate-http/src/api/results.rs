@@ -234,7 +234,7 @@ async fn follow_reports(
         ..
     }: Parameters<FollowQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let job = state.client.get_job(&id, deadline).await?;
+    let job = state.client.get_job_for_display(&id, deadline).await?;
     job.require_counterparties()?;
     job.check_recipient(state.client.get_member(), query.report.as_deref())?;
     let cursor = ResultCursor::new(job.get_id(), query.report);

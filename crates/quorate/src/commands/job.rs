@@ -106,7 +106,7 @@ impl JobCommand {
                 program,
                 counterparties,
             } => query.connection.run_with_client(async |client, deadline| {
-                let job = client.get_job(&query.id, deadline).await?;
+                let job = client.get_job_for_display(&query.id, deadline).await?;
                 if counterparties {
                     return Ok(print_result(&job.require_counterparties()?.to_csv())?);
                 }

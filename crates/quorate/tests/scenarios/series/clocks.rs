@@ -196,9 +196,7 @@ async fn a_fast_clock_of_the_creator_closes_no_window() {
     assert_eq!(cluster.wait_for_total(&job).await, 12);
 }
 
-/// A known issue: by its own clock, the client waits for the final definition.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Timeout")]
 async fn a_client_with_a_fast_clock_reads_a_future_occurrence() {
     let cluster = &Cluster::start_default().await;
     let series = create_series(cluster, PERIOD).await;
@@ -208,4 +206,18 @@ async fn a_client_with_a_fast_clock_reads_a_future_occurrence() {
     );
     let job = client.get_job(&id, client.compute_deadline(PERIOD)).await;
     assert_eq!(job.unwrap().get_id(), id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_a_fast_clock_only_a_read_for_a_submission_waits_for_the_final_definition() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, PERIOD).await;
+    let next = series.with_occurrence(3).unwrap();
+    let (id, final_at) = (next.get_id(), next.instance.get_amendment_deadline());
+    let [viewer, bank] = [0, 1].map(|member| build_client(cluster, member, 3600));
+    let deadline = viewer.compute_deadline(6 * PERIOD);
+    viewer.get_job_for_display(&id, deadline).await.unwrap();
+    assert!(Some(cluster.lock_world().now) < final_at);
+    bank.get_job(&id, deadline).await.unwrap();
+    assert!(Some(cluster.lock_world().now) >= final_at);
 }

@@ -189,3 +189,44 @@ async fn a_bank_without_its_party_downloads_different_lists_one_at_a_time() {
     assert!(copy_count < 1.2, "the link carried {copy_count} copies");
     assert_eq!(outcomes, [true; 12]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_list_does_not_wait_for_the_download_of_a_large_one() {
+    let (cluster, large_job) = start_large_job().await;
+    let small_job = create_named_large_job(&cluster, "small", (200, 200), LONG_DEADLINE).await;
+    let directory = tempfile::tempdir().unwrap();
+    cluster.stop_parties([0]);
+    let [first, second] =
+        [0, 1].map(|_| build_client(&cluster, 0).with_cache_directory(directory.path()));
+    let download_small_list = async {
+        sleep_seconds(2).await;
+        let download = download_list(&cluster, &second, &small_job);
+        (tokio::time::timeout(Duration::from_secs(8), download).await).unwrap();
+    };
+    let downloads = async {
+        tokio::join!(
+            download_list(&cluster, &first, &large_job),
+            download_small_list
+        )
+    };
+    let get_size_bytes = |packet: &Packet| Some(find_content(packet)?.1);
+    (cluster.run_with_slow_link(SLOW_BYTES_PER_SECOND, get_size_bytes, downloads)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_is_relayed_if_the_only_connected_party_sends_no_content() {
+    let (cluster, job) = start_large_job().await;
+    for node in &mut cluster.lock_world().nodes[1..] {
+        node.ignores_clients = true;
+    }
+    // The party answers other requests, like one whose reads of blobs hang.
+    let get_size_bytes = |packet: &Packet| Some(find_content(packet)?.1);
+    for member in [0, DESK] {
+        let client = build_client(&cluster, member);
+        let download = download_list(&cluster, &client, &job);
+        let ((), duration, _) = cluster
+            .run_with_slow_link(1, get_size_bytes, download)
+            .await;
+        assert!(duration < Duration::from_secs(3), "{duration:?}");
+    }
+}
