@@ -18,6 +18,7 @@ the rows in a file of whole millions are such sums. One of three further facts r
 
 - Chance does not explain the sums. The odds against one are about the size of its smaller summands, in units of their greatest common
   divisor: 1 for 100 + 200, and 10,007 for 1,234.56 + 100.07. Their product must exceed the number of ways to choose that many rows.
+  A summand close to the sum, and an amount that other rows have too, lower the odds. Without that, a test file of amounts at the limit was refused.
 - Most counterparties with several rows end, or start, with their sum.
 - The row has an empty cell, a word like `All` or a name that no ordinary row has (`sum_row_markers.rs`).
 

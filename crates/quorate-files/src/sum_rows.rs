@@ -6,8 +6,8 @@
 
 use std::hash::BuildHasher;
 
-use foldhash::HashSet;
 use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
 use num_integer::Integer;
 use zeroize::Zeroizing;
 
@@ -119,6 +119,7 @@ impl RowAmounts {
             }
         }
         for search in sums.by_file.iter_mut().chain(&mut sums.by_counterparty) {
+            self.limit_odds_of_usual_amounts(&mut search.rows);
             search
                 .rows
                 .sort_by(|left, right| right.odds.total_cmp(&left.odds));
@@ -128,6 +129,23 @@ impl RowAmounts {
             }
         }
         sums
+    }
+
+    /// An amount that other rows have too, such as a standard facility, is as likely as it is frequent.
+    fn limit_odds_of_usual_amounts(&self, rows: &mut [SumRow]) {
+        let mut other_counts = HashMap::<i64, isize>::default();
+        for row in &*rows {
+            *other_counts.entry(self.hundredths[row.index]).or_default() -= 1;
+        }
+        for &amount in self.hundredths.iter() {
+            if let Some(count) = other_counts.get_mut(&amount) {
+                *count += 1;
+            }
+        }
+        for row in rows {
+            let other_count = other_counts[&self.hundredths[row.index]];
+            row.odds = row.odds.min(self.lines.len() as f64 / other_count as f64);
+        }
     }
 
     fn search_both_directions(&self, indices: &mut [usize], searches: &mut [SumSearch; 2]) {
@@ -166,7 +184,10 @@ impl RowAmounts {
                 segment = Run::default();
             }
             // The other summands may cancel, as a booking and its reversal do.
-            let is_trivial = amounts.take(run.count).any(|amount| amount == total);
+            let summands = amounts.take(run.count).chain([run.largest]);
+            let closest = summands
+                .min_by_key(|amount| amount.abs_diff(total))
+                .unwrap_or(total);
             let id_hash = self.id_hashes[index];
             let is_complete = run.count + 1 == indices.len();
             search.rows.push(SumRow {
@@ -177,14 +198,10 @@ impl RowAmounts {
                 is_complete,
                 has_own_summand: (neighbors.take(run.count))
                     .any(|&other| self.id_hashes[other] == id_hash),
-                has_unequal_summands: !is_trivial
+                has_unequal_summands: closest != total
                     && i128::from(run.largest) * run.count as i128 != run.sum,
                 is_repetition: false,
-                odds: if is_trivial {
-                    0.0
-                } else {
-                    run.estimate_odds(total, is_complete)
-                },
+                odds: run.estimate_odds(total, closest, is_complete),
             });
         }
     }
@@ -208,10 +225,10 @@ impl Run {
         }
     }
 
-    /// Returns about how many other values `total` could as well have had. The largest summand is no
+    /// Returns about how many other values `total` could as well have had. The `closest` summand is no
     /// evidence, since amounts may be close, and neither are the zeros of a round total.
-    fn estimate_odds(self, total: i64, is_complete: bool) -> f64 {
-        let remainder = (self.sum - i128::from(self.largest)) / i128::from(self.common_divisor);
+    fn estimate_odds(self, total: i64, closest: i64, is_complete: bool) -> f64 {
+        let remainder = (self.sum - i128::from(closest)) / i128::from(self.common_divisor);
         // An incomplete run is one of many that were compared with `total`.
         let run_count = if is_complete {
             1

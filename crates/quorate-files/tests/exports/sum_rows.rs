@@ -102,6 +102,14 @@ fn an_ordinary_row_may_be_the_sum_of_others() {
             "[A 246.94]",
         ),
         (
+            "exposure\nA,9234.56\nB,7000.07\nC,16234.63\nG7,1\n7,16234.63\n",
+            "C 16234.63]",
+        ),
+        (
+            "exposure\nA,-9999.99\nA,9999.97\nA,9999.95\nA,9999.93\n",
+            "[A 19999.86]",
+        ),
+        (
             "type,exposure\nA,loan,100\nA,loan,200\nA,swap,300\n",
             "[A 600.00]",
         ),
