@@ -13,7 +13,4 @@ group, and a single report 200.00.
 
 **Cost.** Totals of grouped, floored single reports can rise. A saved input holds only the sums, so it keeps the old floor, also when
 it is carried, until its bank submits again.
-
-**Open.** If a group has a negative member, the file of such an input now gives other values. Repeating its submission is refused, so the bank
-needs `--replace` while the job is open, and gets no further receipt afterwards. `a_saved_input_with_floored_groups_can_be_repeated` in
-`scenarios/upgrade.rs` is expected to fail.
+[A later fix](bug-floored-input-not-repeatable.md) covers such inputs.

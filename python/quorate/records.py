@@ -161,6 +161,8 @@ class Report(Result):
     report: str | None = None
     # By the ID of a row, the stale banks whose inputs lack it.
     missing_banks: dict[str, list[str]] = field(default_factory=dict, repr=False)
+    # The banks whose inputs an earlier release floored per group, unlike those of the others.
+    group_floor_banks: list[str] = field(default_factory=list, repr=False)
 
 
 @dataclass(frozen=True)

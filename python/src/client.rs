@@ -498,7 +498,7 @@ impl Client {
     fn encode_result_fields(&self, result: &JobResult) -> String {
         let certificate =
             AuditDocument::from_certificate(self.client.get_roster(), &result.certificate);
-        let fields = json!({
+        let mut fields = json!({
             "job_id": certificate.job.id,
             "currency": certificate.job.currency,
             "as_of": certificate.job.as_of,
@@ -508,6 +508,9 @@ impl Client {
             "stale_inputs": result.stale_inputs,
             "certificate": certificate,
         });
+        if !result.group_floor_banks.is_empty() {
+            fields["group_floor_banks"] = json!(result.group_floor_banks);
+        }
         fields.to_string()
     }
 }

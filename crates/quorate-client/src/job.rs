@@ -24,6 +24,7 @@ use crate::disk_cache::DiskCache;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
+use crate::group_floor::EarlierValues;
 use crate::status::format_time;
 
 /// Another process's download is awaited until it makes no progress for this long.
@@ -59,6 +60,8 @@ pub struct Job {
     pub(crate) approved_program: Option<Digest>,
     /// See [`Self::with_restatement_consent`].
     pub(crate) has_restatement_consent: bool,
+    /// Lets a submission recognize the input that an earlier release saved for the same file.
+    pub(crate) earlier_values: EarlierValues,
 }
 
 impl Job {
@@ -154,6 +157,7 @@ pub(crate) async fn download_job<E: Environment>(
         counterparties,
         approved_program: None,
         has_restatement_consent: false,
+        earlier_values: Default::default(),
     })
 }
 

@@ -14,6 +14,7 @@ mod disk_cache;
 mod environment;
 mod error;
 mod exchange;
+mod group_floor;
 mod job;
 mod job_views;
 mod list_cache;

@@ -110,14 +110,23 @@ impl Job {
             exposures.check_series_values(&amounts)?;
         }
         // The encoding floors each value, which for a group would be after its members are netted.
-        if groups.is_some()
-            && matches!(&*self.program, Program::Report(report) if report.is_floored)
-        {
-            amounts
-                .iter_mut()
-                .for_each(|amount| *amount = (*amount).max(0));
+        if groups.is_none() || !self.is_floored_report() {
+            return Self::sum_groups(amounts, groups);
         }
-        Self::sum_groups(amounts, groups)
+        let net_values = Self::sum_groups(amounts.clone(), groups.clone());
+        amounts
+            .iter_mut()
+            .for_each(|amount| *amount = (*amount).max(0));
+        let values = Self::sum_groups(amounts, groups)?;
+        if let Ok(net_values) = net_values {
+            self.earlier_values.record_values(&values, net_values);
+        }
+        Ok(values)
+    }
+
+    /// Returns whether this is a single report with `--floor`.
+    pub(crate) fn is_floored_report(&self) -> bool {
+        matches!(&*self.program, Program::Report(report) if report.is_floored)
     }
 
     fn sum_groups(amounts: Vec<i64>, groups: Option<Groups>) -> Result<Vec<i64>, ClientError> {
@@ -257,6 +266,7 @@ impl JobResult {
             absent_banks: self.absent_banks.clone(),
             stale_banks: self.stale_banks.clone(),
             stale_inputs: self.stale_inputs.clone(),
+            group_floor_banks: self.group_floor_banks.clone(),
         })
     }
 }

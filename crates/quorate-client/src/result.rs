@@ -21,6 +21,7 @@ use crate::client::{Client, get_bank_names};
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
+use crate::group_floor::find_mixed_banks;
 use crate::job::Job;
 use crate::reconstruction::reconstruct_robustly;
 use crate::report_set::LoadedReport;
@@ -53,6 +54,8 @@ pub struct JobResult {
     pub absent_banks: Vec<String>,
     /// The age of each carried input.
     pub stale_inputs: Vec<StaleInput>,
+    /// See [`quorate_files::Report::group_floor_banks`].
+    pub group_floor_banks: Vec<String>,
     /// The banks whose carried inputs have another list than the job.
     pub(crate) list_changes: Vec<(String, Arc<ListChange>)>,
     pub(crate) set_report: Option<Arc<LoadedReport>>,
@@ -96,7 +99,12 @@ pub(crate) fn build_result<E: Environment>(
             plan.get_due_time(),
         ))
     };
+    let has_groups = (job.counterparties.as_ref()).is_some_and(|list| list.has_groups());
     JobResult {
+        group_floor_banks: match has_groups && job.is_floored_report() {
+            true => get_bank_names(&client.roster, find_mixed_banks(plan)),
+            false => Vec::new(),
+        },
         job,
         set_report: None,
         list_changes: Vec::new(),

@@ -31,6 +31,7 @@ use crate::client::Client;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
+use crate::group_floor::{is_earlier_tag, mark_salt};
 use crate::job::Job;
 use crate::upload::Upload;
 
@@ -45,6 +46,8 @@ pub struct StoredInput {
     job: Arc<JobInstance>,
     bank: PartyId,
     fingerprint: AmountsFingerprint,
+    /// That of the other values which an earlier release submitted for the same file.
+    earlier_fingerprint: Option<AmountsFingerprint>,
     amounts_tag: Digest,
     terms: Option<Arc<Signed<InputTerms>>>,
     is_replacement: bool,
@@ -80,9 +83,16 @@ enum UploadState {
 }
 
 impl StoredInput {
-    /// Returns whether the last input of the slot has the same amounts.
+    /// Returns whether the last input of the slot has the same amounts. A replacement of an earlier
+    /// release's input is no repetition while it can change the values.
     fn is_repeated(&self) -> bool {
-        (self.status.amounts_tag).is_some_and(|tag| self.fingerprint.matches_tag(tag))
+        let earlier_fingerprint = (self.earlier_fingerprint.as_ref())
+            .filter(|_| !self.is_replacement || self.status.is_closed);
+        self.status.amounts_tag.is_some_and(|tag| {
+            self.fingerprint.matches_tag(tag)
+                || is_earlier_tag(tag)
+                    && earlier_fingerprint.is_some_and(|earlier| earlier.matches_tag(tag))
+        })
     }
 
     /// Returns whether a confirmation of the slot's last input takes the place of this bundle.
@@ -129,6 +139,9 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         .get_party(client.member)
         .ok_or(Refusal::NotBank)?;
     client.check_policy(job)?;
+    let earlier_fingerprint = (job.earlier_values.find_values(&values)).map(|values| {
+        AmountsFingerprint::new(&client.identity, job.instance.compute_digest(), &values)
+    });
     let (roster, identity, owned) = (client.roster.clone(), client.identity.clone(), job.clone());
     let seed = Zeroizing::new(client.environment.generate_seed());
     let seed = (client.upload_seeds).get_or_insert(job.instance.compute_digest(), bank, seed);
@@ -149,8 +162,9 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         terms,
         job: job.instance.clone(),
         bank,
-        amounts_tag: fingerprint.create_tag(bundle.header.digest),
+        amounts_tag: fingerprint.create_tag(mark_salt(bundle.header.digest)),
         fingerprint,
+        earlier_fingerprint,
         is_replacement,
         status,
         missing_tag: None,

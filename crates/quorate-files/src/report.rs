@@ -102,6 +102,10 @@ pub struct Report {
     /// The age of each carried input.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub stale_inputs: Vec<StaleInput>,
+    /// In a floored report by group, the banks whose inputs have the floor of each group's net amount,
+    /// as releases up to 0.2.0 saved them, beside others with the floor of each counterparty's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub group_floor_banks: Vec<String>,
 }
 
 impl Report {
@@ -128,6 +132,10 @@ impl Report {
                 .iter()
                 .map(|name| format!("report: {}", escape_terminal_text(name))),
         );
+        notes.extend((!self.group_floor_banks.is_empty()).then(|| {
+            let banks = self.group_floor_banks.join(", ");
+            format!("floored per group, not per counterparty, by an earlier release: {banks}")
+        }));
         for StaleInput {
             bank,
             saved_at,
@@ -237,6 +245,7 @@ mod tests {
             absent_banks: vec!["bank-02".to_owned()],
             stale_banks: Vec::new(),
             stale_inputs: Vec::new(),
+            group_floor_banks: Vec::new(),
         }
     }
 

@@ -104,6 +104,10 @@ struct ReportResult {
     stale_banks: Vec<String>,
     /// The age of each carried input.
     stale_inputs: Vec<quorate_files::StaleInput>,
+    /// In a floored report by group, the banks whose inputs have the floor of each group's net amount,
+    /// as releases up to 0.2.0 saved them, beside others with the floor of each counterparty's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    group_floor_banks: Vec<String>,
     /// The signed certificate, which `quorate audit verify` checks offline.
     #[schema(value_type = Object)]
     certificate: AuditDocument,
@@ -148,6 +152,7 @@ impl ReportResult {
             absent_banks: report.absent_banks,
             stale_banks: report.stale_banks,
             stale_inputs: report.stale_inputs,
+            group_floor_banks: report.group_floor_banks,
             certificate,
         }
     }

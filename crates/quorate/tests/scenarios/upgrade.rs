@@ -6,6 +6,7 @@ use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use quorate_api::refusal::Refusal;
 use quorate_client::{ClientConfig, Job, JobResult, JobState};
 use quorate_files::{Exposures, format_amount};
 use quorate_node::NodeConfig;
@@ -17,7 +18,7 @@ use quorate_types::time::Timestamp;
 use serde::Deserialize;
 
 use crate::amendments::restate_occurrence;
-use crate::cluster::{Cluster, sleep_seconds};
+use crate::cluster::{Cluster, get_refusal, sleep_seconds};
 use crate::world::{Node, World};
 
 const BANK_COUNT: usize = 4;
@@ -107,17 +108,22 @@ impl UpgradedCluster {
         bank_indices: impl IntoIterator<Item = usize>,
     ) {
         for index in bank_indices {
-            let rows: String = (self.reports[id].amounts[index].iter().enumerate())
-                .map(|(row, &amount)| format!("C{row},{}\n", format_amount(amount.into())))
-                .collect();
-            let text = format!("counterparty_id,exposure\n{rows}");
-            let exposures = Exposures::parse_bytes("input.csv", text.as_bytes()).unwrap();
-            let values = job.compute_values(&exposures).unwrap();
+            let values = job
+                .compute_values(&self.build_exposures(id, index))
+                .unwrap();
             let outcome = self.cluster.banks[index]
                 .submit_input(job, values, false, self.cluster.get_deadline())
                 .await;
             outcome.unwrap_or_else(|error| panic!("{id}, bank index {index}: {error}"));
         }
+    }
+
+    fn build_exposures(&self, id: &str, bank_index: usize) -> Exposures {
+        let rows: String = (self.reports[id].amounts[bank_index].iter().enumerate())
+            .map(|(row, &amount)| format!("C{row},{}\n", format_amount(amount.into())))
+            .collect();
+        let text = format!("counterparty_id,exposure\n{rows}");
+        Exposures::parse_bytes("input.csv", text.as_bytes()).unwrap()
     }
 
     async fn verify_set(&self, id: &str) {
@@ -219,6 +225,45 @@ async fn check_repeated_input(upgraded: &UpgradedCluster) {
     upgraded.verify_report("two-inputs").await;
 }
 
+/// The saved inputs have the floor of each group's sum, and the same files now give other values.
+async fn check_repeated_floored_input(upgraded: &UpgradedCluster) {
+    upgraded.submit_inputs("grouped", 0..BANK_COUNT).await;
+    upgraded.verify_report("grouped").await;
+    upgraded.submit_inputs("grouped", 0..BANK_COUNT).await;
+    let job = upgraded.get_job("grouped").await;
+    let report = (upgraded.cluster.wait_for_result(&job).await.unwrap()).to_report();
+    let notes = report.unwrap().list_notes().join("\n");
+    assert!(
+        notes.contains("earlier release: bank-01, bank-02"),
+        "{notes}"
+    );
+}
+
+/// A new input never passes for an earlier one, although it has the values of the earlier release.
+async fn check_replaced_floored_input(upgraded: &UpgradedCluster) {
+    let (cluster, job) = (&upgraded.cluster, upgraded.get_job("grouped").await);
+    let submit_values = async |bank: usize, values, is_replacement| {
+        let deadline = cluster.get_deadline();
+        (cluster.banks[bank].submit_input(&job, values, is_replacement, deadline)).await
+    };
+    let compute_values = |rows: &[(&str, &str)]| {
+        let exposures = Exposures::from_rows("input", rows.iter().copied()).unwrap();
+        job.compute_values(&exposures).unwrap()
+    };
+    (submit_values(2, compute_values(&[("C0", "50")]), false).await).unwrap();
+    let values = compute_values(&[("C0", "200"), ("C1", "-150")]);
+    let refusal = get_refusal(submit_values(2, values, false).await);
+    assert_eq!(refusal, Refusal::AlreadySubmitted(job.get_id()));
+    for bank in 0..2 {
+        let values = job.compute_values(&upgraded.build_exposures("grouped", bank));
+        let receipt = submit_values(bank, values.unwrap(), true).await.unwrap();
+        assert_eq!(receipt.revision, 1);
+    }
+    upgraded.submit_inputs("grouped", [3]).await;
+    let result = cluster.wait_for_result(&job).await.unwrap();
+    assert_eq!(result.group_floor_banks, [""; 0]);
+}
+
 async fn check_running_report(upgraded: &UpgradedCluster) {
     upgraded.verify_report("running").await;
 }
@@ -317,6 +362,8 @@ macro_rules! define_tests {
             finished_reports_keep_their_results: check_finished_reports,
             open_reports_count_the_saved_inputs: UpgradedCluster::finish_open_reports,
             a_saved_input_can_be_repeated: check_repeated_input,
+            a_saved_input_with_floored_groups_can_be_repeated: check_repeated_floored_input,
+            a_saved_input_with_floored_groups_can_be_replaced: check_replaced_floored_input,
             an_open_program_counts_the_saved_input: check_open_program,
             a_running_report_finishes: check_running_report,
             a_series_carries_a_saved_input_forward: check_series,
@@ -363,14 +410,6 @@ mod from_0_2_0_prss {
     use super::*;
 
     define_0_2_0_tests!("0.2.0-prss");
-
-    /// The saved input has the floor of each group's sum, and the same file now gives other values.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "already submitted other amounts")]
-    async fn a_saved_input_with_floored_groups_can_be_repeated() {
-        let upgraded = UpgradedCluster::start_from_archive("0.2.0-prss").await;
-        upgraded.submit_inputs("grouped", [0]).await;
-    }
 }
 
 mod from_0_2_0_dealt {
