@@ -104,7 +104,6 @@ fn a_due_job_waits_on_no_timer_for_a_further_part() {
 
 /// The links of parties 0 to 2 become slow in both directions, shortly after restarts during the due job.
 #[test]
-#[should_panic(expected = "the job times with killed and with slow dealers are")]
 fn links_that_become_slow_after_restarts_cost_about_as_much_as_kills() {
     compare_with_kill(4, Duration::from_secs(15), |seed, fault| {
         let mut simulation = start_cluster(build_config(10), seed)?;

@@ -251,6 +251,8 @@ impl RandomnessMode for DealtMode {
             lacks_base,
             may_claim: assignment.is_decided() || job.attempt == pool.get_open_attempt(),
             members: job.committee.get_receivers(),
+            lagging_parties: (context.peers | PartySet::from_iter([context.party]))
+                - job.committee.get_serving_members(),
             handoff_stages: self.handoff.list_needed_stages(),
             limit_bytes: None,
         };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
+use super::claim_search::{Choice, PartHoldings, select_choice};
 use super::entry::Entry;
 use super::{Claim, Consumer, Decision, PoolBody, PoolState};
 use crate::dealing::SegmentId;
@@ -83,36 +84,11 @@ fn select_preferred_dealers(
     dealers.into_iter().collect()
 }
 
-/// Returns the `dealer_count` dealers that most of `holdings` have, and how many have them all.
-fn choose_dealers(
-    holdings: &[PartySet],
-    candidates: PartySet,
-    dealer_count: usize,
-) -> (PartySet, usize) {
-    let count_holders = |dealers: PartySet| {
-        holdings
-            .iter()
-            .filter(|&&received| (dealers - received).is_empty())
-            .count()
-    };
-    let mut dealers: Vec<_> = candidates.iter().collect();
-    dealers.sort_by_cached_key(|&dealer| {
-        holdings.len() - count_holders(PartySet::from_iter([dealer]))
-    });
-    let dealers: PartySet = dealers.into_iter().take(dealer_count).collect();
-    (
-        dealers,
-        if dealers.len() == dealer_count {
-            count_holders(dealers)
-        } else {
-            0
-        },
-    )
-}
-
-/// Returns the dealers that each of `holdings` has up to the part with `index`.
-fn select_part(holdings: &[&[PartySet]], index: usize) -> Vec<PartySet> {
-    holdings.iter().map(|parts| parts[index]).collect()
+/// Returns the dealers that each party of `holdings` has up to the part with `index`.
+fn select_part(holdings: &[(PartyId, &[PartySet])], index: usize) -> PartHoldings {
+    PartHoldings(Vec::from_iter(
+        holdings.iter().map(|&(party, parts)| (party, parts[index])),
+    ))
 }
 
 /// Returns a number of corrections of the first `part_count` parts that `quorum_size` of `holdings`
@@ -128,28 +104,22 @@ fn count_quorum_holdings(holdings: &[&[PartySet]], part_count: usize, quorum_siz
     *counts.select_nth_unstable(holdings.len() - quorum_size).1
 }
 
-/// Returns the dealers of the claim with the most holders, and the number of those. Among equals, it
-/// has the fewest dealers. Other `candidates` than the `preferred` ones are a last resort.
+/// Returns the best claim that a quorum holds. Other `candidates` than the `preferred` ones are a last resort.
 fn choose_claim(
     entry: &Entry,
-    holdings: &[&[PartySet]],
+    holdings: &[(PartyId, &[PartySet])],
     (preferred, candidates): (PartySet, PartySet),
-    quorum_size: usize,
-) -> Option<(PartySet, usize)> {
+    (lagging, quorum_size): (PartySet, usize),
+) -> Option<Choice> {
     let choose = |index: usize, dealers| {
-        choose_dealers(
-            &select_part(holdings, index),
-            dealers,
-            entry.parts[index].dealer_count,
-        )
+        let dealer_count = entry.parts[index].dealer_count;
+        select_part(holdings, index).choose_dealers(dealers, dealer_count, (lagging, quorum_size))
     };
-    let is_viable = |&(_, holder_count): &(PartySet, usize)| holder_count >= quorum_size;
-    let claims = (0..entry.parts.len()).map(|index| choose(index, preferred));
-    (claims
-        .max_by_key(|&(_, holder_count)| holder_count)
-        .filter(is_viable))
-    .or_else(|| (preferred != candidates).then(|| choose(entry.parts.len() - 1, candidates)))
-    .filter(is_viable)
+    let choices = (0..entry.parts.len()).map(|index| choose(index, preferred));
+    select_choice(choices, (lagging, quorum_size)).or_else(|| {
+        let choice = (preferred != candidates).then(|| choose(entry.parts.len() - 1, candidates));
+        choice.filter(|choice| choice.holders.len() >= quorum_size)
+    })
 }
 
 /// Returns the responsive parties without those that a claim should leave out.
@@ -299,17 +269,14 @@ impl DealerSelector {
             }
             let holdings = reporters
                 .iter()
-                .map(|party| &entry.selection.holdings[&party][..]);
-            let holdings: Vec<_> = holdings.chain([&own_holdings[..]]).collect();
-            let claim = choose_claim(
-                entry,
-                &holdings,
-                (preferred_dealers, candidates),
-                quorum_size,
-            );
-            let Some((dealers, holder_count)) = claim else {
+                .map(|party| (party, &entry.selection.holdings[&party][..]));
+            let holdings = Vec::from_iter(holdings.chain([(context.party, &own_holdings[..])]));
+            let rule = (consumer.lagging_parties, quorum_size);
+            let claim = choose_claim(entry, &holdings, (preferred_dealers, candidates), rule);
+            let Some(Choice { dealers, holders }) = claim else {
+                let all_parts = Vec::from_iter(holdings.iter().map(|&(_, parts)| parts));
                 let progress =
-                    count_quorum_holdings(&holdings, entry.active_part_count, quorum_size);
+                    count_quorum_holdings(&all_parts, entry.active_part_count, quorum_size);
                 let first_parts = select_part(&holdings, 0);
                 let timeout = context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT)
                     + compute_dealer_wait(entry, consumer);
@@ -323,7 +290,9 @@ impl DealerSelector {
                 if (is_stalled || is_awaited)
                     && entry.active_part_count < entry.parts.len()
                     && let Some(index) = entry.parts.iter().position(|part| {
-                        choose_dealers(&first_parts, candidates, part.dealer_count).1 >= quorum_size
+                        let choice =
+                            first_parts.choose_dealers(candidates, part.dealer_count, rule);
+                        choice.holders.len() >= quorum_size
                     })
                     && (is_stalled || index >= entry.active_part_count)
                 {
@@ -339,7 +308,7 @@ impl DealerSelector {
             let selection = &mut entry.selection;
             // A segment that is not needed yet waits for more holders, which are its slack.
             let is_ahead = id.stage_index > consumer.stage_index || consumer.limit_bytes.is_some();
-            let slack_delay = match (is_ahead && holder_count <= members.len())
+            let slack_delay = match (is_ahead && holders.len() <= members.len())
                 || !(dealers - preferred_dealers).is_empty()
             {
                 true => context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT),
@@ -379,6 +348,17 @@ mod tests {
     use super::*;
     use crate::engine::EngineEvent;
     use crate::engine::dealt::pool::fixture::{SEGMENT, run_pool_test, take_messages};
+
+    /// Returns the dealers, and the number of their holders.
+    fn choose_dealers(
+        holdings: &[PartySet],
+        candidates: PartySet,
+        dealer_count: usize,
+    ) -> (PartySet, usize) {
+        let holdings = PartHoldings((0..).map(PartyId).zip(holdings.to_vec()).collect());
+        let choice = holdings.choose_dealers(candidates, dealer_count, (PartySet::default(), 3));
+        (choice.dealers, choice.holders.len())
+    }
 
     #[test]
     fn claim_is_proposed_once_after_a_quorum_has_the_same_dealings() {

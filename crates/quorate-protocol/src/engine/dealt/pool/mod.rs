@@ -5,6 +5,7 @@
 //! and the only attempt that may consume the segment. Unclaimed dealings therefore
 //! outlive tentative plans and epochs.
 
+mod claim_search;
 mod claims;
 mod continuity;
 mod corrections;
@@ -87,6 +88,8 @@ pub(crate) struct Consumer {
     pub may_claim: bool,
     /// The peers that compute the job.
     pub members: PartySet,
+    /// The parties that are suspected or trail the job, if the others are a quorum.
+    pub lagging_parties: PartySet,
     /// The stages whose segments a handoff needs.
     pub handoff_stages: BTreeSet<u32>,
     /// Until the job is due, the most memory that its pool may take.
