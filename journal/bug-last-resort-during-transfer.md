@@ -13,7 +13,9 @@ At first a party counted only the transfers that it knew of itself, and the test
 earlier whole pieces, so the receiver saw no transfer for 15 s. Each progress report, which travels on the control connection, now names the peers of its sender's transfers. The timer pauses
 for those too, also on a bare quorum for a transfer between two other parties.
 
-**Test.** `the_last_resort_waits_for_a_transfer_that_the_quorum_needs`.
+Pieces of at most 256 KiB were still never chunked, and at 13 parties those of one layer together took over 15 s. A repeated piece is now chunked above 8 KiB, so the request for a late piece starts a transfer that the parties report.
 
-**Cost.** A real stall on a bare quorum lasts longer by the time of the transfers that are repeated in it. A progress report has one more field. Whole pieces that take over 15 s
-still start an epoch if no chunked transfer is pending, as when each is at most 256 KiB. The timeout then doubles.
+**Tests.** `the_last_resort_waits_for_a_transfer_that_the_quorum_needs` and `the_last_resort_waits_for_small_pieces_that_the_quorum_needs`.
+
+**Cost.** A real stall on a bare quorum lasts longer by the time of the transfers that are repeated in it. A progress report has one more field. A link on which pieces of 8 KiB for all peers take
+over 15 s still starts an epoch. The timeout then doubles.

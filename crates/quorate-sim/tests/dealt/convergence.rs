@@ -34,23 +34,23 @@ fn the_first_holder_of_a_result_waits_for_the_other_voters() {
     assert_eq!(sweep.max_epoch_count, 0);
 }
 
-/// The quorum needs party 6, whose link of 1 Mbit/s takes over 15 s for one layer.
-#[test]
-fn the_last_resort_waits_for_a_transfer_that_the_quorum_needs() -> TestResult {
-    let mut simulation = start_cluster(build_config(PARTY_COUNT), 1)?;
-    simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+/// Runs a report on a bare quorum, whose last party gets a link of 1 Mbit/s, and asserts that no epoch starts.
+fn run_with_slow_member(party_count: u8, counterparty_count: usize, deadline_s: u64) -> TestResult {
+    let mut simulation = start_cluster(build_config(party_count.into()), 1)?;
+    let (threshold, slow_party) = (party_count / 3, party_count - 1);
+    simulation.start_fault(FaultKind::Kill, select_parties(0..threshold));
     let shape = ReportShape {
-        counterparty_count: 60_000,
+        counterparty_count,
         top_count: 200,
     };
     simulation.start_job(JobScript {
         algorithm: TopKAlgorithm::FilterFirst,
-        deadline: Duration::from_secs(10),
-        ..JobScript::new("job", shape, select_parties(2..7).iter())
+        deadline: Duration::from_secs(deadline_s),
+        ..JobScript::new("job", shape, select_parties(threshold..party_count).iter())
     });
-    simulation.run_for(Duration::from_secs(9));
-    simulation.start_fault(FaultKind::SlowUplink, select_parties([6]));
-    simulation.limit_downlink(PartyId(6));
+    simulation.run_for(Duration::from_secs(deadline_s - 1));
+    simulation.start_fault(FaultKind::SlowUplink, select_parties([slow_party]));
+    simulation.limit_downlink(PartyId(slow_party));
     simulation.run_until("the job finishes or repeats", 20 * TIMEOUT, |simulation| {
         find_maximum(simulation, |engine| {
             engine.finished_job_count + engine.epoch_change_count
@@ -63,4 +63,16 @@ fn the_last_resort_waits_for_a_transfer_that_the_quorum_needs() -> TestResult {
         simulation.get_time()
     );
     Ok(())
+}
+
+/// The quorum needs party 6, whose link takes over 15 s for one layer.
+#[test]
+fn the_last_resort_waits_for_a_transfer_that_the_quorum_needs() -> TestResult {
+    run_with_slow_member(7, 60_000, 10)
+}
+
+/// Each piece is below 256 KiB, but those for all peers together take over 15 s.
+#[test]
+fn the_last_resort_waits_for_small_pieces_that_the_quorum_needs() -> TestResult {
+    run_with_slow_member(13, 14_000, 15)
 }

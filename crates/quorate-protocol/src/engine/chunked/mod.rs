@@ -23,6 +23,9 @@ const MAX_PAYLOAD_BYTES: usize = 8 << 20;
 /// The same limit for a payload that any party can supply, and for one that is repeated. On a slow link,
 /// each retry would otherwise start again from the first byte.
 const MAX_RETRIED_PAYLOAD_BYTES: usize = 256 << 10;
+/// The limit for a repeated piece. A layer has one for every peer, which together can occupy a slow link
+/// for long, and only a chunked transfer is reported to the parties that wait for it.
+const MAX_REPEATED_PIECE_BYTES: usize = 8 << 10;
 
 /// A message of a job without its payload.
 #[derive(Clone)]
@@ -39,6 +42,14 @@ impl Head {
         let origin = (!is_shared(&self.body)).then_some((self.sender, self.attempt));
         let value = (content, &self.body, origin);
         PayloadId(Digest::from_value("quorate v1 payload", &value))
+    }
+}
+
+/// Returns the largest payload of `body` that is never chunked.
+fn get_retry_limit_bytes(body: &Body) -> usize {
+    match body {
+        Body::Piece(..) if !is_shared(body) => MAX_REPEATED_PIECE_BYTES,
+        _ => MAX_RETRIED_PAYLOAD_BYTES,
     }
 }
 

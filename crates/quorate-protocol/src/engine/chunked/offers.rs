@@ -8,7 +8,7 @@ use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use super::repetitions::Repetitions;
-use super::{Head, MAX_PAYLOAD_BYTES, MAX_RETRIED_PAYLOAD_BYTES, is_shared};
+use super::{Head, MAX_PAYLOAD_BYTES, get_retry_limit_bytes, is_shared};
 use crate::action::{Action, Delivery, Outbox, SendTag};
 use crate::context::Context;
 use crate::engine::attempt::Attempt;
@@ -55,7 +55,7 @@ impl Offers {
                     body,
                     payload,
                 }) = message.get_engine_message()
-                    && payload.len() > MAX_RETRIED_PAYLOAD_BYTES
+                    && payload.len() > get_retry_limit_bytes(body)
                 {
                     let head = Head {
                         sender,
