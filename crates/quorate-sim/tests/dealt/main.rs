@@ -8,12 +8,14 @@ mod convergence;
 mod dealers;
 mod epochs;
 mod filter_first;
+mod input_holders;
 mod job_order;
 mod open_jobs;
 mod overload;
 mod slow_dealers;
 mod slow_recovery;
 mod stalls;
+mod total_restart;
 
 use std::time::Duration;
 
