@@ -12,5 +12,21 @@
 
 **Cost.** None was measured.
 
-**Not explained.** The first job still ends after 14 s, against 7 s alone: share recovery and the jobs' own messages are different traffic classes, which divide a link whatever their ranks. That is a
-factor of 2, not of 30. Whether the jobs of the run with 100 parties had equal due times is not known, and that run was not repeated.
+## The first job still waited
+
+With that fix, the first of ten jobs ended after 7.7 s against 4.9 s alone. A control, in which the party only restarted and needed no share recovery, was worse: 14.8 s against 4.1 s. A log of the frames to that party showed four causes.
+
+| cause | fix |
+| --- | --- |
+| The tie-break applied only to due jobs. Corrections that were queued before the deadline, for all ten jobs, ranked before those of the first due job, and no segment was claimed for 9 s. | An open job has the rank that it will have at its deadline. |
+| Recovery for later jobs had a traffic class of its own, which takes its share of a link whatever the ranks. | It travels in the class of the jobs, at the rank of its job. |
+| Background repair would then take that share instead. | It starts no request while a job waits for a share that can be recovered. |
+| At 100 parties, any late upload postponed every recovery, by 33 s in all under steady submissions. | Only an upload that went missing at about the same time does. |
+
+The first job now ends after 7.0 s, and in the control after 8.2 s. Two other seeds give 7.6 and 8.2 s, and 6.7 and 8.5 s, so later jobs still cost the first a factor of 1.4 to 2. Their bundles have a class of their own,
+and a simulated link does not interrupt a frame. Breaking the ties of the bundles too gained nothing, and was reverted.
+
+**Tests.** `share_recovery_for_later_jobs_does_not_delay_the_first_job`, `the_first_job_does_not_wait_for_the_dealings_of_later_ones`, `background_repair_yields_to_a_recovery_that_a_job_waits_for` and
+`only_uploads_that_are_about_as_late_postpone_a_recovery`.
+
+**Cost.** The last job ended after 25.2 s instead of 23.8 s with one seed. A share whose upload is much later than all others is recovered although it may still arrive.

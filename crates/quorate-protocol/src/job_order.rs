@@ -57,6 +57,12 @@ impl Priority {
     }
 }
 
+/// Returns what the rank of a dealt job adds to its due time or deadline, so that jobs with the same one
+/// keep their order. Each takes two ranks, for its openings and its corrections.
+pub(crate) fn compute_order_rank(job: JobDigest) -> u64 {
+    2 * u64::from(job.0.0[0])
+}
+
 #[cfg(test)]
 impl JobPosition {
     /// Returns the position of the due job with `index`.

@@ -3,22 +3,24 @@
 use std::time::Duration;
 
 use quorate_circuit::report::TopKAlgorithm;
-use quorate_sim::JobScript;
 use quorate_sim::history::FaultKind;
 use quorate_sim::oracle::ReportShape;
+use quorate_sim::{JobScript, Simulation};
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::{PARTY_COUNT, TIMEOUT, build_config, find_maximum};
 
-/// Returns the time from the common deadline until each job has finished. Party 6 has missed all uploads, and
-/// returns to a bare quorum just before that deadline.
-fn list_finish_times(job_count: u64) -> TestResult<Vec<Duration>> {
+/// Returns the time from the common deadline until each job has finished. Party 6 restarts into a bare quorum
+/// just before that deadline, and unless it `has_inputs` it has missed all uploads.
+fn list_finish_times(job_count: u64, has_inputs: bool) -> TestResult<Vec<Duration>> {
     let deadline = Duration::from_secs(30);
     let mut config = build_config(PARTY_COUNT);
     config.link_bandwidth_mbit = 10;
     let mut simulation = start_cluster(config, 1)?;
     let due_time = simulation.get_time() + deadline;
-    let outage = simulation.start_fault(FaultKind::Kill, select_parties([6]));
+    let stop_party =
+        |simulation: &mut Simulation| simulation.start_fault(FaultKind::Kill, select_parties([6]));
+    let outage = (!has_inputs).then(|| stop_party(&mut simulation));
     let shape = ReportShape {
         counterparty_count: 4000,
         top_count: 20,
@@ -32,6 +34,7 @@ fn list_finish_times(job_count: u64) -> TestResult<Vec<Duration>> {
     }
     simulation.run_for(deadline - Duration::from_secs(2));
     simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+    let outage = outage.unwrap_or_else(|| stop_party(&mut simulation));
     simulation.end_fault(outage);
     let measure_time = |finished_count| {
         simulation.run_until("the jobs finish", TIMEOUT, |simulation| {
@@ -44,7 +47,7 @@ fn list_finish_times(job_count: u64) -> TestResult<Vec<Duration>> {
 
 #[test]
 fn jobs_with_equal_deadlines_do_not_wait_for_the_input_shares_of_later_ones() -> TestResult {
-    let times = list_finish_times(10)?;
+    let times = list_finish_times(10, false)?;
     assert!(
         times[3] < times[9] * 3 / 4,
         "the jobs finish after {times:.1?}"
@@ -52,14 +55,23 @@ fn jobs_with_equal_deadlines_do_not_wait_for_the_input_shares_of_later_ones() ->
     Ok(())
 }
 
-/// Share recovery and the jobs' own messages divide a link whatever their ranks.
 #[test]
-#[should_panic(expected = "later jobs delay the first")]
 fn share_recovery_for_later_jobs_does_not_delay_the_first_job() {
     let [single_time, first_time] =
-        [1, 10].map(|job_count| list_finish_times(job_count).expect("the jobs finish")[0]);
+        [1, 10].map(|job_count| list_finish_times(job_count, false).expect("the jobs finish")[0]);
     assert!(
         first_time < single_time * 3 / 2,
         "later jobs delay the first from {single_time:?} to {first_time:?}"
     );
+}
+
+/// The corrections for all jobs are still queued when those become due.
+#[test]
+fn the_first_job_does_not_wait_for_the_dealings_of_later_ones() -> TestResult {
+    let times = list_finish_times(10, true)?;
+    assert!(
+        times[0] < times[9] * 2 / 5,
+        "the jobs finish after {times:.1?}"
+    );
+    Ok(())
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::holders::Holders;
 use super::InputOutput;
 use super::dealt::PartId;
-use crate::action::Delivery;
+use crate::action::{CLIENT_PRIORITY, Delivery, SendTag, TrafficClass};
 use crate::content::{PartialData, Urgency, get_byte_range};
 use crate::context::Context;
 use crate::dealing::ShareRecovery;
@@ -75,11 +75,15 @@ struct MissingPart {
     part: DealtPart,
     urgency: Urgency,
     missing_since: Timestamp,
+    /// When a part that had been missing for about as long last arrived from its bank.
+    postponed_at: Timestamp,
     holders: Holders,
     /// `None` while the complete share is verified.
     share: Option<PartialData>,
     /// The helpers of the recovered chunks.
     contributors: PartySet,
+    /// Whether a recovered share has not matched its digest, which may repeat without end.
+    has_mismatched: bool,
 }
 
 pub(super) struct ShareRepair {
@@ -90,8 +94,6 @@ pub(super) struct ShareRepair {
     /// By part and chunk index, for each [`Urgency::get_lane_index`].
     requests: [RequestTable<(PartId, u32)>; 2],
     paused_urgency: Option<Urgency>,
-    /// When a missing part last arrived from its bank.
-    uploaded_at: Timestamp,
 }
 
 impl ShareRepair {
@@ -103,7 +105,6 @@ impl ShareRepair {
             requests: WINDOW_BYTES
                 .map(|sizes| RequestTable::new(party_count, threshold + 1, sizes)),
             paused_urgency: None,
-            uploaded_at: Timestamp::default(),
             keys,
         }
     }
@@ -131,14 +132,11 @@ impl ShareRepair {
                 .get(&id)
                 .is_none_or(|&(_, urgency)| !is_active(urgency))
         });
-        for (_, missing) in self
-            .missing_parts
-            .extract_if(.., |id, _| !parts.contains_key(id))
-        {
-            if missing.contributors.is_empty() {
-                self.uploaded_at = context.now;
-            }
-        }
+        let removed_parts = (self.missing_parts).extract_if(.., |id, _| !parts.contains_key(id));
+        let oldest_upload_time = removed_parts
+            .filter(|(_, missing)| missing.contributors.is_empty())
+            .map(|(_, missing)| missing.missing_since)
+            .min();
         // A repair costs t+1 uploads, so a large cluster postpones it while late uploads arrive.
         let party_count = self.keys.parameters.party_count;
         let max_postponement =
@@ -149,19 +147,23 @@ impl ShareRepair {
                 part,
                 urgency,
                 missing_since: context.now,
+                postponed_at: context.now,
                 holders: Holders::default(),
                 share: Some(PartialData::new(part.get_size_bytes() as u64)),
                 contributors: PartySet::default(),
+                has_mismatched: false,
             });
             let lane_index = urgency.get_lane_index();
             let delay = scale_timeout(
                 [URGENT_REPAIR_DELAY, BACKGROUND_REPAIR_DELAY][lane_index],
                 party_count,
             );
-            let waiting_since = (self.uploaded_at).clamp(
-                missing.missing_since,
-                missing.missing_since + max_postponement,
-            );
+            // The arrival of a much later upload is no sign that this one is still in flight.
+            if oldest_upload_time.is_some_and(|time| time <= missing.missing_since + delay) {
+                missing.postponed_at = context.now;
+            }
+            let waiting_since =
+                (missing.postponed_at).min(missing.missing_since + max_postponement);
             if context.now - waiting_since >= delay && is_active(urgency) {
                 // Lost parts must not use up the queries of the others.
                 overdue_parts.push((missing.holders.is_lost(), urgency, id));
@@ -250,9 +252,7 @@ impl ShareRepair {
             RepairOutput::Piece(receiver, id, urgency, piece) => context.outbox.send_message(
                 PartySet::from_iter([receiver]),
                 RepairMessage::Piece(id, piece).into(),
-                // The share of the repair class would leave the link to the dealing of open jobs.
-                (urgency.min(Urgency::Ahead(u64::MAX)))
-                    .to_delivery(id.compute_tag_group(), id.index),
+                id.select_delivery(urgency),
             ),
             RepairOutput::Chunk(id, chunk) => {
                 let missing = self.missing_parts.get_mut(&id.part)?;
@@ -275,6 +275,7 @@ impl ShareRepair {
             RepairOutput::Correction(id, None) => {
                 let missing = self.missing_parts.get_mut(&id)?;
                 let helpers = std::mem::take(&mut missing.contributors);
+                missing.has_mismatched = true;
                 tracing::warn!(
                     ?helpers,
                     "a recovered input share does not match its digest"
@@ -351,18 +352,27 @@ impl ShareRepair {
         }
     }
 
+    /// Requests chunks in the order of the queue. Background repair yields to the recoveries for jobs.
     fn send_requests(&mut self, context: &mut Context) {
+        let mut is_link_needed = false;
         for &part in &self.queue {
             let Some(MissingPart {
                 urgency,
                 holders,
                 share: Some(share),
+                has_mismatched,
                 ..
             }) = self.missing_parts.get_mut(&part)
             else {
                 continue;
             };
             let holders = holders.get_holders() & context.responsive_peers;
+            if urgency.get_lane_index() == 0 {
+                is_link_needed |=
+                    holders.len() > self.keys.parameters.threshold && !*has_mismatched;
+            } else if is_link_needed {
+                return;
+            }
             while share.has_unrequested_chunk()
                 && holders.len() > self.keys.parameters.threshold
                 && self.paused_urgency.is_none_or(|paused| *urgency < paused)
@@ -390,6 +400,21 @@ impl ChunkId {
     /// Returns the group of the send tags of the pieces.
     pub(super) fn compute_tag_group(&self) -> u64 {
         Digest::from_value("quorate share repair", &(self.part, self.helpers)).to_prefix()
+    }
+
+    /// Returns the queue position of a piece.
+    fn select_delivery(&self, urgency: Urgency) -> Delivery {
+        let (group, sequence) = (self.compute_tag_group(), self.index.into());
+        match urgency {
+            // A class of its own would take a share of the link from the jobs before this one.
+            Urgency::Needed(priority) if priority != CLIENT_PRIORITY => Delivery::Bulk {
+                class: TrafficClass::Live,
+                priority,
+                tag: Some(SendTag { group, sequence }),
+            },
+            // The share of the repair class would leave the link to the dealing of open jobs.
+            _ => (urgency.min(Urgency::Ahead(u64::MAX))).to_delivery(group, self.index),
+        }
     }
 
     /// Returns this party's piece for `receiver`, which is empty if the request is invalid.

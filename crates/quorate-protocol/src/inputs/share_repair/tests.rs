@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use itertools::Itertools;
 use quorate_api::dealt_bundle::{DealtBundle, DealtHeader};
 use quorate_circuit::{InputKind, InputPart};
 use quorate_math::SharingParameters;
+use quorate_types::identity::Identity;
 use quorate_types::roster::Roster;
 use quorate_types::time::TICK_INTERVAL;
 use rand::SeedableRng;
@@ -15,6 +17,7 @@ use super::*;
 use crate::action::{
     Action, Outbox, {self},
 };
+use crate::directory::fixture::create_context;
 use crate::message::{DirectoryMessage, Message};
 
 const RECEIVER: PartyId = PartyId(0);
@@ -25,22 +28,18 @@ const ID: PartId = PartId {
     index: 0,
 };
 
-/// Repairs one share at 16 parties, and returns the elapsed time and the transmitted bytes.
-/// `get_rate` maps a helper and the number of busy helpers to its bytes per second.
-fn repair_share(
-    urgency: Urgency,
-    faulty_helper: Option<PartyId>,
-    get_rate: impl Fn(PartyId, usize) -> usize,
-) -> (Duration, usize) {
+fn deal_input(
+    parameters: SharingParameters,
+    size_bytes: usize,
+) -> (Roster, Vec<Identity>, DealtBundle) {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
-    let parameters = SharingParameters::new(16, 5).unwrap();
     let (roster, identities) = Roster::generate_local(parameters, random);
     let layout = [InputPart {
         kind: InputKind::Integers,
         is_bank_randomness: false,
-        length: SHARE_BYTES / 8,
+        length: size_bytes / 8,
     }];
-    let values = [vec![1; SHARE_BYTES]];
+    let values = [vec![1; size_bytes]];
     let bundle = DealtBundle::share_values(
         &roster,
         &identities[0],
@@ -49,8 +48,19 @@ fn repair_share(
         &layout,
         &values,
         random,
-    )
-    .unwrap();
+    );
+    (roster, identities, bundle.unwrap())
+}
+
+/// Repairs one share at 16 parties, and returns the elapsed time and the transmitted bytes.
+/// `get_rate` maps a helper and the number of busy helpers to its bytes per second.
+fn repair_share(
+    urgency: Urgency,
+    faulty_helper: Option<PartyId>,
+    get_rate: impl Fn(PartyId, usize) -> usize,
+) -> (Duration, usize) {
+    let parameters = SharingParameters::new(16, 5).unwrap();
+    let (roster, identities, bundle) = deal_input(parameters, SHARE_BYTES);
     let get_part = |party| DealtHeader::decode_parts(&bundle.header, parameters, party).unwrap()[0];
     let keys: Vec<_> = (roster.get_parties().iter())
         .map(|party| {
@@ -175,4 +185,73 @@ fn a_slow_or_silent_helper_is_replaced() {
 fn a_helper_with_wrong_pieces_is_replaced() {
     let (_, size_bytes) = repair_share(Urgency::Needed(0), Some(PartyId(1)), |_, _| 20_000_000);
     assert_eq!(size_bytes, 2 * PIECE_BYTES);
+}
+
+/// Returns the second in which the part with each index is first requested at 100 parties.
+/// `list_parts` maps a second to the missing parts. Every peer is a holder, and none delivers.
+fn list_request_times(
+    list_parts: impl Fn(usize) -> Vec<(usize, Urgency)>,
+) -> BTreeMap<usize, usize> {
+    let parameters = SharingParameters::new(100, 33).unwrap();
+    let (roster, identities, bundle) = deal_input(parameters, 8);
+    let part = DealtHeader::decode_parts(&bundle.header, parameters, RECEIVER).unwrap()[0];
+    let mut repair = ShareRepair::new(PairwiseKeys::new(&roster, &identities[0], RECEIVER).into());
+    let mut outbox = Outbox::default();
+    let context = &mut create_context(&mut outbox);
+    context.peers = roster.get_parties().without_party(RECEIVER);
+    context.responsive_peers = context.peers;
+    let mut times = BTreeMap::new();
+    for second in 0..60 {
+        context.now = context.now + Duration::from_secs(1);
+        let parts = (list_parts(second).into_iter())
+            .map(|(index, urgency)| (PartId { index, ..ID }, (part, urgency)));
+        let parts = BTreeMap::from_iter(parts);
+        repair.set_missing_parts(context, parts.clone());
+        for (&id, peer) in parts
+            .keys()
+            .cartesian_product(Vec::from_iter(context.peers.iter()))
+        {
+            repair.handle_offer(peer, id);
+        }
+        repair.handle_tick(context, None);
+        while let Some(action) = context.outbox.poll_action() {
+            if let Action::Send {
+                message: Message::Directory(DirectoryMessage::Repair(RepairMessage::Request(id, _))),
+                ..
+            } = action
+            {
+                times.entry(id.part.index).or_insert(second);
+            }
+        }
+    }
+    times
+}
+
+/// In each second, another part arrives from its bank.
+#[test]
+fn only_uploads_that_are_about_as_late_postpone_a_recovery() {
+    let [steady_time, backlog_time] = [1, 20].map(|initial_count| {
+        let times = list_request_times(|second| {
+            let indices = second + 1..=initial_count.max(second + 1);
+            (indices.chain([0]).map(|index| (index, Urgency::Needed(1)))).collect()
+        });
+        times[&0]
+    });
+    assert!(
+        steady_time < 8 && backlog_time > 20,
+        "part 0 is requested after {steady_time} s and after {backlog_time} s"
+    );
+}
+
+#[test]
+fn background_repair_yields_to_a_recovery_that_a_job_waits_for() {
+    let is_requested = [false, true].map(|is_job_waiting| {
+        let times = list_request_times(|second| {
+            let mut parts = vec![(0, Urgency::Repair(0))];
+            parts.extend((is_job_waiting && second >= 20).then_some((1, Urgency::Needed(1))));
+            parts
+        });
+        times.contains_key(&0)
+    });
+    assert_eq!(is_requested, [true, false]);
 }

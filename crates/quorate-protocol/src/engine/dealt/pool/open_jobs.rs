@@ -9,6 +9,7 @@ use super::{Consumer, Decision, MAX_STAGE_COUNT, PoolBody, SegmentPool, forecast
 use crate::context::Context;
 use crate::engine::OpenJob;
 use crate::engine::resources::JobContext;
+use crate::job_order::compute_order_rank;
 use crate::preparation::AttemptState;
 use crate::register::ContinuityValue;
 
@@ -114,9 +115,10 @@ impl OpenJobs {
             let was_empty = pool.state.window.get_segments().is_empty();
             pool.handle_tick(context);
             advance_open_epoch(pool, context);
-            // A due job ranks by the time when it became due, which has passed.
+            // A due job ranks by the time when it became due, which has passed. Corrections that are
+            // still queued at the deadline already have the rank of their due job.
             let consumer = Consumer {
-                rank: open_job.deadline.0,
+                rank: open_job.deadline.0 + compute_order_rank(open_job.job),
                 is_admitted: !context.engine.memory.has_waiting_stage(),
                 attempt: pool.get_open_attempt(),
                 may_claim: pool.open_epoch.may_claim(),
