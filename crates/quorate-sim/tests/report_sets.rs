@@ -31,3 +31,21 @@ fn preparations_and_the_engine_take_reports_in_the_same_order() -> Result<(), Ru
         .for_each(|job| job.report_count = Some(4));
     scenario.run_simulation().map(drop)
 }
+
+/// Random scenarios queue at most three reports under a budget that fits one.
+#[test]
+#[should_panic(expected = "property: Resumption")]
+fn twelve_reports_under_a_small_budget_end_within_the_time_to_resume() {
+    let is_serial_set = |scenario: &Scenario| {
+        scenario.jobs.len() == 3
+            && scenario.jobs[0].get_set().is_some()
+            && scenario.config.engine.memory_budget_bytes < 1 << 20
+    };
+    let scenarios = (FIRST_DEALT_SEED..).map(Scenario::from_basic_seed);
+    for mut scenario in scenarios.filter(is_serial_set).take(4) {
+        (scenario.jobs.iter_mut()).for_each(|job| job.report_count = Some(4));
+        scenario
+            .run_simulation()
+            .expect("the run keeps every promise");
+    }
+}

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use quorate_client::{JobParameters, ReportOptions};
+use quorate_files::{Counterparty, CounterpartyList};
+use quorate_protocol::message::Message;
 use tokio::task::JoinSet;
 
 use super::large_payloads::start_cluster;
@@ -59,4 +62,59 @@ async fn a_quorum_that_needs_a_party_with_a_small_budget_stays_within_three_time
             "is_dealt={is_dealt}: {duration:?} exceeds 3 times the reference of {reference:?}"
         );
     }
+}
+
+fn build_report(name: &str, row_count: usize) -> JobParameters {
+    let counterparties = (0..row_count).map(|index| Counterparty {
+        id: format!("C{index}"),
+        name: String::new(),
+        group_id: None,
+    });
+    let list = CounterpartyList::new(counterparties.collect()).unwrap();
+    JobParameters {
+        deadline: Duration::from_secs(3600),
+        ..JobParameters::new_report(name.parse().unwrap(), list, &ReportOptions::default()).unwrap()
+    }
+}
+
+/// A party that has not learned of a job keeps its bundles in memory, like one whose disk is slow.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "exceeds BUDGET_BYTES")]
+async fn uploads_that_wait_at_a_party_stay_within_its_budget() {
+    const BUDGET_BYTES: usize = 1 << 20;
+    const ROW_COUNT: usize = 20_000;
+    let cluster = &start_cluster(false).await;
+    set_budget(cluster, 3..4, BUDGET_BYTES).await;
+    let is_held_back =
+        |_, receiver, message: &Message| receiver == 3 && matches!(message, Message::Register(_));
+    let submit_inputs = async {
+        let mut submissions = JoinSet::new();
+        let mut jobs = Vec::new();
+        for index in 0..4 {
+            let parameters = build_report(&format!("job-{index}"), ROW_COUNT);
+            jobs.push(cluster.create_job(&parameters).await.unwrap());
+        }
+        let blob_count = cluster.count_blobs()[3];
+        for (job, bank) in
+            (jobs.iter()).flat_map(|job| cluster.banks[..3].iter().map(move |bank| (job, bank)))
+        {
+            let (job, bank, deadline) = (job.clone(), bank.clone(), cluster.get_deadline());
+            submissions.spawn(async move {
+                let submission = bank.submit_input(&job, vec![1; ROW_COUNT], false, deadline);
+                submission.await.unwrap();
+            });
+        }
+        submissions.join_all().await;
+        sleep_seconds(1).await;
+        assert_eq!(cluster.count_blobs()[3], blob_count);
+    };
+    cluster.run_with_drops(is_held_back, submit_inputs).await;
+    let world = cluster.lock_world();
+    let statistics = world.nodes[3].party.as_ref().unwrap().get_statistics();
+    drop(world);
+    let size_bytes = statistics.received_upload_bytes as usize;
+    assert!(
+        size_bytes <= BUDGET_BYTES,
+        "received_upload_bytes={size_bytes} exceeds BUDGET_BYTES"
+    );
 }
