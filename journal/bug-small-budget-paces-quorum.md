@@ -18,6 +18,31 @@ stays within `memory_budget_bytes`. A party that runs out of memory loses the qu
 - Running all parties at the smallest budget. It meets the bound by slowing the cluster without faults.
 - Freeing a stage after each layer, and replaying it. The computation grows with the square of the depth, and the bundles stay in memory.
 
-Keeping the state of waiting jobs on disk could meet both promises, and was not tried.
+**A second investigation** looked for waste in the admission, and found too little.
+
+| question | finding |
+| --- | --- |
+| Is the estimate too high? | No. `memory_estimate_is_close_to_the_peak` holds it within 10% plus 1 MiB of the allocator's peak, and it falls with each round. |
+| Do the parties admit in different orders? | No. The order depends only on the plan. |
+| Does the small party leave memory unused? | No. In a real run it held 6 to 10.5 MB for most of the time, with one to four stages admitted. |
+| Is memory held while a job waits for the network? | Yes, and that is nearly all of a job's time. It is the live state of the stage. |
+
+A job of that script needs up to 4.8 MB, and 8 need 38.6 MB. In the real run the party spent about 100 MB s on them. Three times the no-fault time of 2.2 s, at 10.5 MB,
+allows 68 MB s. Five of the jobs also have to be prepared after they are due, because only three preparations fit. With a fake clock, links of 20 ms and no
+computing time, the same jobs give:
+
+| budget of the needed party | slowest job | ratio to 0.68 s without a fault |
+| --- | --- | --- |
+| 10 MiB | 1.94 s | 2.9 |
+| 20 MiB | 1.02 s | 1.5 |
+| 40 MiB | 0.68 s | 1.0 |
+
+So while a job's state stays in memory, the bound needs about a third of what the overlapping jobs hold, and any fixed budget misses it with enough jobs.
+The test's budget admits exactly one of 16 jobs.
+
+Keeping the state of waiting jobs on disk is the only design left, and was not built. It needs an encoding of the evaluator, and writes shares that never reach a disk today.
+It would not always suffice: a job of 40,000 rows at 11 parties holds up to 30 MB. Writing and reading that for each of 13 layers of 30 jobs is, by count, up to 23 GB, within a bound of 21 s.
+
+In that real run the last job also stood still for 1.7 s, and was then prepared again. The cause was not found. The other seven had taken 10.3 s.
 
 **Test.** `a_quorum_that_needs_a_party_with_a_small_budget_stays_within_three_times_the_job_time` in the scenarios is expected to fail.

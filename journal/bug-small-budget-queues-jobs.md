@@ -12,4 +12,9 @@
 with [the other rule of that commit](bug-small-budget-paces-quorum.md), because a party then exceeded its configured budget, and simulated runs with a small
 budget no longer exercised admission after 20 s.
 
-**Test.** `jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume` in the simulator is expected to fail.
+The [other bug's numbers](bug-small-budget-paces-quorum.md) apply here too. A budget below one job admits one job, so the last of k due jobs cannot start before k-1 job
+times. Taking turns would need the state of the waiting jobs on disk, since even their checkpoints count toward the budget.
+
+For the same cause, a6c2140 cut the simulator's scenarios under such a budget from 12 reports to 3. With 12, one job ends 55 s after it became due.
+
+**Tests.** `twelve_reports_under_a_small_budget_end_within_the_time_to_resume` and `jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume` in the simulator are expected to fail.

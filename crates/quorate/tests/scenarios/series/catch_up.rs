@@ -5,6 +5,9 @@ use std::time::Duration;
 use quorate_client::{AmendmentOptions, Job, JobState, Series};
 use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::message::Message;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::amendments::choose_parameters;
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
@@ -248,4 +251,70 @@ async fn a_series_whose_period_is_shorter_than_an_agreement_can_be_cancelled() {
         .get_job(&jobs[0].id, cluster.get_deadline())
         .await;
     assert!(requested_at < last.unwrap().instance.get_deadline());
+}
+
+/// Interrupts the catch-up with further outages, while one party is cut off or has lost its disk.
+async fn run_random_outages(seed: u64) {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let config = DirectoryConfig {
+        archive_delay: Duration::from_secs(1),
+        retention: Duration::from_secs(*[3, 1_000_000].choose(random).unwrap()),
+        ..DirectoryConfig::default()
+    };
+    let parameters = choose_parameters(random.random());
+    let cluster = &Cluster::start_with_parameters(parameters, config).await;
+    let series = create_amended_series(cluster).await;
+    for _ in 0..3 {
+        let lagging_party = random.random_range(0..4);
+        if random.random_bool(0.3) {
+            cluster.lock_world().wipe_disk(lagging_party);
+        }
+        for _ in 0..4 {
+            skip_periods(cluster, *[0, 1, 2, 3, 4, 70].choose(random).unwrap());
+            let is_cut_off = random.random_bool(0.5);
+            let is_dropped = |_, receiver, _: &Message| is_cut_off && receiver == lagging_party;
+            let tick_count = *[3, 6, 9, 12, 15, 20, 200].choose(random).unwrap();
+            (cluster.run_with_drops(is_dropped, tokio::time::sleep(tick_count * LATENCY))).await;
+        }
+        sleep_seconds(4).await;
+        let (_, total) = run_next_occurrence(cluster, &series).await;
+        assert_eq!(total, 103, "seed={seed}");
+        sleep_seconds(10).await;
+    }
+    let id = series.get_id().with_occurrence(None);
+    skip_periods(cluster, *[0, 2, 3, 70].choose(random).unwrap());
+    let cancellation = cluster.desk.cancel_job(&id, cluster.get_deadline());
+    cancellation.await.unwrap();
+    let now = cluster.lock_world().now;
+    let current = series
+        .instance
+        .definition
+        .value
+        .find_occurrence(now)
+        .unwrap();
+    sleep_seconds(20).await;
+    let jobs = cluster
+        .desk
+        .list_jobs(cluster.get_deadline())
+        .await
+        .unwrap();
+    cluster.stop_parties(0..4);
+    if config.retention < 5 * PERIOD {
+        return assert_eq!(jobs.len(), 0, "seed={seed}");
+    }
+    assert!(jobs[0].is_cancelled, "seed={seed}");
+    let last = jobs[0].id.get_occurrence().unwrap();
+    assert!(last <= current + 2, "seed={seed}");
+    assert_eq!(last as usize, jobs.len(), "seed={seed}");
+    for job in &jobs {
+        let has_ended = matches!(job.state, JobState::Finished | JobState::Failed);
+        assert!(has_ended, "seed={seed}: job {} is {:?}", job.id, job.state);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_keeps_its_carried_input_and_every_occurrence_through_random_outages() {
+    for seed in 0..8 {
+        run_random_outages(seed).await;
+    }
 }
