@@ -12,6 +12,7 @@ use crate::engine::attempt::{Attempt, MAX_RETRY_COUNT};
 use crate::engine::error::AttemptError;
 use crate::engine::mode::{ModeEvent, Transition};
 use crate::engine::outcome::Outcome;
+use crate::engine::progress::{Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
@@ -63,9 +64,17 @@ impl Job {
         }
     }
 
-    /// Fails if the job waits for an input of `banks`, and no peer has a later snapshot.
+    /// Fails if the job waits for an input of `banks`, and can get no later snapshot from its peers.
     pub(crate) fn handle_lost_inputs(&mut self, context: &mut JobContext, banks: PartySet) {
         let (reports, certified) = (&self.state.reports, self.state.commit.get_certified());
+        let is_ahead = |peer: &Progress| peer.certified > certified;
+        let non_holders = reports.find_peers(context.peers, |peer| {
+            !is_ahead(peer) && peer.stored <= certified && peer.readiness != Readiness::Loading
+        });
+        // A dealt snapshot needs the shares of t+1 holders.
+        let is_unrecoverable = reports.find_peers(context.peers, is_ahead).is_empty()
+            || (context.parameters.is_dealt
+                && (context.peers - non_holders).len() <= context.parameters.threshold);
         let is_lost = |input: &InputId| {
             (banks.iter()).any(|bank| *input == InputId::from_bank(bank.to_index(), input.part))
         };
@@ -75,7 +84,7 @@ impl Job {
                 .is_some_and(|stage| stage.get_inputs().iter().any(is_lost))
             && reports.iter_progress(context.peers).count() + 1
                 >= context.parameters.get_quorum_size()
-            && (reports.iter_progress(context.peers)).all(|(_, peer)| peer.certified <= certified)
+            && is_unrecoverable
         {
             let end = self.state.numbering.get_end();
             self.start_attempt(context, end, AttemptError::InputLost);
@@ -99,8 +108,27 @@ impl Job {
         self.state.outcome.set_decision(outcome);
     }
 
+    /// Gives up a dealt result once all but t parties have failed, since t shares restore nothing. With fewer
+    /// than 3t+1 parties, the failure needs this party's report.
+    fn abandon_unrecoverable_result(&mut self, context: &mut JobContext) {
+        let (state, parameters) = (&self.state, context.parameters);
+        if !parameters.is_dealt || !matches!(state.phase, RunPhase::Finished) || state.is_archived {
+            return;
+        }
+        let has_failed = |peer: &Progress| {
+            state.reports.is_exhausted(peer) && !peer.stored.is_some_and(|own| own.is_result)
+        };
+        let failed_count = state.reports.find_peers(context.peers, has_failed).len();
+        if parameters.party_count - failed_count <= parameters.threshold {
+            self.state.attempt = state.attempt.max(state.numbering.get_last_retry());
+            self.state.commit.discard_snapshot();
+            self.set_phase(context, RunPhase::Failed(AttemptError::StoppedByPeer));
+        }
+    }
+
     /// Abandons the job after its last attempt, and proposes the outcome of an abandoned job.
     pub(super) fn advance_outcome(&mut self, context: &mut JobContext) {
+        self.abandon_unrecoverable_result(context);
         let (now, plan, state) = (context.now, self.state.assignment.plan, &mut self.state);
         if state.assignment.is_preparation() || !state.assignment.is_decided() {
             return;
@@ -250,7 +278,6 @@ mod tests {
 
     use super::*;
     use crate::engine::outcome::OutcomeAgreement;
-    use crate::engine::progress::Progress;
     use crate::engine::tests::components::run_test;
     use crate::engine::tests::tentative_plan::Mode;
     use crate::peers::timeouts::FAILURE_CAUSE_TIMEOUT;

@@ -1,0 +1,74 @@
+//! A job with a lost input ends if too few parties hold its result to restore that.
+
+use quorate_client::JobState;
+use quorate_math::SharingParameters;
+use quorate_protocol::storage::BlobName;
+
+use super::wait_until_complete;
+use crate::cluster::{Cluster, build_parameters, get_total, sleep_seconds};
+
+/// Returns a cluster whose job has finished, and in which only party 0 has the inputs and only the first
+/// `holder_count` parties have the result. All parties are stopped.
+async fn lose_inputs(parameters: SharingParameters, holder_count: usize) -> Cluster {
+    let parameters = parameters.with_dealt_randomness().unwrap();
+    let cluster = Cluster::start_with_parameters(parameters, Default::default()).await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    sleep_seconds(1).await;
+    let backup = cluster.lock_world().nodes[1].blobs.clone();
+    cluster
+        .submit_inputs(&job, 0..parameters.party_count, 1)
+        .await;
+    cluster.wait_for_total(&job).await;
+    sleep_seconds(1).await;
+    cluster.stop_parties(0..parameters.party_count);
+    for (index, node) in cluster.lock_world().nodes.iter_mut().enumerate().skip(1) {
+        let keeps_result = index < holder_count;
+        node.blobs.retain(|name, _| {
+            backup.contains_key(name) || (keeps_result && matches!(name, BlobName::Checkpoint(_)))
+        });
+        // The first byte of a key names its module, here the engine.
+        (node.stored.records).retain(|key, _| keeps_result || key[0] != b'e');
+    }
+    cluster
+}
+
+async fn get_state(cluster: &Cluster) -> (JobState, String) {
+    sleep_seconds(50).await;
+    let id = "job".parse().unwrap();
+    let status = cluster
+        .desk
+        .get_status(&id, cluster.get_deadline())
+        .await
+        .unwrap();
+    (status.state, status.failure.unwrap_or_default())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dealt_job_with_a_lost_input_and_at_most_t_results_fails() {
+    for (party_count, threshold) in [(4, 1), (7, 2), (3, 1), (5, 2)] {
+        let parameters = SharingParameters::new(party_count, threshold).unwrap();
+        let cluster = &lose_inputs(parameters, threshold).await;
+        cluster.start_parties(0..party_count);
+        let (state, failure) = get_state(cluster).await;
+        assert!(
+            state == JobState::Failed && failure.contains("are lost"),
+            "{party_count}: {state:?}, {failure}"
+        );
+        wait_until_complete(cluster).await;
+        cluster.stop_parties(0..party_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dealt_job_with_a_lost_input_waits_for_a_stopped_holder_of_its_result() {
+    let cluster = &lose_inputs(SharingParameters::new(7, 2).unwrap(), 3).await;
+    cluster.start_parties([0, 1, 3, 4, 5, 6]);
+    assert_ne!(get_state(cluster).await.0, JobState::Failed);
+    cluster.start_parties([2]);
+    let id = "job".parse().unwrap();
+    let result = cluster
+        .desk
+        .get_result_by_id(&id, true, cluster.get_deadline())
+        .await;
+    assert_eq!(get_total(&result.unwrap()), 7);
+}
