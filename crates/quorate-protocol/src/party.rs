@@ -330,8 +330,9 @@ impl Party {
 
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
+        let directory = &self.components.resources.directory;
         PartyStatistics {
-            is_ready: self.components.resources.directory.is_ready(),
+            is_ready: directory.is_ready() && !directory.get_registers().is_contradicted(),
             responsive_peer_count: self.router.get_responsive_peers().len(),
             archived_job_count: (self.components.resources.directory.get_archive()).get_job_count(),
             program_bytes: self.components.resources.directory.get_program_bytes(),

@@ -56,7 +56,8 @@ impl Registers {
         let cursor = self.catch_up.cursors.get(&peer);
         let request = PullRequest {
             cursor: cursor.copied().unwrap_or_default(),
-            log_digest: self.log.get_digest(),
+            // A conflict ends with the peer's new entry, which it would omit for an equal digest.
+            log_digest: self.log.get_digest() ^ u128::from(self.conflicts.contains_key(&peer)),
             first_vote: self.get_next_sync_key(peer),
             is_page_requested,
             sent_at: context.now,
@@ -147,7 +148,7 @@ impl Registers {
         }
         let (request, has_more_entries) = (response.request, response.has_more_entries);
         let is_source = (response.vote_page.as_ref()).is_none_or(|page| page.is_source);
-        self.learn_entries(response.entries);
+        self.learn_peer_entries(from, response.entries);
         if let Some((first, page)) = request.first_vote.zip(response.vote_page) {
             self.handle_vote_page(context, from, &first, page);
         }

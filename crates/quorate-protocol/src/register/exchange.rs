@@ -33,7 +33,7 @@ impl Registers {
         }
         match *message.body {
             Body::Votes { votes, is_retry } => self.handle_votes(context, from, votes, is_retry),
-            Body::Outcomes(entries) => self.learn_entries(entries),
+            Body::Outcomes(entries) => self.learn_peer_entries(from, entries),
             Body::Superseded => {}
             Body::UnusedEpochs(epochs) => _ = self.retirement.reports.insert(from, epochs),
             Body::PullRequest(request) => {

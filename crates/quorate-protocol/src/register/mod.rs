@@ -5,6 +5,7 @@
 //! describes the protocol and its fault limits.
 
 mod catch_up;
+mod conflicts;
 mod continuity;
 mod exchange;
 mod incarnation;
@@ -32,6 +33,7 @@ use quorate_types::ids::{PartyId, PlanDigest};
 use rand::Rng;
 
 use self::catch_up::CatchUp;
+use self::conflicts::Conflicts;
 use self::continuity::Continuity;
 pub use self::continuity::ContinuityValue;
 use self::incarnation::{Incarnation, Incarnations};
@@ -121,8 +123,7 @@ pub struct Registers {
     continuity: Continuity,
     retirement: Retirement,
     events: VecDeque<RegisterEvent>,
-    /// A register for which a peer has reported another decision than this party has.
-    conflicting_key: Option<RegisterKey>,
+    conflicts: Conflicts,
 }
 
 impl Registers {
@@ -142,7 +143,7 @@ impl Registers {
             is_source: false,
             sync: None,
             open_registers: BTreeMap::new(),
-            conflicting_key: None,
+            conflicts: Conflicts::new(),
             changed_keys: BTreeSet::new(),
             log: DecisionLog::default(),
             catch_up: CatchUp::default(),
@@ -209,11 +210,6 @@ impl Registers {
     /// Iterates over the archived groups, with their entries.
     pub(crate) fn iter_archive_entries(&self) -> impl Iterator<Item = (&Bytes, &Bytes)> {
         self.log.iter_archive_entries()
-    }
-
-    /// Returns a register that is known to have two decisions.
-    pub(crate) fn get_conflicting_key(&self) -> Option<&RegisterKey> {
-        self.conflicting_key.as_ref()
     }
 
     /// Returns whether the party has caught up since its start, so that it may answer clients.

@@ -53,7 +53,10 @@ impl Registers {
             }
             RecordName::Cursors => Some(Record::Cursors {
                 own_segments: self.log.segments.clone(),
-                peer_cursors: self.catch_up.cursors.clone(),
+                peer_cursors: (self.catch_up.cursors.iter())
+                    .filter(|(peer, _)| !self.conflicts.contains_key(peer))
+                    .map(|(&peer, &cursor)| (peer, cursor))
+                    .collect(),
             }),
             RecordName::UsableEpochs => {
                 Some(Record::UsableEpochs(self.retirement.usable_epochs.clone()))

@@ -249,12 +249,7 @@ impl Registers {
                     self.open_registers.remove(&key);
                     self.events.push_back(RegisterEvent::Decided { key, value });
                 }
-                Subject::Register(key) => {
-                    if self.get_decision(&key).is_some_and(|known| *known != value) {
-                        tracing::error!(?key, "a peer reports a different decision");
-                        self.conflicting_key = Some(key);
-                    }
-                }
+                Subject::Register(_) => {}
                 Subject::Group(group) if self.get_tombstone(&group).is_none() => {
                     self.append_entry(entry);
                     self.remove_entry(Subject::Archive(group.clone()));

@@ -1,5 +1,6 @@
 //! A party repairs whatever it must keep, and counts it as missing until it has it.
 
+mod conflicts;
 mod lost_snapshots;
 mod old_results;
 mod returned_holders;
