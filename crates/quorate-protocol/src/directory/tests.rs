@@ -281,3 +281,25 @@ fn the_alignment_sets_the_schedule_of_a_series() {
         assert_eq!(schedule, [first, second], "{series:?}");
     }
 }
+
+#[test]
+fn a_lagging_party_proposes_no_absence_behind_a_missed_occurrence_whose_source_is_deleted() {
+    let (mut outbox, id) = (crate::action::Outbox::default(), fixture::get_job_id());
+    let context = &mut fixture::create_context(&mut outbox);
+    let resources = &mut fixture::create_resources(context);
+    let (closing, directory) = (Closing::Run { key_epoch: 0 }, &mut resources.directory);
+    let range = amendments::MissedRange { first: 2, last: 2 };
+    directory.jobs.get_mut(&id).unwrap().missed_range = Some(range);
+    let source = id.get_predecessor().unwrap().to_group().into();
+    let tombstone = encode_value(&Tombstone(closing)).into();
+    directory.registers.delete_group(source, tombstone).unwrap();
+    let successor = JobInstance {
+        occurrence: Some(3),
+        ..build_plan().job
+    };
+    // The slots of occurrence 2, which other parties know, may carry an input.
+    assert_eq!(directory.find_carried_value(&successor, 0), None);
+    fixture::decide_plan(context, resources, closing);
+    let value = resources.directory.find_carried_value(&successor, 0);
+    assert_eq!(value, Some(SlotValue::Closed));
+}
