@@ -78,10 +78,9 @@ impl Job {
         let is_lost = |input: &InputId| {
             (banks.iter()).any(|bank| *input == InputId::from_bank(bank.to_index(), input.part))
         };
-        // The holders of a committed result join no epoch. If the others are no quorum, none gets a base.
+        // The holders of a committed result join no epoch. If the others are no quorum, they reach no input.
         let committed_peers = reports.find_peers(context.peers, |peer| peer.is_result_committed);
-        let is_stranded = self.mode.lacks_base()
-            && !banks.is_empty()
+        let is_stranded = !banks.is_empty()
             && (context.peers - committed_peers).len() + 1 < context.parameters.get_quorum_size();
         if let Some(run) = self.state.phase.get_run()
             && (is_stranded
