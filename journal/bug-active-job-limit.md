@@ -18,5 +18,4 @@ would serialize concurrent creations.
 **Tests.** `scenarios/creation/active_jobs.rs`.
 
 **Cost.** One more request per creation, and retries near the limit. The request overlaps the upload: as a round trip of its own, it
-delayed a creation into the faults of two simulator tests, which then failed. Reservations are in memory and last 15 s, and a party counts only the
-jobs that it knows, so a quorum whose members have all restarted or missed jobs can still admit too many.
+delayed a creation into the faults of two simulator tests, which then failed. [Restarts and missed jobs](bug-limit-exceeded-after-restart.md) needed another fix.

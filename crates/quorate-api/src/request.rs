@@ -225,6 +225,8 @@ pub enum ReservationState {
     Contended,
     /// The jobs would exceed [`crate::limits::MAX_ACTIVE_JOB_COUNT`].
     Full,
+    /// Like `Granted`, but the party may not know all active jobs. A quorum needs one member that does.
+    Provisional,
 }
 
 /// An undecided register in the amendment chain of an occurrence. All earlier ones of the series are decided.

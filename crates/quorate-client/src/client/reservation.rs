@@ -85,13 +85,21 @@ pub(crate) async fn reserve_jobs<E: Environment>(
     let mut backoff = MIN_BACKOFF;
     loop {
         let states = request_states(job_count, definition.cloned()).await?;
-        let is_unanimous = |expected| states.iter().all(|&(_, state)| state == expected);
-        if is_unanimous(ReservationState::Granted) {
+        let count_states = |expected| {
+            states
+                .iter()
+                .filter(|(_, state)| *state == expected)
+                .count()
+        };
+        let granted_count = count_states(ReservationState::Granted);
+        if granted_count > 0
+            && granted_count + count_states(ReservationState::Provisional) == states.len()
+        {
             return Ok(());
         }
         // Partial reservations of concurrent requests would block each other.
         request_states(0, None).await?;
-        if is_unanimous(ReservationState::Full) {
+        if count_states(ReservationState::Full) == states.len() {
             return Err(Refusal::TooManyJobs.into());
         }
         let fraction = ChaCha20Rng::from_seed(client.environment.generate_seed()).random();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quorate_types::time::Timestamp;
 
+use super::Runs;
 use crate::context::Context;
 use crate::directory::{Directory, Job};
 use crate::peers::timeouts::REGISTER_LAG_TIMEOUT;
@@ -74,15 +75,29 @@ impl RegisterLag {
 
     /// Returns whether the party has read the logs of a quorum since it was last out of contact.
     pub(super) fn has_caught_up(&self, context: &Context, directory: &Directory) -> bool {
+        directory.has_quorum(context) && self.has_read_logs(context.now, directory)
+    }
+
+    /// Like [`Self::has_caught_up`], by the contact at the last tick.
+    fn has_read_logs(&self, now: Timestamp, directory: &Directory) -> bool {
         let caught_up_at = directory.get_registers().get_caught_up_time();
         directory.is_synced()
-            && (self.get_contact_start(context, directory))
-                .is_some_and(|time| caught_up_at >= Some(time))
+            && (self.find_contact_start(now)).is_some_and(|time| caught_up_at >= Some(time))
     }
 
     fn get_contact_start(&self, context: &Context, directory: &Directory) -> Option<Timestamp> {
+        (self.find_contact_start(context.now)).filter(|_| directory.has_quorum(context))
+    }
+
+    fn find_contact_start(&self, now: Timestamp) -> Option<Timestamp> {
         let (started_at, ticked_at) = self.contact?;
-        (directory.has_quorum(context) && context.now - ticked_at < REGISTER_LAG_TIMEOUT)
-            .then_some(started_at)
+        (now - ticked_at < REGISTER_LAG_TIMEOUT).then_some(started_at)
+    }
+}
+
+impl Runs {
+    /// Returns whether this party may have missed decisions while it was stopped, frozen or cut off.
+    pub(crate) fn may_lack_decisions(&self, now: Timestamp, directory: &Directory) -> bool {
+        !self.register_lag.has_read_logs(now, directory)
     }
 }

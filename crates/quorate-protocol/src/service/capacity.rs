@@ -3,6 +3,7 @@
 //! A client proposes only after 2t+1 of the n parties have reserved capacity for it. A party reserves at
 //! most (2t+1)/n of the free capacity, so all reservations that reach a quorum fit together. It may
 //! instead reserve all of it for one request, which then excludes every other quorum.
+//! A party that may not know all active jobs reserves provisionally, and one member of the quorum must know them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,9 +11,10 @@ use std::time::Duration;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
 use quorate_api::request::ReservationState;
+use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_types::time::Timestamp;
 
-use crate::directory::{Directory, JobRegister, JobRegisters};
+use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 use crate::runs::Runs;
 
 /// A reservation ends after this time unless its job is being decided.
@@ -21,6 +23,8 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(15);
 struct Reservation {
     job_count: usize,
     is_granted: bool,
+    /// Whether `job_count` is only an upper bound, which ends when the job opens.
+    is_estimate: bool,
     expires_at: Timestamp,
 }
 
@@ -56,14 +60,23 @@ impl Reservations {
         let reservation = Reservation {
             job_count,
             is_granted: state == ReservationState::Granted,
+            is_estimate: false,
             expires_at: now + RESERVATION_TIMEOUT,
         };
         self.0.insert(id.clone(), reservation);
-        state
+        let is_uncertain = || {
+            runs.may_lack_decisions(now, directory)
+                || reserved_count + added_count + count_unknown_reports(directory, runs)
+                    > free_count
+        };
+        match state {
+            ReservationState::Granted if is_uncertain() => ReservationState::Provisional,
+            state => state,
+        }
     }
 
     /// Counts the job `id`, for which a quorum has reserved capacity. Returns false if this party has no
-    /// record of that, and no free capacity either.
+    /// record of that, and no free capacity for the largest set either.
     pub(super) fn admit_job(
         &mut self,
         now: Timestamp,
@@ -73,8 +86,12 @@ impl Reservations {
         match self.0.get_mut(id).filter(|entry| now < entry.expires_at) {
             Some(entry) => entry.is_granted = true,
             None => {
-                return self.reserve_jobs(now, (directory, runs), id, 1)
-                    == ReservationState::Granted;
+                let state = self.reserve_jobs(now, (directory, runs), id, MAX_REPORT_COUNT);
+                if state != ReservationState::Granted {
+                    self.0.remove(id);
+                    return false;
+                }
+                (self.0.entry(id.clone())).and_modify(|entry| entry.is_estimate = true);
             }
         }
         true
@@ -84,7 +101,10 @@ impl Reservations {
     fn count_reserved_jobs(&mut self, now: Timestamp, directory: &Directory) -> usize {
         let mut reserved_count = 0;
         self.0.retain(|id, entry| {
-            let added_count = entry.job_count.saturating_sub(count_jobs(directory, id));
+            let added_count = match count_jobs(directory, id) {
+                1.. if entry.is_estimate => 0,
+                job_count => entry.job_count.saturating_sub(job_count),
+            };
             let is_proposed = || {
                 let key = id.to_register_key(JobRegister::Definition);
                 directory.get_registers().is_pending(&key)
@@ -107,6 +127,17 @@ fn count_opened_jobs(directory: &Directory, id: &JobId) -> usize {
 /// Like [`count_opened_jobs`], with the reports that amendments give to later occurrences.
 fn count_jobs(directory: &Directory, id: &JobId) -> usize {
     count_opened_jobs(directory, id).max(directory.count_amended_reports(id))
+}
+
+/// Returns how many more jobs the active ones can count as, once this party knows their programs.
+fn count_unknown_reports(directory: &Directory, runs: &Runs) -> usize {
+    let jobs = (runs.iter_active_jobs()).filter_map(|id| directory.get_job(id));
+    let may_be_set = |job: &&Job| {
+        job.get_report().is_none()
+            && !job.is_program_known()
+            && job.instance.get_specification().counterparties.is_some()
+    };
+    jobs.filter(may_be_set).count() * (MAX_REPORT_COUNT - 1)
 }
 
 fn count_free_jobs(directory: &Directory, runs: &Runs) -> usize {

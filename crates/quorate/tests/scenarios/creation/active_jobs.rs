@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
 use quorate_api::refusal::Refusal;
+use quorate_api::request::RequestBody;
 use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_client::{AmendmentOptions, JobOptions, JobParameters, ListSource};
+use quorate_protocol::message::Message;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
+use crate::packet_filter::has_job_register;
+use crate::world::{LATENCY, Packet};
 
 const LIST: &str = "counterparty_id\nA\n";
 const MAX_SET_COUNT: usize = MAX_ACTIVE_JOB_COUNT / MAX_REPORT_COUNT;
@@ -86,4 +90,77 @@ async fn the_reports_of_an_amendment_count_before_its_occurrence_opens() {
         Refusal::TooManyJobs
     );
     amend_series("first").await.unwrap();
+}
+
+async fn create_sets(cluster: &Cluster, indices: std::ops::Range<usize>) {
+    for index in indices {
+        cluster.create_job(&build_set(index)).await.unwrap();
+    }
+}
+
+async fn count_jobs(cluster: &Cluster) -> usize {
+    sleep_seconds(5).await;
+    let jobs = cluster.desk.list_jobs(cluster.get_deadline()).await;
+    jobs.unwrap().len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_quorum_that_lacks_the_programs_admits_no_further_set() {
+    let cluster = &Cluster::start_default().await;
+    create_sets(cluster, 0..MAX_SET_COUNT).await;
+    cluster.stop_parties(0..4);
+    (cluster.lock_world().nodes[..3].iter_mut()).for_each(|node| node.blobs.clear());
+    cluster.start_parties(0..3);
+    assert!(cluster.create_job(&build_parameters("x")).await.is_err());
+    cluster.start_parties([3]);
+    let outcome = cluster.create_job(&build_parameters("x")).await;
+    assert_eq!(get_refusal(outcome), Refusal::TooManyJobs);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quorum_whose_members_have_each_missed_a_set_admits_no_further_one() {
+    let cluster = &Cluster::start_default().await;
+    create_sets(cluster, 3..MAX_SET_COUNT).await;
+    let has_missed_set = |receiver: usize, message: &Message| {
+        receiver < 3 && has_job_register(message, &format!("set-{}", 100 + receiver))
+    };
+    let miss_sets = async {
+        for index in 0..3 {
+            let is_cut = |sender, receiver, _: &Message| sender == index || receiver == index;
+            cluster.lock_world().nodes[index].ignores_clients = true;
+            let create_set = async {
+                sleep_seconds(5).await;
+                create_sets(cluster, 100 + index..101 + index).await;
+            };
+            cluster.run_with_drops(is_cut, create_set).await;
+            cluster.lock_world().nodes[index].ignores_clients = false;
+        }
+        sleep_seconds(3).await;
+        cluster.lock_world().nodes[3].ignores_clients = true;
+        assert!(cluster.create_job(&build_set(200)).await.is_err());
+    };
+    let is_dropped = |_, receiver, message: &Message| has_missed_set(receiver, message);
+    cluster.run_with_drops(is_dropped, miss_sets).await;
+    assert_eq!(count_jobs(cluster).await, MAX_SET_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_whose_reservations_are_forgotten_must_still_fit() {
+    let cluster = &Cluster::start_default().await;
+    create_sets(cluster, 1..MAX_SET_COUNT).await;
+    let (desk, deadline) = (cluster.desk.clone(), cluster.get_deadline());
+    let creation = tokio::spawn(async move { desk.create_job(&build_set(0), deadline).await });
+    let is_proposal = |packet: &Packet| matches!(packet, Packet::Request(.., request) if matches!(request.body, RequestBody::CreateJob(_)));
+    while !cluster.lock_world().packets.iter().any(is_proposal) {
+        tokio::time::sleep(LATENCY / 4).await;
+    }
+    creation.abort();
+    _ = creation.await;
+    let delayed_packets = std::mem::take(&mut cluster.lock_world().packets);
+    cluster.start_parties(0..4);
+    let mut parameters = build_parameters("single");
+    parameters.deadline = Duration::from_secs(600);
+    cluster.create_job(&parameters).await.unwrap();
+    (cluster.lock_world().packets).extend(delayed_packets.into_iter().filter(is_proposal));
+    assert_eq!(count_jobs(cluster).await, MAX_SET_COUNT);
 }
