@@ -126,7 +126,7 @@ impl Job {
         let failed_count = state.reports.find_peers(context.peers, has_failed).len();
         if parameters.party_count - failed_count <= parameters.threshold {
             self.state.attempt = state.attempt.max(state.numbering.get_last_retry());
-            self.state.commit.discard_snapshot();
+            self.state.commit.revoke_result();
             self.set_phase(context, RunPhase::Failed(AttemptError::StoppedByPeer));
         }
     }

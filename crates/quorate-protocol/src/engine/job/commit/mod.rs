@@ -161,6 +161,11 @@ impl Commit {
             && self.summary_write.is_none()
     }
 
+    /// Drops the result from memory, and forgets that it was durable at 2t+1 parties.
+    pub(crate) fn revoke_result(&mut self) {
+        (self.cache, self.committed) = (None, None);
+    }
+
     /// Drops the snapshot of an attempt that has stopped.
     pub(crate) fn discard_snapshot(&mut self) {
         self.cache = None;
