@@ -121,7 +121,7 @@ impl BlobFiles {
         }
     }
 
-    /// Records whether a blob could be written now. It writes files only after a failed write.
+    /// Records whether a blob could be written now. It writes files and reads them back only after a failed write or read.
     pub(super) fn probe_directory(&self) {
         let _operation = self.statistics.health.start_operation();
         let probe = |size_bytes, has_failed_write| {
@@ -137,7 +137,9 @@ impl BlobFiles {
                     let path = (self.get_path(to_name(Digest::default())))
                         .with_extension(files::TEMPORARY_EXTENSION);
                     files::replace_file(&path, &[&vec![0; size_bytes as usize]])?;
+                    let outcome = fs::read(&path);
                     fs::remove_file(&path)?;
+                    outcome?;
                 }
             }
             fs::File::open(&self.config.data_directory).map(drop)
@@ -164,6 +166,8 @@ impl BlobFiles {
 
     fn record_read_failure(&self, name: BlobName, error: String) -> ReadError {
         tracing::warn!(?name, %error, "blob read failed");
+        // The next probe shows whether the error concerns more than this file.
+        self.statistics.health.record_failed_blob(0);
         self.statistics
             .failed_read_count
             .fetch_add(1, Ordering::Relaxed);

@@ -118,3 +118,21 @@ fn a_failing_checkpoint_directory_is_an_error_until_it_accepts_writes() {
     fs::create_dir(&directory).unwrap();
     wait_until("the disk is writable", || probe_disk().is_none());
 }
+
+#[test]
+fn a_failed_read_is_an_error_while_a_new_file_cannot_be_written_and_read() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    let health = &run.storage.get_statistics().health;
+    let directory = disk.config.data_directory.join("content");
+    let has_error = || {
+        run.storage.probe_disk();
+        health.get_error().is_some()
+    };
+    fs::remove_dir(&directory).unwrap();
+    run.storage.read_blob(BlobName::Content(Digest([1; 32])));
+    assert!(matches!(run.receive_event(), StorageEvent::Read(_, Err(_))));
+    wait_until("the probe fails", has_error);
+    fs::create_dir(&directory).unwrap();
+    wait_until("the probe succeeds", || !has_error());
+}
