@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use quorate_api::request::{RequestBody, ResponseBody};
@@ -15,7 +15,7 @@ use crate::exchange::Exchange;
 
 /// The host's clock is used while it is within this of a party's time.
 const AGREEMENT_TOLERANCE: Duration = Duration::from_secs(1);
-/// How long the parties' time is awaited after the read that it accompanies.
+/// How long the parties' time is awaited after the read that it accompanies, if none contradicts the host.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A party that has just started does not know the time yet, and is asked again after this delay.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -44,28 +44,48 @@ impl<E: Environment> Client<E> {
         subtract_duration(self.get_wall_time(), self.environment.get_time() - time)
     }
 
-    /// Compares the host's clock with the parties' during `read`.
+    /// Compares the host's clock with the parties' during `read`. Once a party has contradicted it, the
+    /// comparison must end.
     pub(crate) async fn read_with_clock<T>(
         &self,
         read: impl Future<Output = Result<T, ClientError>>,
         deadline: Timestamp,
     ) -> Result<T, ClientError> {
-        let (mut read, mut comparison) = (pin!(read), pin!(self.compare_clocks(deadline)));
+        let is_contradicted = AtomicBool::new(false);
+        let comparison = self.update_clock_offset(&is_contradicted, deadline);
+        let (mut read, mut comparison) = (pin!(read), pin!(comparison));
+        let check_outcome = |value, outcome| match outcome {
+            Err(error) if is_contradicted.load(Ordering::Relaxed) => Err(error),
+            _ => Ok(value),
+        };
         let value = tokio::select! {
             biased;
-            _ = &mut comparison => return read.await,
+            outcome = &mut comparison => return check_outcome(read.await?, outcome),
             value = &mut read => value?,
         };
         tokio::select! {
             biased;
-            _ = comparison => {}
+            outcome = &mut comparison => return check_outcome(value, outcome),
             () = self.sleep_until(self.compute_scaled_deadline(GRACE_PERIOD)) => {}
+        }
+        if is_contradicted.load(Ordering::Relaxed) {
+            comparison.await?;
         }
         Ok(value)
     }
 
     /// Sets the offset, once one party agrees with the host's clock or t+1 do not.
     pub(crate) async fn compare_clocks(&self, deadline: Timestamp) -> Result<(), ClientError> {
+        self.update_clock_offset(&AtomicBool::new(false), deadline)
+            .await
+    }
+
+    /// Like [`Self::compare_clocks`], and sets `is_contradicted` with the first party that disagrees.
+    async fn update_clock_offset(
+        &self,
+        is_contradicted: &AtomicBool,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
         let sent_at = self.environment.get_wall_time();
         let activity = "reading the parties' time";
         let mut exchange = Exchange::start_request(self, activity, RequestBody::GetTime, deadline);
@@ -81,6 +101,7 @@ impl<E: Environment> Client<E> {
                     break;
                 }
                 ResponseBody::Time(Some(time)) => {
+                    is_contradicted.store(true, Ordering::Relaxed);
                     offsets_us.push(time.0.wrapping_sub(received_at.0) as i64);
                 }
                 _ => exchange.repeat_request(party, RETRY_DELAY),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quorate_api::plan::JobFailure;
 use quorate_client::{Client, ClientError, Environment, Policy, RestatementOptions};
+use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_types::ids::PartySet;
 use quorate_types::time::Timestamp;
 
@@ -220,4 +221,31 @@ async fn with_a_fast_clock_only_a_read_for_a_submission_waits_for_the_final_defi
     assert!(Some(cluster.lock_world().now) < final_at);
     bank.get_job(&id, deadline).await.unwrap();
     assert!(Some(cluster.lock_world().now) >= final_at);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_plain_id_is_not_resolved_by_a_clock_that_the_only_reachable_party_contradicts() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, PERIOD).await;
+    let id = series.get_id().with_occurrence(None);
+    let set_links = |is_cut| {
+        (cluster.lock_world().nodes[1..].iter_mut()).for_each(|node| node.ignores_clients = is_cut)
+    };
+    sleep_seconds(PERIOD.as_secs() + 1).await;
+    set_links(true);
+    let restore_links = async {
+        sleep_seconds(4).await;
+        set_links(false);
+    };
+    let restore_links = cluster.run_with_drops(
+        |_, receiver, message| receiver == 0 && is_relay(message),
+        restore_links,
+    );
+    let client = build_client(cluster, 0, -60);
+    let (job, ()) = tokio::join!(client.get_job(&id, cluster.get_deadline()), restore_links);
+    assert_eq!(job.unwrap().instance.occurrence, Some(2));
+}
+
+fn is_relay(message: &Message) -> bool {
+    matches!(message, Message::Directory(DirectoryMessage::Relay(_)))
 }
