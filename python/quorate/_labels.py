@@ -28,7 +28,7 @@ def require_positional(name: str, values: object) -> None:
     """Refuses `values` if they, or any nested element, have labels other than 0, 1, 2, ..."""
     if isinstance(values, list | tuple):
         for element in values:
-            if not isinstance(element, int | float):
+            if not isinstance(element, (int, float, np.generic)):
                 require_positional(name, element)
     for axis in get_axes(values):
         if axis.name is not None or not _is_position_range(axis):
