@@ -215,3 +215,32 @@ def test_an_open_job_is_listed_behind_a_full_page_of_newer_jobs(page, executable
         page.reload()
         page.get_by_label("Search jobs").fill("newer-999")
         expect(page.locator("#jobs a")).to_have_text(["newer-999"])
+
+
+def test_slow_pages_stay_small_and_still_list_every_job(page, executable, tmp_path):
+    job_count = 80
+    with (
+        start_cluster(executable, tmp_path, 4) as cluster,
+        quorate.Client(cluster.get_config_path(RISK_DESK), timeout=TIMEOUT_SECONDS) as desk,
+        cluster.start_server("bank-01") as server,
+    ):
+        page_sizes = []
+
+        def delay_page(route):
+            response = route.fetch()
+            page_sizes.append(len(response.json()) if response.ok else 0)
+            page.wait_for_timeout(500)
+            route.fulfill(response=response)
+
+        desk.create_report("oldest", ["A"], deadline="1h")
+        for index in range(1, job_count):
+            desk.create_report(f"newer-{index}", ["A"])
+            desk.cancel_job(f"newer-{index}")
+        page.route(JOB_LIST_URL, delay_page)
+        sign_in(page, server)
+        expect(page.locator("#jobs tbody tr")).to_have_count(job_count)
+        desk.cancel_job("oldest")
+        page.get_by_label("Search jobs").fill("oldest")
+        expect(page.locator("#jobs tbody tr")).to_contain_text("failed")
+        page.unroute_all(behavior="ignoreErrors")
+        assert max(page_sizes) < job_count / 2

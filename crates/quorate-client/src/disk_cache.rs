@@ -1,16 +1,28 @@
 //! Files that the client processes of one user share. Nothing depends on them, so errors are only logged.
 
+use std::collections::VecDeque;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
+
+use parking_lot::Mutex;
+
+/// The newest file stays in memory also beyond this total size.
+const MAX_MEMORY_BYTES: usize = 64 << 20;
+
+/// Names and contents, oldest first.
+type MemoryFiles = VecDeque<(String, Vec<u8>)>;
 
 /// One directory of the cache, in which the oldest files give way to new ones.
 #[derive(Clone, Debug)]
 pub(crate) struct DiskCache {
     directory: PathBuf,
     max_file_count: usize,
+    /// If present, it takes the writes, and the directory gets only empty lock files.
+    memory_files: Option<Arc<Mutex<MemoryFiles>>>,
 }
 
 /// Returns systemd's `CacheDirectory=`, or `quorate` in the user's cache directory.
@@ -30,15 +42,40 @@ impl DiskCache {
         Self {
             directory,
             max_file_count,
+            memory_files: None,
         }
     }
 
+    pub(crate) fn redirect_writes_to_memory(&mut self) {
+        self.memory_files.get_or_insert_default();
+    }
+
     pub(crate) fn read_file(&self, name: &str) -> Option<Vec<u8>> {
-        std::fs::read(self.directory.join(name)).ok()
+        let read_memory = |files: &Arc<Mutex<MemoryFiles>>| {
+            let files = files.lock();
+            let (_, data) = files.iter().find(|(file_name, _)| file_name == name)?;
+            Some(data.clone())
+        };
+        (self.memory_files.as_ref().and_then(read_memory))
+            .or_else(|| std::fs::read(self.directory.join(name)).ok())
     }
 
     /// Replaces the file atomically, with mode 0600.
     pub(crate) fn write_file(&self, name: &str, data: &[u8]) {
+        if let Some(files) = &self.memory_files {
+            let mut files = files.lock();
+            files.retain(|(file_name, _)| file_name != name);
+            let count_bytes =
+                |files: &MemoryFiles| files.iter().map(|(_, data)| data.len()).sum::<usize>();
+            while !files.is_empty()
+                && (files.len() >= self.max_file_count
+                    || count_bytes(&files) + data.len() > MAX_MEMORY_BYTES)
+            {
+                files.pop_front();
+            }
+            files.push_back((name.to_owned(), data.to_vec()));
+            return;
+        }
         let write = || {
             self.create_directory()?;
             let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;

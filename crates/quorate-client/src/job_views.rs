@@ -18,11 +18,14 @@ use crate::exchange::Exchange;
 use crate::status::{GRACE_PERIOD, RUNNING_GRACE_PERIOD};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// 1 Mbit/s, less the share of other traffic.
+const MIN_LINK_BYTES_PER_MILLISECOND: usize = 100;
 
 /// The answers to one request for a status or a list.
 pub(crate) struct JobViews {
     quorum_size: usize,
     party_count: usize,
+    max_answer_bytes: usize,
     /// The latest answer of each party.
     answers: BTreeMap<PartyId, BTreeMap<JobId, JobView>>,
     /// The first known progress that each party has reported for each job that has not ended there.
@@ -31,6 +34,7 @@ pub(crate) struct JobViews {
 
 impl JobViews {
     /// Collects answers until 2t+1 are conclusive, or until a grace period has passed since the first.
+    /// While a quorum is connected, that period includes the time that its answers need on a slow link.
     pub(crate) async fn collect_answers<E: Environment>(
         client: &Client<E>,
         exchange: &mut Exchange<'_, E>,
@@ -38,6 +42,7 @@ impl JobViews {
         let mut views = Self {
             quorum_size: client.get_quorum_size(),
             party_count: client.roster.get_parties().len(),
+            max_answer_bytes: 0,
             answers: BTreeMap::new(),
             first_progress: BTreeMap::new(),
         };
@@ -56,7 +61,17 @@ impl JobViews {
                 }
             }
             let time = started_at + views.get_grace_period();
-            let Some(answer) = exchange.receive_answer_before(time).await? else {
+            let mut answer = exchange.receive_answer_before(time).await?;
+            let limit = (exchange.get_deadline()).min(time + views.estimate_transfer_time());
+            while answer.is_none()
+                && !views.has_quorum()
+                && client.environment.get_time() < limit
+                && client.environment.get_connected_parties().len() >= views.quorum_size
+            {
+                let time = limit.min(client.compute_deadline(POLL_INTERVAL));
+                answer = exchange.receive_answer_before(time).await?;
+            }
+            let Some(answer) = answer else {
                 return Ok(views);
             };
             unrepeated_parties.push(answer.0);
@@ -121,7 +136,14 @@ impl JobViews {
         }
     }
 
+    fn estimate_transfer_time(&self) -> Duration {
+        let size_bytes = self.max_answer_bytes * self.party_count;
+        Duration::from_millis((size_bytes / MIN_LINK_BYTES_PER_MILLISECOND) as u64)
+    }
+
     fn insert_answer(&mut self, (party, answer): (PartyId, ResponseBody)) {
+        let size_bytes = postcard::experimental::serialized_size(&answer).unwrap_or(0);
+        self.max_answer_bytes = self.max_answer_bytes.max(size_bytes);
         let views = match answer {
             ResponseBody::Status(view) => vec![*view],
             ResponseBody::Jobs(views) => views,

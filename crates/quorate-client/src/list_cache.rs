@@ -28,6 +28,10 @@ impl ListCache {
         self.disk = Some(DiskCache::new(directory.join("lists"), MAX_FILE_COUNT));
     }
 
+    pub(crate) fn redirect_writes_to_memory(&mut self) {
+        (self.disk.iter_mut()).for_each(DiskCache::redirect_writes_to_memory);
+    }
+
     /// Returns the directory in which the list `content` is kept.
     pub(crate) fn get_disk(&self, content: ContentId) -> Option<&DiskCache> {
         self.disk

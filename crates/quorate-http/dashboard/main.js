@@ -4,14 +4,12 @@ import { deleteToken, fetchJson, hasToken, saveToken } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { formatCount, setText } from "./dom.js";
 import { renderOwnInputs } from "./inputs.js";
+import { JobHistory } from "./job_history.js";
 import { renderJobs } from "./jobs.js";
 import { renderSelectedJob, renderUnknownJob } from "./report.js";
 import { JobSelection } from "./selection.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
-const JOB_PAGE_SIZE = 1000;
-/** The server waits 2 s for a quorum before it answers without one. */
-const PARTIAL_PAGE_TIMEOUT_SECONDS = 4;
 const MAX_STATUS_AGE_MILLISECONDS = 7000;
 
 function signOut() {
@@ -53,16 +51,6 @@ function pollCluster(organization) {
   });
 }
 
-/** Returns the newest page of jobs, followed by the older jobs that still collect inputs. */
-async function fetchJobs() {
-  const jobs = await fetchJson("jobs");
-  if (jobs.length < JOB_PAGE_SIZE) return jobs;
-  const query = new URLSearchParams({ collecting: true, after: jobs.at(-1).id });
-  // Below quorum an empty page is a timeout, so the older jobs get little time and may be unknown.
-  if (jobs.every((job) => job.has_quorum)) return jobs.concat(await fetchJson(`jobs?${query}`));
-  return jobs.concat(await fetchJson(`jobs?${query}`, PARTIAL_PAGE_TIMEOUT_SECONDS).catch(() => []));
-}
-
 function pollJobs(organization) {
   let jobs = null;
   let selection = new JobSelection();
@@ -97,7 +85,8 @@ function pollJobs(organization) {
     showJobs();
   });
   document.getElementById("job-search").addEventListener("input", () => renderJobs(jobs, selection.id, organization));
-  pollResource(fetchJobs, "jobs-error", (statuses) => {
+  const jobHistory = new JobHistory();
+  pollResource(() => jobHistory.fetchJobs(), "jobs-error", (statuses) => {
     jobs = statuses;
     showJobs();
   });

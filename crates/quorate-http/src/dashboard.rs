@@ -15,7 +15,7 @@ macro_rules! embed_file {
 }
 
 /// The path, the content type and the content of each file.
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 12] = [
     (
         "/",
         "text/html; charset=utf-8",
@@ -25,6 +25,7 @@ const FILES: [(&str, &str, &str); 11] = [
     embed_file!("icon.svg", "image/svg+xml"),
     embed_file!("main.js", SCRIPT_TYPE),
     embed_file!("inputs.js", SCRIPT_TYPE),
+    embed_file!("job_history.js", SCRIPT_TYPE),
     embed_file!("selection.js", SCRIPT_TYPE),
     embed_file!("api.js", SCRIPT_TYPE),
     embed_file!("dom.js", SCRIPT_TYPE),

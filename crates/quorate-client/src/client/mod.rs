@@ -75,6 +75,13 @@ impl<E: Environment> Client<E> {
         self
     }
 
+    /// Keeps new counterparty lists and the seeds of unfinished uploads only in memory.
+    pub fn without_cache_writes(mut self) -> Self {
+        self.list_cache.redirect_writes_to_memory();
+        self.upload_seeds = UploadSeeds::default();
+        self
+    }
+
     /// Extends every deadline of this client and its later clones to `timeout` after the last progress
     /// of an upload or download. An upload that is queued behind the bank's others counts their progress.
     pub fn with_progress_timeout(mut self, timeout: Duration) -> Self {

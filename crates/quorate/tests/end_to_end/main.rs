@@ -16,6 +16,7 @@ mod disks;
 mod faults;
 mod harness;
 mod http;
+mod http_cache;
 mod http_refusals;
 mod http_server;
 mod input_options;
