@@ -189,7 +189,7 @@ def test_a_request_for_a_report_ends_when_another_is_chosen(page, cluster, clien
 
 def test_an_open_job_is_listed_behind_a_full_page_of_newer_jobs(page, executable, tmp_path):
     with (
-        start_cluster(executable, tmp_path, 4) as cluster,
+        start_cluster(executable, tmp_path, 4, "--latency-ms=0") as cluster,
         quorate.Client(cluster.get_config_path(RISK_DESK), timeout=TIMEOUT_SECONDS) as desk,
         concurrent.futures.ThreadPoolExecutor(32) as pool,
         cluster.start_server("bank-01") as server,
