@@ -84,6 +84,9 @@ pub enum BundleError {
     /// Explicit shares do not match the proof in their header.
     #[error("the shares of the input do not match their proof")]
     InvalidProof,
+    /// Two runs of one dealing gave different shares.
+    #[error("the shares were corrupted in the dealer's memory")]
+    FaultyMemory,
     /// This party's seeds are unusable.
     #[error("the seeds of the input are unusable: {0}")]
     Seeds(#[from] SeedError),

@@ -16,6 +16,7 @@ pub struct PairwiseKeys {
     /// Separates the keystreams of clusters that have identities in common.
     roster_fingerprint: Digest,
     secrets: Vec<Zeroizing<[u8; 32]>>,
+    secrets_digest: Digest,
 }
 
 impl PairwiseKeys {
@@ -23,15 +24,22 @@ impl PairwiseKeys {
     pub fn new(roster: &Roster, identity: &Identity, party: PartyId) -> Self {
         let parameters = roster.get_parameters();
         let banks = roster.get_members().iter().take(parameters.party_count);
+        let secrets = Vec::from_iter(
+            banks.map(|bank| identity.derive_pairwise_secret(bank.keys.sealing_key)),
+        );
         Self {
             party,
             parameters,
             identity: Identity::from_secret_bytes(&identity.to_secret_bytes()),
             roster_fingerprint: roster.get_fingerprint(),
-            secrets: banks
-                .map(|bank| identity.derive_pairwise_secret(bank.keys.sealing_key))
-                .collect(),
+            secrets_digest: hash_secrets(&secrets),
+            secrets,
         }
+    }
+
+    /// Returns whether the secrets are unchanged in memory since they were derived.
+    pub fn has_intact_secrets(&self) -> bool {
+        hash_secrets(&self.secrets) == self.secrets_digest
     }
 
     /// Returns the keystream that this party and `peer` derive for `label`.
@@ -55,5 +63,32 @@ impl PairwiseKeys {
         let context = [self.roster_fingerprint.0, label.0];
         let hash = Zeroizing::new(*blake3::keyed_hash(secret, context.as_flattened()).as_bytes());
         Keystream::new(hash.as_chunks().0[0])
+    }
+}
+
+fn hash_secrets(secrets: &[Zeroizing<[u8; 32]>]) -> Digest {
+    let mut hasher = blake3::Hasher::new_derive_key("quorate v3 pairwise secrets");
+    for secret in secrets {
+        hasher.update(&**secret);
+    }
+    Digest(hasher.finalize().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn a_flipped_bit_of_a_secret_is_detected() {
+        let parameters = SharingParameters::new(4, 1).unwrap();
+        let (roster, identities) =
+            Roster::generate_local(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+        let mut keys = PairwiseKeys::new(&roster, &identities[0], PartyId(0));
+        assert!(keys.has_intact_secrets());
+        keys.secrets[3][31] ^= 1;
+        assert!(!keys.has_intact_secrets());
     }
 }

@@ -48,6 +48,6 @@ pub use prss::{
 pub use reed_solomon::ReedSolomon;
 pub use shamir::{
     SharingError, check_degree, compute_lagrange_coefficients, reconstruct_checked,
-    reconstruct_vector, share_vector,
+    reconstruct_vector, share_vector, write_public_zero_share,
 };
 pub use square_root::write_inverse_square_roots;

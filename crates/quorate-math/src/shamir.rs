@@ -58,6 +58,27 @@ pub fn share_vector(
     shares
 }
 
+/// Overwrites `output` with the share of `party` in a sharing of zero of `degree`, which `seed` determines.
+///
+/// With 2d+1 parties, the product of such a sharing and one of degree d opens to zero. The product with
+/// shares that lie on no polynomial of degree d opens to a uniform element, if they do not depend on `seed`.
+pub fn write_public_zero_share(
+    field: Field,
+    seed: &[u8],
+    degree: usize,
+    party: usize,
+    output: &mut [u8],
+) {
+    let mut hasher = blake3::Hasher::new_derive_key("quorate public zero sharing v1");
+    let (mut reader, mut coefficients) = (hasher.update(seed).finalize_xof(), output.to_vec());
+    output.fill(0);
+    for exponent in 1..=degree as u64 {
+        reader.fill(&mut coefficients);
+        let power = field.raise_to_power(field.get_evaluation_point(party), exponent);
+        field.add_scaled(output, power, &coefficients);
+    }
+}
+
 /// Returns the weights that map the values at the distinct `parties` to the value at `point`.
 /// The secret is at point 0.
 pub fn compute_lagrange_coefficients(field: Field, parties: &[usize], point: u64) -> Vec<u64> {

@@ -137,16 +137,17 @@ fn a_failed_job_gives_no_result_after_every_party_restarts() -> TestResult {
     for is_dealt in [false, true] {
         let mut simulation = start_job(is_dealt, PartySet::default())?;
         let outage = simulation.start_fault(FaultKind::Kill, select_parties(5..7));
-        let corruption = simulation.start_fault(FaultKind::CorruptedMemory, select_parties([0]));
-        simulation.set_message_filter(|sender, message| {
+        // Up to t faulty parties only make the job wait.
+        let faulty_parties = select_parties(0..3);
+        let corruption = simulation.start_fault(FaultKind::CorruptedMemory, faulty_parties);
+        simulation.set_message_filter(move |sender, message| {
             if let Message::Engine(engine::Message::Job {
-                body: Body::Piece(..),
-                payload,
+                body: Body::Piece(header, _),
                 ..
             }) = message
-                && sender == FAULTY_PARTY
+                && faulty_parties.contains(sender)
             {
-                *payload = vec![0; payload.len()].into();
+                header.transcript.0[0] ^= 1 << sender.0;
             }
         });
         simulation.finish_run()?;

@@ -2,12 +2,19 @@
 
 mod common;
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
 use quorate_math::SharingParameters;
-use quorate_protocol::engine::{self, Body};
+use quorate_protocol::engine::{self, Body, PieceKind};
 use quorate_protocol::message::Message;
+use quorate_sim::checker::{Property, Violation};
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation};
 use quorate_types::ids::{PartyId, PartySet};
 use rayon::prelude::*;
 
@@ -40,6 +47,19 @@ fn start_variant(seed: u64) -> TestResult<Simulation> {
     Ok(simulation)
 }
 
+fn start_job(simulation: &mut Simulation, id: &str) {
+    let shape = ReportShape {
+        counterparty_count: 100,
+        top_count: 10,
+    };
+    let banks = PartySet::with_all(PARTY_COUNT).iter();
+    simulation.start_job(JobScript::new(id, shape, banks));
+}
+
+fn count_failures(simulation: &Simulation) -> usize {
+    simulation.count_events(|kind| matches!(kind, EventKind::JobFailed { .. }))
+}
+
 /// Runs a job, which must not fail. Returns the number of attempts that it has lost.
 fn run_job(simulation: &mut Simulation, id: &str) -> TestResult<u64> {
     let count_stopped_attempts = |simulation: &Simulation| {
@@ -47,22 +67,20 @@ fn run_job(simulation: &mut Simulation, id: &str) -> TestResult<u64> {
         statistics.engine.stopped_attempt_count
     };
     let initial_count = count_stopped_attempts(simulation);
-    let shape = ReportShape {
-        counterparty_count: 100,
-        top_count: 10,
-    };
-    simulation.start_job(JobScript::new(
-        id,
-        shape,
-        PartySet::with_all(PARTY_COUNT).iter(),
-    ));
+    start_job(simulation, id);
     simulation.finish_run()?;
-    assert_eq!(
-        simulation.count_events(|kind| matches!(kind, EventKind::JobFailed { .. })),
-        0,
-        "the job has failed"
-    );
+    assert_eq!(count_failures(simulation), 0, "the job has failed");
     Ok(count_stopped_attempts(simulation) - initial_count)
+}
+
+/// Checks everything but P4, whose checker counts a faulty party toward the quorum, and expects no retry
+/// after a committed layer.
+fn finish_delayed_run(simulation: &mut Simulation) -> TestResult {
+    let is_resumption = |found: &Violation| found.property == Property::Resumption;
+    match simulation.finish_run() {
+        Err(RunError::Violations(violations)) if violations.iter().all(is_resumption) => Ok(()),
+        outcome => outcome.map(drop),
+    }
 }
 
 fn get_faulty_parties(simulation: &Simulation) -> PartySet {
@@ -72,26 +90,113 @@ fn get_faulty_parties(simulation: &Simulation) -> PartySet {
         .faulty_parties
 }
 
+fn get_piece(message: &mut Message) -> Option<&mut Bytes> {
+    match message {
+        Message::Engine(engine::Message::Job {
+            body: Body::Piece(..),
+            payload,
+            ..
+        }) => Some(payload),
+        _ => None,
+    }
+}
+
 fn corrupt_pieces(sender: PartyId, message: &mut Message) {
-    if let Message::Engine(engine::Message::Job {
-        body: Body::Piece(..),
-        payload,
-        ..
-    }) = message
-        && sender == FAULTY_PARTY
-    {
+    if let Some(payload) = get_piece(message).filter(|_| sender == FAULTY_PARTY) {
         *payload = payload.iter().map(|byte| byte ^ 1).collect();
     }
 }
 
-/// A known issue: locating one wrong share takes 2t+3 shares. Here 2t+1 intact parties respond.
+/// Two shares that are computed from different opened values under one mask differ by a multiple of a
+/// share of a secret.
 #[test]
-#[should_panic(expected = "the job has failed")]
-fn a_job_finishes_if_one_of_2t_plus_2_parties_corrupts_every_piece() {
-    let mut simulation = start_variant(8).unwrap();
-    simulation.start_fault(FaultKind::Kill, select_parties([8]));
-    simulation.set_message_filter(corrupt_pieces);
-    run_job(&mut simulation, "job").expect("the job has failed");
+fn no_party_sends_shares_that_follow_from_a_wrong_value() -> TestResult {
+    (0..32).into_par_iter().try_for_each(|seed| {
+        let mut simulation = start_variant(seed)?;
+        let transcripts = Rc::new(RefCell::new(BTreeMap::<_, BTreeSet<_>>::new()));
+        let (recorded, mut faulty_attempt) = (transcripts.clone(), None);
+        simulation.set_message_filter(move |sender, message| {
+            if let Message::Engine(engine::Message::Job {
+                plan,
+                attempt,
+                body: Body::Piece(header, PieceKind::Shares | PieceKind::SymbolShares(_)),
+                payload,
+            }) = message
+            {
+                let key = (*plan, *attempt, header.layer);
+                (recorded.borrow_mut().entry(key).or_default()).insert(header.transcript);
+                // Only the first of these layers can belong to a preparation.
+                if sender.0 < 3
+                    && header.layer == [3, 9][seed as usize / 16]
+                    && *faulty_attempt.get_or_insert(key) == key
+                {
+                    *payload = [&[payload[0] ^ 1], &payload[1..]].concat().into();
+                }
+            }
+        });
+        start_job(&mut simulation, "job");
+        finish_delayed_run(&mut simulation)?;
+        assert!(simulation.count_results() > 0, "seed {seed}");
+        for (key, transcripts) in transcripts.take() {
+            assert_eq!(transcripts.len(), 1, "seed {seed}, {key:?}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_job_finishes_if_one_of_2t_plus_2_parties_corrupts_every_piece() -> TestResult {
+    (8..16).into_par_iter().try_for_each(|seed| {
+        let mut simulation = start_variant(seed)?;
+        simulation.start_fault(FaultKind::Kill, select_parties([8]));
+        simulation.set_message_filter(corrupt_pieces);
+        run_job(&mut simulation, "job")?;
+        let expected = select_parties([FAULTY_PARTY.0]);
+        assert_eq!(get_faulty_parties(&simulation), expected, "seed {seed}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_job_finishes_if_two_of_2t_plus_3_parties_corrupt_every_piece() -> TestResult {
+    (8..12).into_par_iter().try_for_each(|seed| {
+        let mut simulation = start_variant(seed)?;
+        simulation.set_message_filter(|sender, message| {
+            if let (1 | 2, Some(payload)) = (sender.0, get_piece(message)) {
+                let errors = (1..=sender.0 + 1).cycle();
+                *payload = (payload.iter().zip(errors))
+                    .map(|(byte, error)| byte ^ error)
+                    .collect();
+            }
+        });
+        run_job(&mut simulation, "job")?;
+        let other_parties = get_faulty_parties(&simulation) - select_parties([1, 2]);
+        assert_eq!(other_parties, PartySet::default(), "seed {seed}");
+        Ok(())
+    })
+}
+
+/// Bit 4 of the seed selects whether the fault ends, or another party returns.
+#[test]
+fn a_job_waits_while_one_of_2t_plus_1_parties_corrupts_every_piece() -> TestResult {
+    let seeds = (8..12).into_par_iter().chain(24..28);
+    seeds.try_for_each(|seed| {
+        let mut simulation = start_variant(seed)?;
+        simulation.start_fault(FaultKind::Kill, select_parties([8]));
+        let outage = simulation.start_fault(FaultKind::Kill, select_parties([7]));
+        simulation.set_message_filter(corrupt_pieces);
+        start_job(&mut simulation, "job");
+        simulation.run_for(Duration::from_secs(90));
+        let ended_count = count_failures(&simulation) + simulation.count_results();
+        assert_eq!(ended_count, 0, "seed {seed}");
+        match seed & 16 {
+            0 => simulation.end_fault(outage),
+            _ => simulation.set_message_filter(|_, _| {}),
+        }
+        let has_result = |simulation: &Simulation| simulation.count_results() > 0;
+        simulation.run_until("the job finishes", Duration::from_secs(30), has_result)?;
+        finish_delayed_run(&mut simulation)
+    })
 }
 
 #[test]

@@ -55,11 +55,9 @@ impl Executor {
             match instruction {
                 Instruction::Begin(id) => self.begin_opening(stage, id, backend),
                 Instruction::Store(id) if self.try_open_stream(id, backend) => {}
-                Instruction::Evaluate {
-                    pass,
-                    is_sent,
-                    is_checked,
-                } => self.run_pass(stage, pass, is_sent, is_checked, backend),
+                Instruction::Evaluate { pass, is_sent } => {
+                    self.run_pass(stage, pass, is_sent, backend)
+                }
                 _ => self.run_local(instruction, backend),
             }
             self.position += 1;
@@ -175,20 +173,15 @@ impl Executor {
     fn begin_opening(&mut self, stage: &Stage, id: OpeningId, backend: &mut impl Backend) {
         let round = stage.openings[id.0 as usize].round;
         if round >= self.opened.len() {
-            let allocate = || vec![0; stage.get_round_size_bytes(round)];
-            let shares = self.shares.entry(round).or_insert_with(allocate);
+            let shares = self.shares.entry(round).or_insert_with(|| {
+                backend.begin_round();
+                vec![0; stage.get_round_size_bytes(round)]
+            });
             backend.add_zero_sharing(id, &mut shares[self.schedule.graph.get_wire_range(id)]);
         }
     }
 
-    fn run_pass(
-        &mut self,
-        stage: &Stage,
-        pass: usize,
-        is_sent: bool,
-        is_checked: bool,
-        backend: &mut impl Backend,
-    ) {
+    fn run_pass(&mut self, stage: &Stage, pass: usize, is_sent: bool, backend: &mut impl Backend) {
         let mut shares = std::mem::take(&mut self.shares);
         let wire = match self.schedule.passes[pass].subject {
             Subject::Opening(id) if is_sent => {
@@ -200,15 +193,12 @@ impl Executor {
             }
             _ => None,
         };
-        if wire.is_some() || is_checked {
-            let checker = is_checked.then_some(backend);
-            evaluate_pass(
-                self.get_reader(),
-                &self.schedule.passes[pass],
-                wire,
-                checker,
-            );
-        }
+        evaluate_pass(
+            self.get_reader(),
+            &self.schedule.passes[pass],
+            wire,
+            backend,
+        );
         self.shares = shares;
     }
 }
@@ -228,7 +218,7 @@ fn evaluate_pass(
     reader: Reader<'_>,
     pass: &Pass,
     mut wire: Option<Wire<'_>>,
-    mut checker: Option<&mut impl Backend>,
+    checker: &mut impl Backend,
 ) {
     let field = reader.graph.field;
     let is_packing_allowed = wire.as_ref().is_none_or(|wire| wire.is_packed);
@@ -236,9 +226,9 @@ fn evaluate_pass(
         let mut sum = reader.take_tile(range.len());
         reader.write_sum(&pass.linear_terms, range.start, &mut sum);
         let mut recomputed = None;
-        if let Some(checker) = checker.as_mut().filter(|_| !pass.linear_terms.is_empty()) {
+        if !pass.linear_terms.is_empty() {
             let term = CheckTerm::Linear(pass.subject);
-            absorb_tile(*checker, term, range.start, &sum, reader.is_packed);
+            absorb_tile(checker, term, range.start, &sum, reader.is_packed);
         }
         for (index, &term) in pass.secret_products.iter().enumerate() {
             let Some(factors) = reader.read_factors(term, range.clone()) else {
@@ -247,19 +237,17 @@ fn evaluate_pass(
             if wire.is_some() {
                 factors.add_product(field, &mut sum);
             }
-            if let Some(checker) = &mut checker {
-                let products = recomputed.get_or_insert_with(|| {
-                    let mut products = reader.take_tile(range.len());
-                    products.fill(0);
-                    products
-                });
-                factors.add_product(field, products);
-                factors.absorb_operands(*checker, pass.first_operand_index + 2 * index);
-            }
+            let products = recomputed.get_or_insert_with(|| {
+                let mut products = reader.take_tile(range.len());
+                products.fill(0);
+                products
+            });
+            factors.add_product(field, products);
+            factors.absorb_operands(checker, pass.first_operand_index + 2 * index);
         }
-        if let (Some(checker), Some(products)) = (&mut checker, recomputed) {
+        if let Some(products) = recomputed {
             let term = CheckTerm::Product(pass.subject);
-            absorb_tile(*checker, term, range.start, &products, reader.is_packed);
+            absorb_tile(checker, term, range.start, &products, reader.is_packed);
         }
         match &mut wire {
             Some(wire) if wire.is_packed => {

@@ -3,7 +3,7 @@
 //! A stage is lowered to a graph of values, of which only some get a buffer (`placement`); the
 //! others are recomputed tile by tile inside their readers. A static schedule orders the work so
 //! that the only step between one round's result and the next round's shares is the evaluation of
-//! the terms that depend on that result. A [`Backend`] supplies the secrets and takes the check.
+//! the terms that depend on that result, with their check. A [`Backend`] supplies the secrets and takes the check.
 
 mod axis_sums;
 mod buffer;
@@ -69,6 +69,10 @@ pub trait Backend: SecretSource {
 
     /// Returns the input part `id`, which exists. It is called only for [`BitShares::Subfield`] bits.
     fn get_bit_input(&self, id: InputId) -> Arc<dyn BitInput>;
+
+    /// Precedes the terms of a round's shares. Until [`Machine::compute_shares`] returns them, the check
+    /// absorbs exactly the terms of that round's openings, without their results.
+    fn begin_round(&mut self) {}
 
     /// Adds a degree-2t sharing of zero to `shares`, the wire form of `opening`.
     fn add_zero_sharing(&mut self, opening: OpeningId, shares: &mut [u8]);

@@ -6,7 +6,7 @@ use super::compaction::{BitShares, mark_compact_values};
 use super::graph::{Graph, Kind};
 use super::pass::{Pass, Timing, build_passes};
 use super::placement::{Usage, place_values};
-use super::stream::{has_streamed_operand, mark_streamed_inputs};
+use super::stream::mark_streamed_inputs;
 use super::{Secret, Subject};
 use crate::stage::{InputId, NodeId, OpeningId, Release, Stage};
 
@@ -18,11 +18,10 @@ pub(super) enum Instruction {
     Free(NodeId),
     /// Starts the shares of an opening with its sharing of zero.
     Begin(OpeningId),
-    /// Adds the pass with this index to the shares of its opening, to the check, or to both.
+    /// Adds the pass with this index to the check, and if `is_sent` to the shares of its opening.
     Evaluate {
         pass: usize,
         is_sent: bool,
-        is_checked: bool,
     },
 }
 
@@ -31,7 +30,7 @@ pub(super) enum Instruction {
 pub(super) struct RoundEnds {
     /// Everything that does not need the result of the previous round is done.
     pub prepared: usize,
-    /// The shares are complete.
+    /// The shares are complete, and the check has absorbed all their terms.
     pub sent: usize,
 }
 
@@ -163,23 +162,19 @@ impl<'a> Scheduler<'a> {
             self.instructions
                 .extend(openings.map(|(id, _)| Instruction::Begin(id)));
             for &pass in &passes.early {
-                self.evaluate_pass(pass, previous_round, true, true);
+                self.evaluate_pass(pass, previous_round, true);
             }
             for &pass in &passes.critical {
                 self.store_values(self.passes[pass].iter_operands(), previous_round);
             }
             let prepared = self.instructions.len();
-            let mut unchecked = Vec::new();
             for &pass in &passes.critical {
-                // A later check would expand a streamed operand again.
-                let is_checked = has_streamed_operand(self.graph, &self.passes[pass]);
-                self.evaluate_pass(pass, round, true, is_checked);
-                unchecked.extend((!is_checked).then_some(pass));
+                self.evaluate_pass(pass, round, true);
             }
             let sent = self.instructions.len();
             rounds.push(RoundEnds { prepared, sent });
-            for &pass in unchecked.iter().chain(&passes.check_only) {
-                self.evaluate_pass(pass, round, false, true);
+            for &pass in &passes.check_only {
+                self.evaluate_pass(pass, round, false);
             }
         }
         rounds
@@ -214,17 +209,11 @@ impl<'a> Scheduler<'a> {
         groups
     }
 
-    /// Emits a pass after its operands. The check is the last use of a pass.
-    fn evaluate_pass(&mut self, pass: usize, opened_count: usize, is_sent: bool, is_checked: bool) {
+    /// Emits a pass after its operands.
+    fn evaluate_pass(&mut self, pass: usize, opened_count: usize, is_sent: bool) {
         self.store_values(self.passes[pass].iter_operands(), opened_count);
-        self.instructions.push(Instruction::Evaluate {
-            pass,
-            is_sent,
-            is_checked,
-        });
-        if is_checked {
-            self.release_values(self.passes[pass].iter_operands());
-        }
+        (self.instructions).push(Instruction::Evaluate { pass, is_sent });
+        self.release_values(self.passes[pass].iter_operands());
     }
 
     /// Stores what `roots` depend on, as far as the results of `opened_count` rounds allow.

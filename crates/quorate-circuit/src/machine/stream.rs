@@ -10,7 +10,7 @@ use std::sync::Arc;
 use quorate_math::{Field, has_nibble_axis, write_nibble_axis_sums};
 
 use super::buffer::{Buffer, Scratch, ScratchTile};
-use super::graph::{Graph, Kind, iter_term_operands};
+use super::graph::{Graph, Kind};
 use super::pass::Pass;
 use super::placement::Usage;
 use super::{BitInput, Secret};
@@ -56,12 +56,6 @@ pub(super) fn mark_streamed_inputs(graph: &mut Graph, passes: &[Pass], usages: &
             value.streamed_matrix_length = Some(lengths[0]);
         }
     }
-}
-
-/// Returns whether a product of `pass` expands a streamed input.
-pub(super) fn has_streamed_operand(graph: &Graph, pass: &Pass) -> bool {
-    iter_term_operands(&pass.secret_products)
-        .any(|id| graph.get_value(id).streamed_matrix_length.is_some())
 }
 
 /// A streamed input, from its `Store` instruction to its `Free`.

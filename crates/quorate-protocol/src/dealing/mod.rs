@@ -2,12 +2,14 @@
 //! and the recovery of a missing share. `docs/dealing.md` describes the protocol.
 
 mod recovery;
+mod redundancy;
 mod replacement;
 mod section;
 mod segment;
 mod slow_dealers;
 
 pub use recovery::ShareRecovery;
+pub(crate) use redundancy::deal_twice;
 pub(crate) use replacement::ReplacementTimer;
 pub use section::Section;
 pub(crate) use section::ShareParts;

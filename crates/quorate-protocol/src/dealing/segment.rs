@@ -21,7 +21,7 @@ use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::Section;
+use super::{Section, deal_twice};
 use crate::register::ContinuityValue;
 
 /// The sections of a segment.
@@ -209,6 +209,28 @@ impl PartId {
     ) -> usize {
         let ranges = self.locate_corrections(parameters, dealer, receiver);
         ranges.into_iter().flatten().map(|range| range.len()).sum()
+    }
+
+    /// Returns [`Self::deal_corrections`] with their CRC-32, or none if this party's memory is faulty.
+    pub(crate) fn deal_checked_corrections(
+        &self,
+        keys: &PairwiseKeys,
+        receivers: PartySet,
+    ) -> BTreeMap<PartyId, (u32, Bytes)> {
+        if !keys.has_intact_secrets() {
+            tracing::error!(
+                "the pairwise secrets do not match their digest, so this party's memory is faulty"
+            );
+            return BTreeMap::new();
+        }
+        let (corrections, checksums) = deal_twice(
+            || self.deal_corrections(keys, receivers),
+            |corrections| Vec::from_iter(corrections.values().map(|data| crc32fast::hash(data))),
+        )
+        .unwrap_or_default();
+        (corrections.into_iter().zip(checksums))
+            .map(|((receiver, correction), checksum)| (receiver, (checksum, correction)))
+            .collect()
     }
 
     /// Returns this party's corrections for those of `receivers` that need one.

@@ -10,6 +10,9 @@ pub const EPOCHS_PER_RETRY: u32 = 1 << 12;
 /// A job fails after it has found corrupted data this many times.
 pub(crate) const MAX_RETRY_COUNT: u32 = 8;
 
+/// From this retry on, a wrong value ends no attempt while up to t faulty parties can explain it.
+pub(crate) const FIRST_WAITING_RETRY: u32 = MAX_RETRY_COUNT / 2;
+
 /// How the attempts of one job divide into retries.
 #[derive(Clone, Copy)]
 pub(crate) struct AttemptNumbering {

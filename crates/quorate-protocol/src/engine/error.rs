@@ -10,6 +10,12 @@ pub(crate) enum AttemptError {
         /// The layer whose pieces or checkpoint differ.
         layer: u32,
     },
+    /// The value that this party has opened or fetched does not match its tag.
+    #[error("the value of layer {layer} does not match its tag")]
+    WrongValue {
+        /// The layer of the value.
+        layer: u32,
+    },
     /// The integrity check of a stage failed.
     #[error("the integrity check before layer {layer} failed: {cause}")]
     CheckFailed {

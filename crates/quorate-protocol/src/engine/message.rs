@@ -142,7 +142,7 @@ pub struct LayerHeader {
     pub transcript: Digest,
     /// The field of the shares.
     pub field: Field,
-    /// The size of the opened value.
+    /// The size of the opened value with its tag.
     pub size_bytes: usize,
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::{Stage, Step};
 use quorate_math::SharingParameters;
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PartyId};
 
 use super::error::AttemptError;
 use super::message::LayerHeader;
@@ -16,7 +16,7 @@ use super::snapshot::Snapshot;
 use super::withheld::Withheld;
 use super::{Assignment, EngineEvent};
 use crate::dealing::SegmentId;
-use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, compute_release};
+use crate::evaluation::{Checkpoint, JobRandomness, StageEvaluator, TAG_BYTES, compute_release};
 
 /// The output of an executor's task.
 pub(crate) enum Evaluated {
@@ -90,6 +90,7 @@ impl CompiledStage {
 /// Applies opened values, and computes the shares of the next layer or the next checkpoint.
 pub(crate) struct RoundTask {
     pub assignment: Assignment,
+    pub party: PartyId,
     pub parameters: SharingParameters,
     pub bit_shares: BitShares,
     /// The form of the layer after `values`.
@@ -127,7 +128,9 @@ impl RoundTask {
                     layer: header.layer,
                 });
             }
-            evaluator.apply_opened(value.clone());
+            let layer = header.layer;
+            (evaluator.apply_tagged_value(&value))
+                .map_err(|_| AttemptError::WrongValue { layer })?;
             if header.layer + 1 == end_layer {
                 return self.finish_stage(evaluator, end_layer);
             }
@@ -140,7 +143,7 @@ impl RoundTask {
         let shares = OwnShares::new(
             &header,
             self.parameters,
-            evaluator.compute_shares().into(),
+            (evaluator.compute_tagged_shares(self.party, self.parameters.threshold)).into(),
             &self.coding,
         );
         let shares = if self.stage.has_reveal((header.layer - first_layer) as usize) {
@@ -166,7 +169,7 @@ impl RoundTask {
             layer,
             transcript,
             field: self.stage.field,
-            size_bytes,
+            size_bytes: size_bytes + TAG_BYTES,
         }
     }
 

@@ -220,6 +220,10 @@ impl Backend for StageBackend {
         Arc::<InputShares>::clone(&self.inputs[&id])
     }
 
+    fn begin_round(&mut self) {
+        self.check.begin_round();
+    }
+
     fn add_zero_sharing(&mut self, opening: OpeningId, shares: &mut [u8]) {
         let (label, field) = (self.get_label(opening), self.stage.field);
         self.randomness

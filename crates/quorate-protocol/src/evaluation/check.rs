@@ -21,7 +21,7 @@ use super::label::Purpose;
 use super::mask_cache::MaskKey;
 use super::randomness::JobRandomness;
 
-type HashShare = [u8; LinearHash::OUTPUT_SIZE_BYTES];
+pub(super) type HashShare = [u8; LinearHash::OUTPUT_SIZE_BYTES];
 
 /// One party's contribution to the check of one stage. It is safe to publish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +94,8 @@ pub(super) struct CheckAccumulator {
     linear: LinearHash,
     products: LinearHash,
     operands: LinearHash,
+    /// The sums before the terms of the latest round.
+    round_start: [HashShare; 2],
 }
 
 impl CheckAccumulator {
@@ -104,6 +106,7 @@ impl CheckAccumulator {
             linear: empty.clone(),
             products: empty.clone(),
             operands: empty,
+            round_start: Default::default(),
         }
     }
 
@@ -133,14 +136,32 @@ impl CheckAccumulator {
         self.products.absorb_product(stream, 0, mask, mask);
     }
 
+    pub(crate) fn begin_round(&mut self) {
+        self.round_start = self.compute_sums();
+    }
+
+    /// Returns [`Self::compute_sums`] over the terms since [`Self::begin_round`].
+    pub(crate) fn compute_round_sums(&self) -> [HashShare; 2] {
+        let mut sums = self.compute_sums();
+        for (sum, start) in sums.iter_mut().zip(&self.round_start) {
+            self.field.subtract_vector(sum, start);
+        }
+        sums
+    }
+
+    /// Returns the shares of `A` and `B` without their masks.
+    fn compute_sums(&self) -> [HashShare; 2] {
+        let linear = self.linear.compute_hash();
+        [&self.operands, &self.products].map(|hash| {
+            let mut share = HashShare::default();
+            (self.field).write_combination(&mut share, &[1, 1], &[&linear, &hash.compute_hash()]);
+            share
+        })
+    }
+
     pub(crate) fn finish_share(&self, randomness: &JobRandomness, stage_index: u32) -> CheckShare {
         let (field, label) = (self.field, randomness.get_label(stage_index, 0));
-        let linear = self.linear.compute_hash();
-        let [mut degree, mut identity] = [&self.operands, &self.products].map(|hash| {
-            let mut share = HashShare::default();
-            field.write_combination(&mut share, &[1, 1], &[&linear, &hash.compute_hash()]);
-            share
-        });
+        let [mut degree, mut identity] = self.compute_sums();
         let mut mask = HashShare::default();
         let key = MaskKey {
             label,
@@ -155,7 +176,7 @@ impl CheckAccumulator {
     }
 }
 
-fn get_weight_stream(subject: Subject) -> u64 {
+pub(super) fn get_weight_stream(subject: Subject) -> u64 {
     match subject {
         Subject::Opening(id) => u64::from(id.0),
         Subject::Padding(id) => 1 << 62 | u64::from(id.0),

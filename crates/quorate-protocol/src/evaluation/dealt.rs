@@ -66,6 +66,8 @@ pub struct SegmentLayout {
     /// The size of the segment.
     pub demand: Demand,
     openings: Vec<OpeningRanges>,
+    /// Where the sharings of zero of the rounds' tags start.
+    tag_offset_bytes: usize,
 }
 
 struct OpeningRanges {
@@ -75,7 +77,7 @@ struct OpeningRanges {
 }
 
 impl SegmentLayout {
-    /// Lays out the sharings of the check and of the state share, then those of the openings.
+    /// Lays out the sharings of the check and of the state share, then those of the openings and the tags.
     pub fn new(stage: &Stage) -> Self {
         let field = stage.field;
         let mut demand = Demand {
@@ -106,14 +108,25 @@ impl SegmentLayout {
                 zero: allocate(&mut demand.zero_bytes, opening.get_size_bytes(field)),
             }
         });
+        let openings = openings.collect();
+        let tag_bytes = stage.get_round_count() * HASH_BYTES;
         Self {
-            openings: openings.collect(),
+            openings,
+            tag_offset_bytes: allocate(&mut demand.zero_bytes, tag_bytes).start,
             demand,
         }
     }
 
+    /// Returns the part of the demand that [`Self::copy_mask`] reads.
+    pub fn get_mask_demand(&self) -> Demand {
+        Demand {
+            zero_bytes: 0,
+            ..self.demand
+        }
+    }
+
     /// Returns a copy of the share of a mask that [`MaskShares::list_masks`] names, if the stage
-    /// has it. `segment` must cover this layout's demand.
+    /// has it. `segment` must cover [`Self::get_mask_demand`].
     pub fn copy_mask(&self, segment: &Segment, label: Label) -> Option<Bytes> {
         let share = match label.opening_index {
             STATE_MASK_INDEX => segment.elements.get_shares(HASH_BYTES..2 * HASH_BYTES),
@@ -131,6 +144,10 @@ impl SegmentLayout {
         label: Label,
         purpose: Purpose,
     ) -> ShareParts<'a> {
+        if let (Purpose::CheckZero, Some(round)) = (purpose, label.opening_index.checked_sub(1)) {
+            let start = self.tag_offset_bytes + round as usize * HASH_BYTES;
+            return segment.zeros.get_shares(start..start + HASH_BYTES);
+        }
         let ranges = &self.openings[label.opening_index as usize];
         match purpose {
             Purpose::OpeningMask if ranges.is_bits => segment.bits.get_shares(ranges.mask.clone()),

@@ -8,13 +8,15 @@ use bytes::Bytes;
 use quorate_api::input_shares::InputShares;
 use quorate_circuit::machine::{Machine, StageError, evaluate_view};
 use quorate_circuit::stage::{InputId, Operation, Release, Stage};
+use quorate_types::ids::PartyId;
 
 use super::backend::{CheckpointShares, StageBackend};
-use super::check::{CheckAccumulator, CheckShare};
+use super::check::{CheckAccumulator, CheckShare, HashShare};
 use super::checkpoint::{Checkpoint, MaskedVariable};
 use super::dealt::MaskShares;
-use super::label::{Label, StageIdentity};
+use super::label::{Label, Purpose, StageIdentity};
 use super::randomness::JobRandomness;
+use super::value_check::{TAG_BYTES, ValueCheck};
 
 /// Why a step cannot be evaluated. The cause is the same at every party.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +29,10 @@ pub enum EvaluationError {
     TooManyStages,
 }
 
+/// An opened value does not match its tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WrongValue;
+
 /// One party's evaluation of one stage.
 ///
 /// Each round opens `sum(terms) + mask + Z`. Only [`Self::apply_opened`] is required per round:
@@ -34,6 +40,8 @@ pub enum EvaluationError {
 pub struct StageEvaluator {
     machine: Machine,
     backend: StageBackend,
+    /// The hashes of the terms of the current round, once its shares are computed.
+    round_sums: Option<[HashShare; 2]>,
 }
 
 impl StageEvaluator {
@@ -66,7 +74,11 @@ impl StageEvaluator {
         if cfg!(debug_assertions) {
             register_labels(&backend);
         }
-        Ok(Self { machine, backend })
+        Ok(Self {
+            machine,
+            backend,
+            round_sums: None,
+        })
     }
 
     /// Returns the index of the current round, which is the number of opened rounds.
@@ -76,10 +88,45 @@ impl StageEvaluator {
 
     /// Returns this party's degree-2t shares of all openings of the current round.
     pub fn compute_shares(&mut self) -> Vec<u8> {
-        self.machine.compute_shares(&mut self.backend)
+        let shares = self.machine.compute_shares(&mut self.backend);
+        // Deferred work adds other terms to the check.
+        (self.round_sums).get_or_insert_with(|| self.backend.check.compute_round_sums());
+        shares
     }
 
-    /// Does the work that needs no further opened value: the check of the shares computed so far,
+    /// Returns what `party` sends: [`Self::compute_shares`], followed by its share of the round's tag.
+    pub fn compute_tagged_shares(&mut self, party: PartyId, threshold: usize) -> Vec<u8> {
+        let mut shares = self.compute_shares();
+        let [operands, mut tag] = self.round_sums.unwrap_or_default();
+        (self.get_value_check()).add_public_terms(&mut tag, &operands, party, threshold);
+        let (randomness, field) = (&self.backend.randomness, self.backend.stage.field);
+        let label =
+            randomness.get_label(self.backend.get_stage_index(), self.get_round() as u32 + 1);
+        randomness.add_zero_sharing(label, Purpose::CheckZero, field, &mut tag);
+        shares.reserve_exact(TAG_BYTES);
+        shares.extend(tag);
+        shares
+    }
+
+    /// Returns the check of the value of the current round.
+    pub fn get_value_check(&self) -> ValueCheck {
+        ValueCheck {
+            stage: Arc::clone(&self.backend.stage),
+            round: self.get_round(),
+            seed: (self.backend.randomness).get_check_seed(self.backend.get_stage_index()),
+        }
+    }
+
+    /// Calls [`Self::apply_opened`] with the value in `tagged`, if it matches the tag after it.
+    pub fn apply_tagged_value(&mut self, tagged: &Bytes) -> Result<(), WrongValue> {
+        if !self.get_value_check().accepts_value(tagged) {
+            return Err(WrongValue);
+        }
+        self.apply_opened(tagged.slice(..tagged.len() - TAG_BYTES));
+        Ok(())
+    }
+
+    /// Does the work that needs no further opened value: the check of the values opened so far,
     /// and the masks, inputs and known terms of the next shares.
     pub fn run_deferred_work(&mut self) {
         self.machine.run_deferred_work(&mut self.backend);
@@ -92,6 +139,7 @@ impl StageEvaluator {
     /// Records the opened value of the current round and advances to the next, without computing.
     pub fn apply_opened(&mut self, opened: Bytes) {
         self.machine.apply_opened(opened);
+        self.round_sums = None;
     }
 
     /// Returns the checkpoint that ends the stage. Panics unless every round is opened.
@@ -155,8 +203,11 @@ fn register_labels(backend: &StageBackend) {
         checkpoint: backend.checkpoint.get_digest(),
         fingerprint: hasher.finish(),
     };
-    let opening_count = backend.stage.openings.len();
+    let counts = (
+        backend.stage.openings.len(),
+        backend.stage.get_round_count(),
+    );
     backend
         .randomness
-        .register_stage(backend.get_stage_index(), opening_count, identity);
+        .register_stage(backend.get_stage_index(), counts, identity);
 }

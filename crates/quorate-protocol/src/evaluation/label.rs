@@ -12,7 +12,7 @@ pub struct Label {
     pub attempt: Attempt,
     /// The zero-based index of its stage.
     pub stage_index: u32,
-    /// The opening, which determines the layer; zero for the check.
+    /// The opening, which determines the layer. It is zero for the check, and one more than the round for a tag.
     pub opening_index: u32,
 }
 

@@ -10,12 +10,14 @@ mod evaluator;
 mod label;
 mod mask_cache;
 mod randomness;
+mod value_check;
 
 pub use check::{CheckError, CheckShare, verify_check};
 pub use checkpoint::Checkpoint;
 pub(crate) use dealt::StateShare;
 pub use dealt::{MaskShares, SegmentLayout};
-pub use evaluator::{EvaluationError, StageEvaluator, compute_release};
+pub use evaluator::{EvaluationError, StageEvaluator, WrongValue, compute_release};
 pub(crate) use label::Label;
 pub(crate) use mask_cache::PreparedMasks;
 pub use randomness::JobRandomness;
+pub use value_check::{TAG_BYTES, ValueCheck};

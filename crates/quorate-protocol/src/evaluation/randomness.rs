@@ -262,15 +262,14 @@ impl JobRandomness {
     pub(super) fn register_stage(
         &self,
         stage_index: u32,
-        opening_count: usize,
+        (opening_count, round_count): (usize, usize),
         stage: StageIdentity,
     ) {
         let opening_uses = (0..opening_count as u32)
             .flat_map(|index| [(index, Purpose::OpeningMask), (index, Purpose::OpeningZero)]);
         let mut registry = self.registry.lock();
-        for (index, purpose) in
-            opening_uses.chain([(0, Purpose::CheckMask), (0, Purpose::CheckZero)])
-        {
+        let zero_uses = (0..=round_count as u32).map(|index| (index, Purpose::CheckZero));
+        for (index, purpose) in (opening_uses.chain(zero_uses)).chain([(0, Purpose::CheckMask)]) {
             let label = self.get_label(stage_index, index);
             let is_unique = registry.register_use(label, purpose, stage);
             assert!(

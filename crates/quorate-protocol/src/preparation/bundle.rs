@@ -16,9 +16,12 @@ use quorate_math::{Field, PrssDealer};
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::roster::Roster;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use zeroize::Zeroizing;
 
 use super::claim::Offer;
+use crate::dealing::deal_twice;
 
 /// One blob for all parties, or one for each.
 type Blobs = Vec<(ContentId, Bytes)>;
@@ -184,11 +187,20 @@ impl BundleScheme for DealtBundles {
         let parameters = roster.get_parameters();
         let layout = &codec.program.get_dealer_layout(parameters);
         let values = &codec.program.draw_dealer_parts(parameters, random);
-        let bundle =
-            DealtBundle::share_values(roster, identity, party, binding, layout, values, random)?;
-        let corrections = bundle.corrections.into_iter();
-        let blobs = corrections.map(|parts| join_blob(&bundle.header, &parts));
-        Ok((ContentId::from_bytes(&bundle.header), blobs.collect()))
+        let seed = Zeroizing::new(random.random());
+        let deal_blobs = || {
+            let random = &mut ChaCha20Rng::from_seed(*seed);
+            let bundle = DealtBundle::share_values(
+                roster, identity, party, binding, layout, values, random,
+            )?;
+            let corrections = bundle.corrections.into_iter();
+            let blobs = corrections.map(|parts| join_blob(&bundle.header, &parts));
+            Ok((ContentId::from_bytes(&bundle.header), blobs.collect()))
+        };
+        let list_ids = |dealt: &Result<(ContentId, Blobs), _>| {
+            Vec::from_iter(dealt.iter().flat_map(|(_, blobs)| blobs).map(|&(id, _)| id))
+        };
+        (deal_twice(deal_blobs, list_ids).ok_or(BundleError::FaultyMemory)?).0
     }
 
     fn open_parts(
@@ -230,7 +242,6 @@ fn join_blob(header: &[u8], parts: &[Bytes]) -> (ContentId, Bytes) {
 mod tests {
     use quorate_circuit::report::ReportParameters;
     use quorate_math::{SharingParameters, reconstruct_vector};
-    use rand::SeedableRng;
 
     use super::*;
 

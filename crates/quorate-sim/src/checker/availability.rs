@@ -49,10 +49,8 @@ pub(super) fn list_quorum_periods(
     periods
 }
 
-/// Returns the periods in which too few parties responded to locate those with corrupted memory.
-/// That takes two beyond the quorum for each of them.
+/// Returns the periods in which more than t parties had corrupted memory, which no promise covers.
 pub(super) fn list_unlocatable_periods(history: &History) -> Vec<Range<Duration>> {
-    let slack = history.parameters.party_count - history.parameters.get_quorum_size();
     let mut faults = BTreeMap::new();
     let mut periods = Vec::new();
     let mut period_start = None;
@@ -62,13 +60,11 @@ pub(super) fn list_unlocatable_periods(history: &History) -> Vec<Range<Duration>
             EventKind::FaultEnded { id } => faults.remove(id),
             _ => continue,
         };
-        let [corrupted, unresponsive] = [true, false].map(|is_corruption| {
-            (faults.values())
-                .filter(|(kind, _)| (*kind == FaultKind::CorruptedMemory) == is_corruption)
-                .flat_map(|(_, parties)| parties.iter().copied())
-                .collect::<PartySet>()
-        });
-        if !corrupted.is_empty() && unresponsive.len() + 2 * corrupted.len() > slack {
+        let corrupted: PartySet = (faults.values())
+            .filter(|(kind, _)| *kind == FaultKind::CorruptedMemory)
+            .flat_map(|(_, parties)| parties.iter().copied())
+            .collect();
+        if corrupted.len() > history.parameters.threshold {
             period_start.get_or_insert(event.time);
         } else {
             periods.extend(period_start.take().map(|start| start..event.time));

@@ -165,7 +165,7 @@ impl MaskSources {
             let stage =
                 build_earlier_stage(assignment, &certified.snapshot.checkpoint, stage_index)?;
             let layout = Some(SegmentLayout::new(&stage))
-                .filter(|layout| demand.covers_demand(layout.demand))?;
+                .filter(|layout| demand.covers_demand(layout.get_mask_demand()))?;
             for label in labels {
                 masks.0.insert(label, layout.copy_mask(&segment, label)?);
             }

@@ -2,24 +2,32 @@
 //! has stopped.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_math::locate_wrong_shares;
+use itertools::Itertools;
+use quorate_math::{check_degree, locate_wrong_shares, reconstruct_checked};
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
 use crate::engine::message::LayerHeader;
+use crate::evaluation::ValueCheck;
 use crate::peers::timeouts::AUDIT_SHARE_TIMEOUT;
 
 /// No further layer is audited while this many wait, or while those that wait have this size.
 const MAX_LAYER_COUNT: usize = 256;
 const MAX_SIZE_BYTES: usize = 32 << 20;
+/// How long a layer waits for 2t+2 shares during a retry, in which parties pause at different layers.
+const SPARE_SHARE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The most sets of one size that are left out in turn. It covers 3 of 10 parties, or 1 of 100.
+const MAX_SEARCHED_SET_COUNT: usize = 256;
 
 /// The shares of one layer with one transcript.
 pub(crate) struct LayerShares {
     header: LayerHeader,
     degree: usize,
     shares: BTreeMap<PartyId, Bytes>,
+    value_check: Option<ValueCheck>,
     updated_at: Timestamp,
 }
 
@@ -27,12 +35,46 @@ impl LayerShares {
     /// Returns the parties whose shares contradict those of the others.
     pub(crate) fn locate_faults(&self) -> PartySet {
         let shares = (self.shares.iter()).map(|(party, share)| (party.to_index(), &share[..]));
-        let parties = locate_wrong_shares(self.header.field, self.degree, &Vec::from_iter(shares));
+        let shares = Vec::from_iter(shares);
+        let parties = match &self.value_check {
+            Some(check) if check_degree(self.header.field, self.degree, &shares).is_err() => {
+                self.search_wrong_shares(&shares, check)
+            }
+            Some(_) => return PartySet::default(),
+            None => None,
+        };
+        let parties =
+            parties.or_else(|| locate_wrong_shares(self.header.field, self.degree, &shares));
         (parties
             .into_iter()
             .flatten()
             .map(|index| PartyId(index as u8)))
         .collect()
+    }
+
+    /// Returns the smallest set of parties without which `shares` agree on a value that passes `check`,
+    /// if there is exactly one. Errors at two parties can cancel, so that another set passes too.
+    fn search_wrong_shares(
+        &self,
+        shares: &[(usize, &[u8])],
+        check: &ValueCheck,
+    ) -> Option<Vec<usize>> {
+        let is_explanation = |omitted: &Vec<usize>| {
+            let others = shares.iter().filter(|(party, _)| !omitted.contains(party));
+            reconstruct_checked(
+                self.header.field,
+                self.degree,
+                &Vec::from_iter(others.copied()),
+            )
+            .is_ok_and(|value| check.accepts_value(&value))
+        };
+        let max_count = (shares.len() - self.degree - 1).min(self.degree / 2);
+        (1..=max_count)
+            .map(|count| shares.iter().map(|&(party, _)| party).combinations(count))
+            .take_while(|sets| sets.size_hint().0 <= MAX_SEARCHED_SET_COUNT)
+            .map(|sets| Vec::from_iter(sets.filter(is_explanation)))
+            .find(|sets| !sets.is_empty())
+            .and_then(|sets| sets.into_iter().exactly_one().ok())
     }
 }
 
@@ -41,6 +83,8 @@ pub(crate) struct ShareAudit {
     party_count: usize,
     threshold: usize,
     layers: Vec<LayerShares>,
+    /// Until when a retry counts as running, after it has set the check of a layer.
+    locating_until: Timestamp,
 }
 
 impl ShareAudit {
@@ -50,6 +94,7 @@ impl ShareAudit {
             party_count,
             threshold,
             layers: Vec::new(),
+            locating_until: Timestamp::default(),
         }
     }
 
@@ -69,29 +114,59 @@ impl ShareAudit {
             layer.updated_at = now;
             return;
         }
-        let value_bytes: usize = self
-            .layers
-            .iter()
-            .map(|layer| layer.header.size_bytes)
-            .sum();
-        if self.layers.len() < MAX_LAYER_COUNT && value_bytes * self.party_count < MAX_SIZE_BYTES {
+        if self.is_full() {
+            (self.layers).retain(|layer| now - layer.updated_at <= AUDIT_SHARE_TIMEOUT);
+        }
+        if !self.is_full() {
             self.layers.push(LayerShares {
                 header,
                 degree: 2 * self.threshold,
                 shares: BTreeMap::from([(sender, shares.clone())]),
+                value_check: None,
                 updated_at: now,
             });
         }
     }
 
+    /// Sets the check of the value of the layer with `header`, if that is audited.
+    pub(crate) fn set_value_check(
+        &mut self,
+        now: Timestamp,
+        header: LayerHeader,
+        check: ValueCheck,
+    ) {
+        self.locating_until = now + SPARE_SHARE_TIMEOUT;
+        if let Some(layer) = self.layers.iter_mut().rfind(|layer| layer.header == header) {
+            layer.value_check = Some(check);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        let value_bytes: usize = self
+            .layers
+            .iter()
+            .map(|layer| layer.header.size_bytes)
+            .sum();
+        self.layers.len() >= MAX_LAYER_COUNT || value_bytes * self.party_count >= MAX_SIZE_BYTES
+    }
+
     /// Removes the layers that have `sender_count` shares or have timed out, and returns those with
-    /// the 2t+3 shares that locating a fault takes.
+    /// the shares that locating a fault takes: 2t+3, or 2t+2 and the check of the value.
     pub(crate) fn take_layers(&mut self, now: Timestamp, sender_count: usize) -> Vec<LayerShares> {
+        let is_locating = now < self.locating_until;
         let is_complete = |layer: &mut LayerShares| {
-            layer.shares.len() >= sender_count || now - layer.updated_at > AUDIT_SHARE_TIMEOUT
+            let is_too_few = is_locating && layer.shares.len() < layer.degree + 2;
+            let timeout = if is_too_few {
+                SPARE_SHARE_TIMEOUT
+            } else {
+                AUDIT_SHARE_TIMEOUT
+            };
+            layer.shares.len() >= sender_count || now - layer.updated_at > timeout
         };
         (self.layers.extract_if(.., is_complete))
-            .filter(|layer| layer.shares.len() >= layer.degree + 3)
+            .filter(|layer| {
+                layer.shares.len() >= layer.degree + 2 + usize::from(layer.value_check.is_none())
+            })
             .collect()
     }
 }

@@ -1,6 +1,7 @@
 //! Locates parties with faulty memory from the spare shares of direct openings.
 //!
 //! The shares of a layer lie on polynomials of degree 2t, so 2t+1+2e of them locate e wrong ones.
+//! With the check of the layer's value, 2t+1+e suffice.
 //! They are sent in any case, and no mask is opened.
 
 mod audit;
@@ -17,6 +18,7 @@ use super::message::{LayerHeader, Message};
 use super::task::{Output, spawn_task};
 use crate::action::Delivery;
 use crate::context::Context;
+use crate::evaluation::ValueCheck;
 
 /// An audit is short and frees its shares, so it runs before other tasks.
 const AUDIT_RANK: u64 = 0;
@@ -59,6 +61,15 @@ impl FaultLocator {
         shares: &Bytes,
     ) {
         self.audit.add_shares(now, sender, header, shares);
+    }
+
+    pub(crate) fn set_value_check(
+        &mut self,
+        now: Timestamp,
+        header: LayerHeader,
+        check: ValueCheck,
+    ) {
+        self.audit.set_value_check(now, header, check);
     }
 
     /// Checks the layers whose spare shares have arrived.

@@ -8,6 +8,7 @@ use quorate_types::time::Timestamp;
 use super::coding::is_degraded;
 use super::executor::Executor;
 use super::layers::Layers;
+use super::reopening::Reopening;
 use super::state::JobView;
 use crate::engine::attempt::Attempt;
 use crate::engine::message::Body;
@@ -40,6 +41,7 @@ pub(crate) struct CatchUp {
     /// Runs while at most t peers report that they have it.
     piece_timer: LayerTimer,
     certificate_timer: LayerTimer,
+    pub(super) reopening: Reopening,
 }
 
 /// The time spent waiting for one layer.
@@ -77,6 +79,15 @@ impl CatchUp {
         self.gap_until = now + GAP_DURATION;
     }
 
+    /// Restarts the timers for a layer whose value has failed its check.
+    pub(crate) fn record_wrong_value(&mut self, now: Timestamp, layer: u32) {
+        *self = Self {
+            reopening: self.reopening,
+            ..Self::default()
+        };
+        self.reopening.record_wrong_value(now, layer);
+    }
+
     pub(crate) fn set_missed_layer_count(&mut self, layer_count: u32) {
         self.missed_layer_count = layer_count;
     }
@@ -103,6 +114,12 @@ impl CatchUp {
         first_layer: u32,
     ) -> Option<Attempt> {
         let (now, peers, attempt) = (context.now, context.responsive_peers, job.channel.attempt);
+        if self.reopening.is_paused(now, layers.get_opened_count()) {
+            return None;
+        }
+        if let Some(layer) = self.reopening.poll_request(now) {
+            (job.channel).send_control(context, peers, Body::RequestPieces(layer));
+        }
         let (next_layer, leading_layer) = (layers.get_opened_count(), job.get_leading_layer(peers));
         let health = &context.engine.health;
         let recovered_at = context.peer_view.resumed_at + health.get_timeout(FREEZE_RECOVERY_TIME);
@@ -145,6 +162,10 @@ impl CatchUp {
             .filter(|&layer| layers.get_value(layer).is_none());
         for layer in missing_layers.take(MAX_REQUESTED_LAYER_COUNT) {
             let sources = (job.reports).find_peers(peers, |peer| peer.has_value(attempt, layer));
+            let sources: PartySet = (sources.iter())
+                .filter(|&peer| !self.is_excluded(context, peer))
+                .collect();
+            let sources = sources - self.reopening.get_suspected_sources(now);
             let size_bytes = (executor.get_demand(job.channel, layer)).map(|next| next.size_bytes);
             let body = Body::RequestValue(layer);
             request_item(context, job, body, size_bytes, sources);

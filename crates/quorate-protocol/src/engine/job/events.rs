@@ -124,11 +124,22 @@ impl Job {
                 }
             },
             _ if attempt != self.state.attempt => {}
-            output => {
-                if let Err(cause) = self.handle_run_output(context, output) {
-                    self.apply_transition(context, Transition::Retry(cause));
+            output => match self.handle_run_output(context, output) {
+                Ok(()) => {}
+                Err(AttemptError::WrongValue { layer })
+                    if self.state.may_reopen_layer(context)
+                        && let Some(run) = self.state.phase.get_run_mut() =>
+                {
+                    let plan = self.state.assignment.plan;
+                    tracing::warn!(
+                        ?plan,
+                        layer,
+                        "a value does not match its tag, and is opened again"
+                    );
+                    run.reopen_layer(context, layer);
                 }
-            }
+                Err(cause) => self.apply_transition(context, Transition::Retry(cause)),
+            },
         }
     }
 

@@ -22,7 +22,7 @@ use crate::engine::round::{CompiledStage, Evaluated, LayerShares, RoundTask, Wai
 use crate::engine::snapshot::Snapshot;
 use crate::engine::task::JobOutput;
 use crate::engine::wire_form::LayerDemand;
-use crate::evaluation::{JobRandomness, StageEvaluator};
+use crate::evaluation::{JobRandomness, StageEvaluator, ValueCheck};
 
 /// The evaluation of the stage that follows `base`.
 pub(crate) struct Executor {
@@ -132,9 +132,14 @@ impl Executor {
     pub(crate) fn preempt_stage(&mut self, context: &mut JobContext) {
         if self.compiled.is_some() {
             context.engine.statistics.preemption_count += u64::from(self.is_evaluating());
-            self.id = context.engine.allocate_execution_id();
-            (self.phase, self.round) = (Phase::Idle, 0);
+            self.restart_stage(context);
         }
+    }
+
+    /// Evaluates the stage again from its base, with the values that are opened.
+    pub(crate) fn restart_stage(&mut self, context: &mut JobContext) {
+        self.id = context.engine.allocate_execution_id();
+        (self.phase, self.round) = (Phase::Idle, 0);
     }
 
     /// Accepts an input that an [`EngineEvent::InputNeeded`] asked for.
@@ -152,7 +157,7 @@ impl Executor {
         source: &AttemptSource,
         layers: &Layers,
         certified_layer: u32,
-    ) -> Option<(LayerHeader, OwnShares)> {
+    ) -> Option<(LayerHeader, OwnShares, ValueCheck)> {
         let Some(stage) = self.get_stage().cloned() else {
             self.build_stage(context, job);
             return None;
@@ -273,7 +278,7 @@ impl Executor {
         job: &JobView,
         round: &mut WaitingRound,
         certified_layer: u32,
-    ) -> Option<(LayerHeader, OwnShares)> {
+    ) -> Option<(LayerHeader, OwnShares, ValueCheck)> {
         // Once a layer is open, 2t+1 parties have found the plan bound.
         let bound = job.grant.filter(|grant| grant.is_bound);
         if self.get_base_layer() == 0
@@ -293,7 +298,7 @@ impl Executor {
                 return None;
             }
         };
-        Some((round.header, shares))
+        Some((round.header, shares, round.evaluator.get_value_check()))
     }
 
     /// Returns the task that applies the known values from `header` on, or from the stage's start.
@@ -318,6 +323,7 @@ impl Executor {
         let layer = first_layer + values.len() as u32;
         Some(RoundTask {
             assignment: job.assignment.clone(),
+            party: context.party,
             parameters: context.parameters,
             bit_shares: context.engine.mode.bit_shares,
             coding: match self.get_demand(job.channel, layer) {

@@ -75,6 +75,12 @@ impl Layers {
         self.update_opened_count();
     }
 
+    /// Drops the value and the pieces of `layer`.
+    pub(crate) fn discard_layer(&mut self, layer: u32) {
+        self.openings.remove(&layer);
+        self.opened_count = self.opened_count.min(layer);
+    }
+
     /// Removes the opening with `header`, or creates it.
     pub(crate) fn take_opening(
         &mut self,

@@ -14,6 +14,7 @@ mod executor;
 mod layers;
 mod openings;
 mod preparation;
+mod reopening;
 mod reports;
 mod run;
 mod state;

@@ -48,6 +48,11 @@ impl Openings {
         self.layers.discard_before(layer);
     }
 
+    /// Drops the value and the pieces of `layer`, so that it is opened again.
+    pub(crate) fn discard_layer(&mut self, layer: u32) {
+        self.layers.discard_layer(layer);
+    }
+
     /// Adds a piece of `sender`, which may be this party, and starts the work that it allows.
     pub(crate) fn add_piece(
         &mut self,

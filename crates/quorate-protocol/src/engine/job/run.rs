@@ -86,7 +86,12 @@ impl Run {
         let (openings, certifier) = (&mut self.openings, &mut self.certifier);
         let is_trusted = !self.catch_up.is_excluded(context, sender);
         match body {
+            Body::Piece(header, _)
+                if self.catch_up.reopening.is_paused(context.now, header.layer) => {}
             Body::Piece(header, kind) if is_trusted || kind == PieceKind::Value => {
+                if kind == PieceKind::Value {
+                    self.catch_up.reopening.record_value_sender(sender);
+                }
                 openings.add_piece(context, job, sender, Piece::new(header, kind, payload))?
             }
             Body::Check(claim, vote) if is_trusted => {
@@ -118,12 +123,24 @@ impl Run {
         let (layers, source) = (self.openings.get_layers(), &self.source);
         let certified_layer = self.certifier.get_certified_layer();
         if !self.executor.get_base().position.is_result
-            && let Some((header, shares)) =
+            && let Some((header, shares, check)) =
                 (self.executor).advance_state(context, job, source, layers, certified_layer)
         {
             self.openings.send_shares(context, job, header, shares)?;
+            if job.is_locating_fault {
+                let now = context.now;
+                context.engine.faults.set_value_check(now, header, check);
+            }
         }
         Ok(())
+    }
+
+    /// Opens `layer` again after its value has failed the check. No party has computed with that value,
+    /// so the attempt's masks still cover one value each. The evaluator may hold the error, and is replaced.
+    pub(crate) fn reopen_layer(&mut self, context: &mut JobContext, layer: u32) {
+        self.openings.discard_layer(layer);
+        self.executor.restart_stage(context);
+        self.catch_up.record_wrong_value(context.now, layer);
     }
 
     /// Drops what `certified` supersedes. Returns whether that includes the current stage.

@@ -15,7 +15,7 @@ use super::reports::PeerReports;
 use super::run::Run;
 use crate::context::Context;
 use crate::engine::Assignment;
-use crate::engine::attempt::{Attempt, AttemptNumbering};
+use crate::engine::attempt::{Attempt, AttemptNumbering, FIRST_WAITING_RETRY};
 use crate::engine::error::AttemptError;
 use crate::engine::outcome::OutcomeAgreement;
 use crate::engine::progress::{Position, Progress, Readiness};
@@ -28,6 +28,9 @@ const RANK_BYTES_PER_LAYER: u64 = 1 << 20;
 
 /// A party that starts a job later than this after its due time has prepared nothing for it.
 const OLD_JOB_AGE: Duration = Duration::from_secs(10);
+
+/// A retry opens this many wrong values again before it ends.
+const MAX_REOPENING_COUNT: usize = 2;
 
 /// Where the computation of a job stands at this party.
 pub(crate) enum RunPhase {
@@ -138,11 +141,6 @@ impl JobState {
         &mut self,
         context: &JobContext,
     ) -> (JobView<'_>, Option<&mut Run>, &mut Commit, &mut Committee) {
-        let retry_count = self.numbering.count_retries(match &self.grant {
-            Some(grant) if self.assignment.is_preparation() => Attempt(grant.preparation.attempt),
-            _ => self.attempt,
-        });
-        let has_faulty_party = !context.engine.faults.get_faulty_parties().is_empty();
         let view = JobView {
             assignment: &self.assignment,
             reports: &self.reports,
@@ -153,11 +151,36 @@ impl JobState {
             serving_members: self.committee.get_serving_members(),
             is_admitted: self.is_admitted,
             is_background: self.is_background(),
-            is_locating_fault: retry_count > u32::from(has_faulty_party),
+            is_locating_fault: self.is_locating_fault(context),
             may_release: self.outcome.may_release(),
         };
         let run = self.phase.get_run_mut();
         (view, run, &mut self.commit, &mut self.committee)
+    }
+
+    /// Returns whether a wrong value is opened again instead of ending the attempt. That gives all parties
+    /// the time to send the shares that locate the fault. If retries have not helped, and t faulty parties
+    /// would leave no quorum among the responsive ones, the job waits in this way without a limit.
+    pub(crate) fn may_reopen_layer(&self, context: &JobContext) -> bool {
+        let count =
+            (self.phase.get_run()).map_or(0, |run| run.catch_up.reopening.get_wrong_value_count());
+        let parameters = context.parameters;
+        let may_lack_quorum = context.get_responsive_parties().len()
+            < parameters.get_quorum_size() + parameters.threshold;
+        (self.is_locating_fault(context) && count < MAX_REOPENING_COUNT)
+            || (self.count_retries() >= FIRST_WAITING_RETRY && may_lack_quorum)
+    }
+
+    fn is_locating_fault(&self, context: &JobContext) -> bool {
+        self.count_retries() > u32::from(!context.engine.faults.get_faulty_parties().is_empty())
+    }
+
+    /// Returns how often the due job has found corrupted data.
+    fn count_retries(&self) -> u32 {
+        self.numbering.count_retries(match &self.grant {
+            Some(grant) if self.assignment.is_preparation() => Attempt(grant.preparation.attempt),
+            _ => self.attempt,
+        })
     }
 
     /// Ranks a job that has waited for memory until `now` from that time on. Otherwise its first layers

@@ -112,10 +112,7 @@ impl CorrectionExchange {
         }
         let keys = pool.keys.clone();
         pool.spawn_task(context, move || {
-            let corrections = (id.deal_corrections(&keys, receivers).into_iter()).map(
-                |(receiver, correction)| (receiver, (crc32fast::hash(&correction), correction)),
-            );
-            PoolOutput::Corrections(id, corrections.collect())
+            PoolOutput::Corrections(id, id.deal_checked_corrections(&keys, receivers))
         });
     }
 

@@ -14,6 +14,7 @@ use super::{Consumer, Entry, PoolBody, PoolOutput, Window};
 use crate::action::Delivery;
 use crate::context::Context;
 use crate::dealing::{SegmentId, SlowDealerBackoff};
+use crate::engine::attempt::AttemptNumbering;
 use crate::engine::message::Message;
 use crate::engine::task::{Output, spawn_task};
 
@@ -63,8 +64,10 @@ impl PoolState {
     /// Returns whether a later stage of this or a later attempt can consume the segment `id`.
     pub(super) fn is_usable(&self, id: SegmentId) -> bool {
         let is_in_window = (id.stage_index as usize) < self.window.get_segments().len();
+        // A retry starts from the inputs, and its corrections can arrive before this party follows it.
+        let next_retry = AttemptNumbering::WITH_EPOCHS.get_next_retry(self.consumer.attempt);
         self.claims.is_usable(self.consumer.attempt, id)
-            && id.stage_index >= self.consumer.stage_index
+            && (id.stage_index >= self.consumer.stage_index || id.generation >= next_retry.0)
             && (self.consumer.limit_bytes.is_none() || is_in_window)
     }
 
