@@ -60,6 +60,9 @@ pub struct DealtPart {
     layout: InputPart,
     /// Absent for a party's own randomness, and in format version 1.
     proof: Option<ShareProof>,
+    /// Whether the header has format version 1. The share may be used only once the parties have
+    /// checked the sharing among themselves.
+    pub lacks_proof: bool,
     /// The blob that the party needs besides the header.
     pub correction: Option<Digest>,
 }
@@ -162,7 +165,8 @@ impl DealtHeader {
         if header.binding != binding {
             return Err(BundleError::WrongBinding);
         }
-        let parts = header.list_parts(&proofs, keys.parameters, bank, keys.party)?;
+        let proofs = proofs.ok_or(BundleError::InvalidProof)?;
+        let parts = header.list_parts(Some(&proofs), keys.parameters, bank, keys.party)?;
         let expected =
             (parts.iter()).filter_map(|part| Some((part.correction?, part.get_size_bytes())));
         let actual = (corrections.iter()).map(|blob| (Digest::from_bytes(blob), blob.len()));
@@ -188,12 +192,17 @@ impl DealtHeader {
         if usize::from(signed.signer.0) >= parameters.party_count {
             return Err(BundleError::Malformed);
         }
-        (signed.value).list_parts(&proofs, parameters, PartyId(signed.signer.0 as u8), party)
+        (signed.value).list_parts(
+            proofs.as_deref(),
+            parameters,
+            PartyId(signed.signer.0 as u8),
+            party,
+        )
     }
 
     fn list_parts(
         &self,
-        proofs: &[SharingProof],
+        proofs: Option<&[SharingProof]>,
         parameters: SharingParameters,
         bank: PartyId,
         party: PartyId,
@@ -210,13 +219,15 @@ impl DealtHeader {
             label,
             stream: subject.stream,
             layout: self.layout[index],
-            proof: (proofs.get(index)).map(|proof| proof.select_share_proof(subject, party)),
+            lacks_proof: proofs.is_none(),
+            proof: (proofs.and_then(|proofs| proofs.get(index)))
+                .map(|proof| proof.select_share_proof(subject, party)),
             correction: self.corrections[party].get(index).copied(),
         });
         Ok(parts.collect())
     }
 
-    /// Returns no proofs for a dealer's randomness, since parties follow the protocol.
+    /// Returns no proofs for a dealer's randomness, since parties follow the protocol and deal it twice.
     fn prove_parts(
         &self,
         parameters: SharingParameters,
@@ -270,6 +281,9 @@ impl DealtPart {
         keys: &PairwiseKeys,
         correction: Option<&[u8]>,
     ) -> Result<WireVector, BundleError> {
+        if self.lacks_proof {
+            return Err(BundleError::InvalidProof);
+        }
         let (field, size_bytes) = (self.get_field(), self.get_size_bytes());
         let share = self.decrypt_range(keys, correction, 0..size_bytes);
         if let Some(proof) = &self.proof
@@ -315,12 +329,15 @@ impl DealtPart {
     }
 }
 
-fn decode_header(encoded: &[u8]) -> Result<(Signed<DealtHeader>, Vec<SharingProof>), BundleError> {
+/// Returns no list of proofs for format version 1.
+fn decode_header(
+    encoded: &[u8],
+) -> Result<(Signed<DealtHeader>, Option<Vec<SharingProof>>), BundleError> {
     let (header, suffix) =
         postcard::take_from_bytes(encoded).map_err(|_| BundleError::Malformed)?;
     match postcard::from_bytes(suffix) {
-        _ if suffix.is_empty() => Ok((header, Vec::new())),
-        Ok((FORMAT_VERSION, proofs)) => Ok((header, proofs)),
+        _ if suffix.is_empty() => Ok((header, None)),
+        Ok((FORMAT_VERSION, proofs)) => Ok((header, Some(proofs))),
         _ => Err(BundleError::Malformed),
     }
 }
@@ -401,7 +418,7 @@ mod tests {
         let header = (
             Signed::new(identity, bank.into(), header),
             FORMAT_VERSION,
-            proofs,
+            proofs.unwrap(),
         );
         assert_eq!(verify_upload(&encode_value(&header), corrections), refusal);
     }
@@ -428,9 +445,7 @@ mod tests {
         (roster, identities, bundle.unwrap())
     }
 
-    /// A known issue: an input that release 0.1.0 saved has no proof.
     #[test]
-    #[should_panic(expected = "the share of another polynomial is used")]
     fn a_stored_header_of_version_1_gives_no_share_of_another_polynomial() {
         let (roster, identities, bundle) = share_integers(1);
         let (bank, correction) = (PartyId(0), [0; 8]);

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::dealt_headers::DealtHeaders;
 use super::retries::InputRetries;
 use super::share_repair::{ChunkId, RepairMessage, RepairOutput, ShareRepair};
+use super::sharing_check::{CheckMessage, ShareHash, SharingChecks};
 use super::{BlobRanks, BundleOpener, BundleVerifier, InputOutput, InputRequest, InputStore};
 use crate::action::CLIENT_PRIORITY;
 use crate::content::{
@@ -51,6 +52,8 @@ enum Reader {
     Engine(PlanDigest, InputId),
     /// A peer that repairs this chunk of its own share.
     Peer(PartyId, ChunkId, Urgency),
+    /// This party or a peer, which checks a part that has no proof.
+    Checker(PartyId),
 }
 
 pub(crate) struct DealtInputs {
@@ -62,6 +65,7 @@ pub(crate) struct DealtInputs {
     /// The corrections that peers' repairs read chunk by chunk.
     cache: BlobCache,
     repair: ShareRepair,
+    checks: SharingChecks,
     /// The parts that a client waits for, and until when.
     expedited_parts: (Vec<PartId>, Timestamp),
 }
@@ -141,6 +145,7 @@ impl InputStore for DealtInputs {
 
     fn is_unavailable(&self, header: Digest) -> bool {
         (self.iter_corrections(header)).any(|(id, ..)| self.repair.is_unavailable(id))
+            || self.checks.has_failed(header)
     }
 
     fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
@@ -157,6 +162,7 @@ impl InputStore for DealtInputs {
         if !content.is_referenced(digest) {
             self.headers.remove_header(context, content, digest);
             self.readers.retain(|id, _| id.header != digest);
+            self.checks.remove_header(digest);
         }
     }
 
@@ -245,6 +251,20 @@ impl InputStore for DealtInputs {
         (self.headers).handle_tick(context, content, directory.is_synced());
         self.repair
             .handle_tick(context, content.get_paused_urgency(context.now));
+        let is_awaited = |id| {
+            let mut readers = self.readers.get(&id).into_iter().flat_map(BTreeMap::keys);
+            readers.any(|reader| matches!(reader, Reader::Engine(..)))
+        };
+        for id in self.checks.handle_tick(context, is_awaited) {
+            let schedule = (CLIENT_PRIORITY, Backoff::default());
+            self.read_share(
+                context,
+                content,
+                id,
+                Reader::Checker(context.party),
+                schedule,
+            );
+        }
     }
 
     fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
@@ -259,6 +279,11 @@ impl InputStore for DealtInputs {
     ) {
         if let InputOutput::Unopened(request, error) = output {
             self.retries.add_request(context.now, request, &error);
+        } else if let InputOutput::ShareHash(checker, id, hash) = output {
+            if self.get_part(id).is_some() {
+                self.checks.set_hash(id, hash);
+                self.handle_check(context, content, checker, id, CheckMessage::Query);
+            }
         } else if let InputOutput::ShareRepair(output) = output
             && let Some((digest, correction)) = self.repair.handle_computed(context, output)
         {
@@ -320,6 +345,9 @@ impl InputStore for DealtInputs {
             }
             RepairMessage::Refusal(id) => self.repair.handle_refusal(context, peer, id, false),
             RepairMessage::Piece(id, piece) => self.repair.handle_piece(context, peer, id, piece),
+            RepairMessage::Check(id, message) => {
+                self.handle_check(context, content, peer, id, message)
+            }
         }
     }
 }
@@ -328,12 +356,33 @@ impl DealtInputs {
     pub(crate) fn new(keys: Arc<PairwiseKeys>) -> Self {
         Self {
             repair: ShareRepair::new(keys.clone()),
+            checks: SharingChecks::new(keys.clone()),
             keys,
             headers: DealtHeaders::default(),
             readers: BTreeMap::new(),
             retries: InputRetries::default(),
             cache: BlobCache::default(),
             expedited_parts: Default::default(),
+        }
+    }
+
+    /// Applies a message of `sender`, which may be this party, about the check of a part without a proof.
+    fn handle_check(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        sender: PartyId,
+        id: PartId,
+        message: CheckMessage,
+    ) {
+        if !self.get_part(id).is_some_and(|part| part.lacks_proof) {
+            return;
+        }
+        if matches!(message, CheckMessage::Query) && !self.checks.has_hash(id) {
+            let schedule = (CLIENT_PRIORITY, Backoff::default());
+            self.read_share(context, content, id, Reader::Checker(sender), schedule);
+        } else if self.checks.handle_message(context, sender, id, message) {
+            self.start_read(context, content, id);
         }
     }
 
@@ -419,10 +468,16 @@ impl DealtInputs {
         &mut self,
         context: &mut Context,
         id: PartId,
-        part: DealtPart,
+        mut part: DealtPart,
         correction: Option<Bytes>,
     ) {
+        part.lacks_proof &= !self.checks.has_passed(id);
         for (reader, (priority, backoff)) in self.readers.remove(&id).unwrap_or_default() {
+            if part.lacks_proof && matches!(reader, Reader::Engine(..)) {
+                (self.readers.entry(id).or_default()).insert(reader, (priority, backoff));
+                self.checks.start_check(id);
+                continue;
+            }
             let (keys, correction) = (self.keys.clone(), correction.clone());
             context.outbox.spawn_task(priority, move || match reader {
                 Reader::Engine(plan, input) => {
@@ -443,6 +498,12 @@ impl DealtInputs {
                     let piece = chunk.compute_piece(&keys, part, correction.as_deref(), receiver);
                     InputOutput::ShareRepair(RepairOutput::Piece(receiver, chunk, urgency, piece))
                 }
+                Reader::Checker(checker) => {
+                    let share =
+                        part.decrypt_range(&keys, correction.as_deref(), 0..part.get_size_bytes());
+                    let hash = ShareHash::from_share(&keys, id, part.get_field(), &share);
+                    InputOutput::ShareHash(checker, id, hash)
+                }
             });
         }
     }
@@ -450,6 +511,8 @@ impl DealtInputs {
 
 #[cfg(test)]
 mod tests {
+    mod unproven;
+
     use quorate_types::identity::Identity;
 
     use super::*;

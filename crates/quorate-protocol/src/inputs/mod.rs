@@ -8,6 +8,7 @@ mod opener;
 mod retries;
 mod set_inputs;
 mod share_repair;
+mod sharing_check;
 #[cfg(test)]
 mod tests;
 
@@ -23,11 +24,13 @@ use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
 
 pub(crate) use self::dealt::DealtInputs;
+use self::dealt::PartId;
 use self::expanded::Expansion;
 pub(crate) use self::masked::MaskedInputs;
 pub(crate) use self::opener::BundleOpener;
 use self::share_repair::RepairOutput;
 pub(crate) use self::share_repair::{Holders, RepairMessage};
+use self::sharing_check::ShareHash;
 use crate::content::Content;
 use crate::context::Context;
 use crate::directory::{Directory, Job};
@@ -51,6 +54,8 @@ pub enum InputOutput {
     /// An input may have been corrupted in memory, so it is loaded again.
     Unopened(InputRequest, BundleError),
     ShareRepair(RepairOutput),
+    /// The hash of this party's share of a part without a proof, for the check of this party or of a peer.
+    ShareHash(PartyId, PartId, ShareHash),
 }
 
 /// Verifies that this party can open the header, which is the first blob, and that it names exactly the others.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::holders::Holders;
 use super::InputOutput;
 use super::dealt::PartId;
+use super::sharing_check::CheckMessage;
 use crate::action::{CLIENT_PRIORITY, Delivery, SendTag, TrafficClass};
 use crate::content::{PartialData, Urgency, get_byte_range};
 use crate::context::Context;
@@ -39,7 +40,7 @@ pub struct ChunkId {
     helpers: PartySet,
 }
 
-/// A message about the repair of an input share.
+/// A message about the repair or the check of an input share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RepairMessage {
     /// Asks which of these parts the receiver holds.
@@ -59,6 +60,8 @@ pub enum RepairMessage {
     Refusal(PartId),
     /// The answer to `Request`.
     Piece(ChunkId, Bytes),
+    /// Belongs to the check of a part that has no proof.
+    Check(PartId, CheckMessage),
 }
 
 /// The output of a task of the repair.
