@@ -3,41 +3,21 @@
 Each entry has a test that is expected to fail, and a row in the README's known issues. All were found by models that reviewed the
 manual and the journal against the promises. "Not attempted" means that no fix was written.
 
-## A corrupted share can expose a secret
-
-`a_corrupted_share_exposes_no_secret` shows the leak with 4 parties: one wrong share shifts the value that its receiver opens, and the
-receiver's next share then differs from the others' polynomial by its share of a secret. One party reconstructs the secret from that.
-
-It needs a share that is wrong before its frame's checksum is computed, a sender that knows the error, and more than 2t+1 shares
-of the next layer. A fix must make all parties agree on each opened value before they use it. Comparing digests costs a hop per
-layer, and decoding with spare shares makes a layer wait for more than 2t+1. **It is a bug; not attempted.**
-
-## A corrupting party fails a job near a bare quorum
-
-A degree-2t opening needs 2t+3 shares to locate one error. With 2t+2 responsive parties, retrying with each party left out in turn would
-find the intact 2t+1, but takes up to 2t+2 attempts against a limit of 8. With 2t+1 no fix exists, and the job should wait
-instead of failing. **It is a bug; not attempted.** Test: `a_job_finishes_if_one_of_2t_plus_2_parties_corrupts_every_piece`.
-
-## Dealt inputs of release 0.1.0 have no proof
-
-Their clients are gone, so only the parties can check the degree, with a masked hash before layer 0
-([the options](sharing-proof.md)). It matters only for shares that a bank crafted under 0.1.0, and ends when those inputs
-expire, by default a day after the upgrade. **It is a bug; not attempted.** Test:
-`a_stored_header_of_version_1_gives_no_share_of_another_polynomial`.
-
 ## More than t identity keys decrypt stored data
 
-A party whose disk is lost gets its shares back from its identity and its peers' stored data, and t+1 shares determine an input.
-Anyone with t+1 identities and a disk can do what those parties can, so retained data cannot be protected from them, and P5
-promises nothing there. What is avoidable is that the keys may be stolen years apart, and open an old backup: that needs
-sealing keys that rotate and are erased, and proactive resharing. **Inherent for retained data; the rest is not attempted.**
+A party whose disk is lost must get its shares back with nothing but its identity, and t+1 shares determine an input. A thief of t+1 identities can
+claim such a loss for one party after another, so no design protects retained data from it, and P5 promises nothing there.
+
+That argument covers only a thief who reaches the running cluster. The test's thief has a copy of the stored data, and may have stolen the keys years apart.
+That is avoidable: with sealing keys that live on each party's disk, rotate and are erased. But a lost disk would then lose its seeds, and a peer cannot
+pass on a seed without a new protocol for resharing under the new keys. That is a new feature, against more than t parties.
+**Inherent for a running cluster; the rest is not attempted.**
 Test: `a_stored_input_stays_secret_from_a_thief_of_more_than_t_identity_keys`.
 
 ## An altered client can overflow the totals
 
-A bank that alters its client can already make any total wrong, by submitting a false amount within the range. An amount
-beyond the range adds only that the wrong total wraps around. A range check by the parties is possible: release 0.1.0 had one,
-through inputs of ten times the size. **False amounts are inherent; the check is not attempted.** Test:
+That gives a bank more than false amounts within the range do. Wider totals and a comparison by the parties have failed, and the bit encoding
+would have to cover every kind of report ([the attempts](bug-amount-beyond-limit.md)). **It is a bug.** Test:
 `an_amount_beyond_the_limit_gives_no_wrong_report`.
 
 ## Rollbacks of too many machines

@@ -24,6 +24,6 @@ share fails takes no part in that stage, and catches up like a slow one.
 One hash of 48 bits is not enough. A client can send n arbitrary shares, and then look for any t+2 whose tags happen to
 agree: there are up to 2^100 such sets. Four hashes leave 2^-92 per attempt.
 
-## Limit
+## Inputs without a proof
 
-An input of release 0.1.0 has no proof, and must still count. Parties refuse new uploads without one, so this ends when those inputs expire.
+An input of release 0.1.0 has none, and must still count. The parties [check it among themselves](bug-unproven-dealt-inputs.md).

@@ -496,16 +496,29 @@ fn too_few_and_too_many_survivors_give_the_right_result() -> TestResult {
 #[test]
 #[should_panic(expected = "the released rows ignore the amount")]
 fn an_amount_beyond_the_limit_gives_no_wrong_report() {
-    let mut job = Job::new(ReportParameters::new(3, 1), 5, 1, |_, row| row as i64, 0).unwrap();
-    job.get_part_mut(InputSource::Bank(0), 0)[..8].copy_from_slice(&(1u64 << 59).to_le_bytes());
-    let decode_rows = |outcome: Outcome| {
-        (job.parameters
-            .decode_output(ReportView::Totals, &outcome.views[0]))
-        .ok()
-    };
-    if let Some(rows) = job.run_phase(Phase::Whole).ok().and_then(decode_rows) {
-        let expected = (0, Some(1 << 59));
-        let actual = (rows[0].counterparty_index, rows[0].total_hundredths);
-        assert_eq!(actual, expected, "the released rows ignore the amount");
+    // The other banks' totals are 0, 4 and 8, and this bank adds 0, 1 and 2 unless it replaces one.
+    for (row, amount, expected) in [
+        (0, 1i64 << 59, (0, 1 << 59)),
+        (0, -1 << 59, (2, 10)),
+        (2, (1 << 60) - 3, (2, (1 << 60) + 5)),
+    ] {
+        let mut job = Job::new(ReportParameters::new(3, 1), 5, 1, |_, row| row as i64, 0).unwrap();
+        let element = amount
+            .rem_euclid(quorate_math::PRIME_MODULUS as i64)
+            .to_le_bytes();
+        job.get_part_mut(InputSource::Bank(0), 0)[8 * row..][..8].copy_from_slice(&element);
+        let decode_rows = |outcome: Outcome| {
+            (job.parameters
+                .decode_output(ReportView::Totals, &outcome.views[0]))
+            .ok()
+        };
+        if let Some(rows) = job.run_phase(Phase::Whole).ok().and_then(decode_rows) {
+            let actual = (rows[0].counterparty_index, rows[0].total_hundredths);
+            assert_eq!(
+                actual,
+                (expected.0, Some(expected.1)),
+                "the released rows ignore the amount"
+            );
+        }
     }
 }
