@@ -32,8 +32,8 @@ fn compute_all_shares(cluster: &Cluster, evaluators: &mut [StageEvaluator]) -> V
 /// party 0 computes from the shares of round 1, if all parties send them.
 fn guess_secret(apply_value: impl Fn(&mut StageEvaluator, &Bytes) -> bool) -> Option<u64> {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
-    let parameters = SharingParameters::new(4, 1).unwrap();
-    let dealer = PrssDealer::generate_seeds(parameters, random).unwrap();
+    let parameters = SharingParameters::new(4, 1).expect("allowed parameters");
+    let dealer = PrssDealer::generate_seeds(parameters, random).expect("a PRSS cluster");
     let mut cluster = Cluster::new(&dealer, parameters);
     let input = FIELD.encode_elements(&[7, SECRET]);
     cluster.share_input(INPUT, InputKind::Integers, &input, random);
@@ -70,7 +70,7 @@ fn guess_secret(apply_value: impl Fn(&mut StageEvaluator, &Bytes) -> bool) -> Op
     cluster.parties[0].inputs[&INPUT].write_shares(1, &mut own_share);
     let receiver_share = FIELD.encode_elements(&[receiver_share]);
     let guess = reconstruct_vector(FIELD, 1, &[(0, &own_share), (RECEIVER, &receiver_share)]);
-    Some(FIELD.read_element(&guess.unwrap(), 0))
+    Some(FIELD.read_element(&guess.expect("t+1 shares"), 0))
 }
 
 #[test]
