@@ -25,6 +25,8 @@ The search for a carried input also proposed absence when it passed a missed occ
 **Rejected.** Occurrences without any register. Lists, results, archiving and retention would each have needed a second kind of job.
 
 **Tests.** `scenarios/series/catch_up.rs`: 5,000 periods on slow links, and 3 million with an amendment and a carried input.
+On real processes whose clocks were advanced by 100,000 periods, the first occurrence after the restart gave the right total, at 4 and at 11 parties, in one run each.
+While the skipped ones failed behind it, a submission at 11 parties took 1.9 to 4.7 s on an overloaded machine, and a party stayed below 280 MB.
 
 **Cost.** A new kind of chain value, and a longer tombstone for occurrences inside a range. A request for a skipped occurrence still waits for the earlier ones.
 If more than t clocks jump ahead, the series skips to their time in one step instead of 128 periods at a time.
