@@ -22,13 +22,41 @@ design's assumptions grant. It comes from reading; [the open limits](open-limits
 | `--safe-to-stop` kept failing under submissions. | bug, fixed | It is still no lock. |
 | A file's flaw can pass; amounts are checked only by their bank's client. | bug, open in part | Some flaws leave no trace in the file. |
 | Corrupted memory can expose a secret, fail a job, or get the wrong party named. | bug, open | The last has no test. |
-| A missed deadline adds hops to the 3x bound. | bug, open | |
-| The fault test has a floor of 450 ms for its references, and allows 5 s of recovery. | bug of the test, open | The strict forms have not been run. |
-| Memory beyond the budget: programs, uploads, tombstones. | bug, open | Only programs have a test. |
+| A missed deadline adds hops to the 3x bound. | bug, open | [No protocol avoids it](strict-tests.md#a-very-short-job-that-closes-at-its-deadline). |
+| The fault test has a floor of 450 ms for its references. | bug of the test, [fixed](strict-tests.md) | |
+| The fault test counts a party as recovering for 5 s. | precondition | A recovering party is unresponsive, and a silent link is redialed within that time. |
+| Memory beyond the budget: the programs of due jobs, and uploads. | bug, open | |
 | A total restart before the first commit repeats the preparation. | precondition | No layer was committed. |
 | Inputs of 0.1.0 have no proof; t+1 identities open old backups. | bug, open | |
-| Rollbacks of memory beyond the limit can reuse a mask; a bank's identity can test a guess of its input. | not examined | |
+| Rollbacks of memory beyond the limit can reuse a mask. | precondition | Preprocessed randomness lives in memory. A quorum that is returned to that state must finish the job, and cannot know that it has used the randomness. |
+| A bank's identity can test a guess of its input. | precondition | A repetition must succeed and other amounts be refused, from any host with that identity. That is the test. |
 | One run of 100 machines gave no result. | bug, open | It is not reproduced. |
 
-The list also had 26 contradictions between documents. Those about the repair of finished jobs' inputs and the status of a recovering party
-ended with their bugs. The others have not been resolved.
+## Contradictions
+
+The list also had 26 contradictions between documents. The stronger statement stands, unless no system can keep both.
+
+| contradiction | resolution |
+| --- | --- |
+| Corrupted memory at a colluding party; a corrupted message can fail a job. | Bugs; see the table above. |
+| Damaged disks count toward the limit of rollbacks. | A party must recover from n-2t intact disks. If those are rolled back or never had a decision, it cannot learn it. Both promises cannot hold, so the README's known issue names damaged disks too. |
+| The threat model has more assumptions than the design. | The table above classes each. |
+| Corruption "never" gives a wrong result; a restored memory "no longer" repeats a mask. | Both hold within the design's limits of t parties and 4t+1-n rollbacks. The README now names the first. |
+| No timer delays a step, but a segment waits for spare dealers. | The current stage of an admitted job no longer waits. `input submit` waits only after its input is saved. An input that no responsive party holds cannot be computed on. |
+| Everything is bounded, but tombstones stay. | An ID is never reused, so each one must be remembered. |
+| Overload only delays, but requests are refused. | They are refused only past a stated limit. |
+| Status hid a recovering party; the inputs of finished jobs were not repaired. | Bugs, fixed. |
+| A job with a refused program can be cancelled after its deadline. | It never becomes due. The manual says so. |
+| A program with fewer than t+2 suppliers runs. | The rule concerns reports. Such a program needs all its suppliers, each of which has approved it. |
+| The policies of `cluster up` accept 30 reports with subsets and limits. | They do. The operations page was wrong. |
+| A program's values are never rounded, but `round=True` exists. | Arrays are never rounded. A file is, on request. |
+| Results stay valid after an upgrade, but not those of a refused program; a running job may start again. | Both concern the step from 0.1.0 to 0.2.0, which is released. |
+| A closed job refuses submissions, but repeats a receipt. | A repetition saves nothing. |
+| `serve` writes no job data to disk, but clients have a cache. | A [bug](bug-server-cache-on-disk.md). |
+| A result has min(k, rows) rows, but the radix select ranks at most 1,024. | The client then chooses another algorithm; a test shows it. |
+| An occurrence cannot be cancelled while an earlier one collects. | A deadline cannot exceed the period, so this concerns only occurrences that have not opened. |
+| The age of a carried input. | It counts from opening to opening. The manual now says so in each place. |
+| `--replace` works until the job is due, up to 16 times. | A stated limit. |
+| `--wait-for-deadline`, `--recipient` and an occurrence with inputs are exceptions to the interface. | The first two are asked for. The third keeps saved inputs valid. |
+| A missed deadline adds 3 hops, or 2. | Two hops of agreement, and one that otherwise overlaps the acknowledgement. The checker allows only the two. |
+| Old results are fetched 32 to 256 at a time, or 384. | The first is for jobs that are not archived, the second for those that are. |
