@@ -90,7 +90,10 @@ pub enum Refusal {
     #[error("series {0} has ended, and its ID cannot be reused")]
     SeriesEnded(JobId),
     /// The party lacks a blob of the proposed definition. If a quorum does, the client uploads again.
-    #[error("the program or the counterparty list of the job is not stored")]
+    /// For a download, the blob is lost.
+    #[error(
+        "the program or the counterparty list of the job is not stored; repeating its creation or amendment stores it"
+    )]
     ContentMissing,
 }
 

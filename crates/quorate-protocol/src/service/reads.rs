@@ -74,6 +74,9 @@ pub(super) fn load_content(
         return Err(Refusal::InvalidRequest(cause));
     }
     let data = cache.get_blob(context.now, digest);
+    if data.is_none() && resources.content.is_lost(digest) {
+        return Err(Refusal::ContentMissing);
+    }
     if data.is_none() && !std::mem::replace(is_started, true) {
         resources
             .content
@@ -111,14 +114,7 @@ pub(super) fn read_slot(
     let directory = &resources.directory;
     let bank = get_bank(directory.get_roster(), member)?;
     let job = directory.find_opened_job(now, id)?;
-    let status = job.and_then(|job| {
-        let mut status = job.get_slots().get(bank.to_index())?.get_settled_status()?;
-        // The client must upload equal amounts again, instead of confirming the lost input.
-        if !status.is_closed && resources.find_lost_banks(job).contains(bank) {
-            status.amounts_tag = None;
-        }
-        Some(status)
-    });
+    let status = job.and_then(|job| job.get_slots().get(bank.to_index())?.get_settled_status());
     resources.directory.request_final_definition(id);
     Ok(status.map(ResponseBody::Slot))
 }
