@@ -10,6 +10,7 @@ mod outgoing;
 mod packing;
 mod route;
 mod sender;
+mod share_order;
 
 pub use self::message::{
     BundleData, Message, RateSample, StorageOutcome, TransferId, TransferRange, TransferStatus,

@@ -10,6 +10,7 @@ use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
 use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
+use super::share_order::Selection;
 
 const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(4);
@@ -45,6 +46,7 @@ pub(super) struct Outgoing {
     sequence_number: u64,
     /// Set once a silent forwarder has kept its copy. Until this time, later transfers go first.
     deferred_until: Option<Timestamp>,
+    pub selection: Selection,
 }
 
 impl Outgoing {
@@ -67,6 +69,7 @@ impl Outgoing {
             finished_at: None,
             sequence_number,
             deferred_until: None,
+            selection: Selection::default(),
         }
     }
 
@@ -91,6 +94,10 @@ impl Outgoing {
         (self.storing_parties & self.receivers).len()
     }
 
+    pub(super) fn count_missing_receipts(&self) -> usize {
+        (self.required_count).saturating_sub(self.storing_parties.len())
+    }
+
     /// Returns whether `parties` can complete the required receipts.
     pub(super) fn can_finish_with(&self, parties: PartySet) -> bool {
         (self.storing_parties | (self.get_pending_receivers() & parties)).len()
@@ -108,8 +115,7 @@ impl Outgoing {
 
     /// Returns whether the transfer lacks receipts, and one of `reachable_parties` without an outcome lacks bytes.
     pub(super) fn needs_link(&self, reachable_parties: PartySet) -> bool {
-        let lacks_bytes =
-            |party| self.get_confirmed_bytes(party) < self.get_payload(party).len() as u64;
+        let lacks_bytes = |party| self.get_missing_bytes(party) > 0;
         !self.is_finished()
             && (self.get_pending_receivers() & reachable_parties)
                 .iter()
@@ -139,6 +145,25 @@ impl Outgoing {
 
     pub(super) fn get_confirmed_bytes(&self, party: PartyId) -> u64 {
         (self.copies.get(party.to_index())).map_or(0, |copy| copy.confirmed_bytes)
+    }
+
+    /// Returns the bytes of its copy that the receiver `party` has not confirmed.
+    pub(super) fn get_missing_bytes(&self, party: PartyId) -> u64 {
+        self.get_payload(party).len() as u64 - self.get_confirmed_bytes(party)
+    }
+
+    /// Returns whether the copy for `party` has about the largest size.
+    fn has_large_copy(&self, party: PartyId) -> bool {
+        self.get_payload(party).len() as u64 > self.get_size_bytes() / 2
+    }
+
+    /// Returns the first time after `start_time` at which a large copy had crossed the link.
+    pub(super) fn find_first_completion(&self, start_time: Timestamp) -> Option<Timestamp> {
+        (self.receivers.without_party(self.id.bank).iter())
+            .filter(|&party| self.get_missing_bytes(party) == 0 && self.has_large_copy(party))
+            .map(|party| self.copies[party.to_index()].changed_at)
+            .filter(|&time| time > start_time)
+            .min()
     }
 
     pub(super) fn get_unconfirmed_bytes(&self, party: PartyId) -> u64 {

@@ -13,6 +13,7 @@ use super::route::{
     Route, RouteSelector, SAMPLE_BYTES, SATURATION_MBIT, Strategy, compute_forwarding_timeout,
     compute_transmission_time,
 };
+use super::share_order::ShareOrder;
 
 /// On a link that may be slow, ranges grow from the first size to the second.
 const FIRST_RANGE_BYTES: u64 = 4 << 10;
@@ -20,8 +21,8 @@ const SLOW_RANGE_BYTES: u64 = 16_000;
 const SLOW_WINDOW_BYTES: u64 = 1 << 20;
 const FAST_RANGE_BYTES: u64 = 512 << 10;
 const FAST_WINDOW_BYTES: u64 = 32 << 20;
-/// Explicit shares go to all parties at once, however slow the link is. The size of their ranges
-/// grows with the cluster, so that the number of messages per bundle does not.
+/// Explicit shares go to many parties at once. The size of their ranges grows with the cluster, so that
+/// the number of messages per bundle does not.
 const SHARE_RANGE_BYTES_PER_PARTY: u64 = 4 << 10;
 /// What all banks together may have in flight to one party, which is less than it can reserve.
 const TOTAL_SHARE_WINDOW_BYTES: u64 = 128 << 20;
@@ -48,6 +49,7 @@ pub struct Sender {
     strategy: Strategy,
     selector: RouteSelector,
     route: Route,
+    share_order: ShareOrder,
     transfers: Vec<Outgoing>,
     started_count: u64,
     confirmed_bytes: u64,
@@ -66,6 +68,7 @@ impl Sender {
             strategy,
             selector: RouteSelector::new(Timestamp::default()),
             route: Route::Probe(PartySet::default()),
+            share_order: ShareOrder::default(),
             transfers: Vec::new(),
             started_count: 0,
             confirmed_bytes: 0,
@@ -182,6 +185,7 @@ impl Sender {
                 let credit = compute_transmission_time(added_bytes, SATURATION_MBIT);
                 *time = (*time + credit).min(now + SHARE_RATE_TOLERANCE);
             }
+            self.share_order.record_confirmation(now, added_bytes);
             self.selector.record_confirmed_bytes(now, added_bytes);
             self.selector
                 .record_rate(now, party, status.rate, is_complete);
@@ -228,15 +232,27 @@ impl Sender {
             // The deficit is bounded, so that a link that has recovered soon counts as fast.
             time + (now - time).saturating_sub(SHARE_RATE_TOLERANCE)
         });
+        let has_shares = self.transfers.iter().all(|entry| !entry.is_shared());
+        let first_receivers = (has_shares && self.is_link_saturated(now)).then(|| {
+            (self.share_order).select_receivers(now, &mut self.transfers, reachable_parties)
+        });
         let mut window_usage = [0; u8::MAX as usize + 1];
         for (index, transfer) in self.transfers.iter_mut().enumerate() {
+            let selected = first_receivers.as_ref().map(|receivers| receivers[index]);
+            if let Some(parties) = selected {
+                let others = transfer.get_pending_receivers() - parties;
+                let others = others.without_party(transfer.get_id().bank);
+                cancel_copies(transfer, others, &mut self.outputs);
+            }
             let mut parties = match self.route {
                 Route::Direct
                     if transfer.is_shared() && transfer.can_finish_with(reachable - saturated) =>
                 {
                     transfer.get_pending_receivers() - saturated
                 }
-                Route::Direct | Route::Fallback => transfer.get_pending_receivers(),
+                Route::Direct | Route::Fallback => {
+                    selected.unwrap_or(transfer.get_pending_receivers())
+                }
                 Route::Probe(parties) if Some(index) == oldest_index => parties,
                 Route::Through(party) if transfer.is_finished() && transfer.was_deferred() => {
                     cancel_copies(transfer, PartySet::from_iter([party]), &mut self.outputs);

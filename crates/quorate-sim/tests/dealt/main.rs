@@ -12,6 +12,7 @@ mod input_holders;
 mod job_order;
 mod open_jobs;
 mod overload;
+mod slow_bank;
 mod slow_dealers;
 mod slow_recovery;
 mod stalls;
