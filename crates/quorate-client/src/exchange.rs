@@ -38,6 +38,8 @@ pub(crate) struct Exchange<'a, E: Environment> {
     deadline: Timestamp,
     /// The parties that owe a final answer, with the time at which the request is repeated.
     resend_times: BTreeMap<PartyId, Timestamp>,
+    /// The parties to which the request was repeated after a delay.
+    repeated_parties: PartySet,
     answered_parties: PartySet,
     refusals: BTreeMap<PartyId, Refusal>,
     unreachable_parties: PartySet,
@@ -63,6 +65,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             activity,
             deadline: client.progress.extend_deadline(deadline),
             resend_times: BTreeMap::new(),
+            repeated_parties: PartySet::default(),
             answered_parties: PartySet::default(),
             refusals: BTreeMap::new(),
             unreachable_parties: PartySet::default(),
@@ -205,7 +208,9 @@ impl<'a, E: Environment> Exchange<'a, E> {
                         .resend_times
                         .iter()
                         .filter(|(_, time)| **time <= wake_at);
-                    self.send_request(overdue.map(|(party, _)| *party).collect());
+                    let parties = overdue.map(|(party, _)| *party).collect();
+                    self.repeated_parties = self.repeated_parties | parties;
+                    self.send_request(parties);
                 }
             }
         }
@@ -348,7 +353,11 @@ impl<'a, E: Environment> Exchange<'a, E> {
 
 impl<E: Environment> Drop for Exchange<'_, E> {
     fn drop(&mut self) {
-        if !self.body.is_upload() {
+        if self.body.is_upload() {
+            // On a slow link the further copies would delay the next upload. A cancellation before the
+            // answer would also drop the first copy, which then might never arrive.
+            self.channel.cancel_uploads(self.repeated_parties);
+        } else {
             let parties = self.resend_times.keys().copied().collect();
             self.channel.send_request(parties, &RequestBody::Withdraw);
         }

@@ -46,6 +46,8 @@ pub struct World {
     pub now: Timestamp,
     pub nodes: Vec<Node>,
     pub packets: VecDeque<Packet>,
+    /// The parties to which a client has cancelled uploads. The packets are still delivered.
+    pub cancelled_upload_parties: PartySet,
     channels: BTreeMap<u64, UnboundedSender<ChannelEvent>>,
     channel_count: u64,
     random: ChaCha20Rng,
@@ -67,6 +69,7 @@ impl World {
             now: START_TIME,
             nodes: configs.map(build_node).collect(),
             packets: VecDeque::new(),
+            cancelled_upload_parties: PartySet::default(),
             channels: BTreeMap::new(),
             channel_count: 0,
             random: ChaCha20Rng::seed_from_u64(1),
@@ -261,6 +264,12 @@ impl Channel for TestChannel {
             .map(|party| Packet::Request(client, party, postcard::from_bytes(&frame).unwrap()));
         if let Ok(mut world) = self.environment.world.lock() {
             world.packets.extend(packets);
+        }
+    }
+
+    fn cancel_uploads(&mut self, parties: PartySet) {
+        if let Ok(mut world) = self.environment.world.lock() {
+            world.cancelled_upload_parties = world.cancelled_upload_parties | parties;
         }
     }
 

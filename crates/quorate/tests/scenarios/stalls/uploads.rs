@@ -119,3 +119,31 @@ async fn an_upload_that_two_parties_store_before_the_deadline_does_not_wait_for_
     let (outcome, _, _) = (cluster.run_with_slow_link(1, get_size_bytes, submission)).await;
     assert_eq!(get_refusal(outcome), Refusal::JobClosed(job.get_id()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_content_that_was_sent_twice_is_cancelled_once_a_quorum_stores_it() {
+    for (delay_seconds, expected_count) in [(0, 0), (5, 4)] {
+        let cluster = Cluster::start_default().await;
+        let set_ignoring = |is_ignoring| {
+            (cluster.lock_world().nodes.iter_mut())
+                .for_each(|node| node.ignores_clients = is_ignoring)
+        };
+        // The first copies get no answer, as while they are queued on a slow link.
+        let delay_answers = async {
+            let is_content = |packet: &Packet| matches!(packet, Packet::Request(.., request) if matches!(request.body, RequestBody::StoreContent(_)));
+            while !cluster.lock_world().packets.iter().any(is_content) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            if delay_seconds > 0 {
+                set_ignoring(true);
+                sleep_seconds(delay_seconds).await;
+                set_ignoring(false);
+            }
+        };
+        let parameters = build_parameters("daily");
+        let (job, ()) = tokio::join!(cluster.create_job(&parameters), delay_answers);
+        job.unwrap();
+        let parties = cluster.lock_world().cancelled_upload_parties;
+        assert_eq!(parties.len(), expected_count);
+    }
+}
