@@ -21,6 +21,7 @@ use crate::engine::outcome::OutcomeAgreement;
 use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::evaluation::PreparedMasks;
+use crate::job_order::compute_order_rank;
 
 /// In the job order, a stage of this size counts as much as one layer. A large stage therefore
 /// yields to smaller ones, but only to those that are due a bounded time after it.
@@ -196,10 +197,9 @@ impl JobState {
         let run = self.phase.get_run();
         let stage_bytes = run.map_or(0, |run| run.executor.get_stage_size_bytes() as u64);
         let size_rank = stage_bytes * self.rank_per_layer / RANK_BYTES_PER_LAYER;
-        // Jobs that do not interleave keep their order also if they are due at the same time. Each takes
-        // two ranks, for its openings and its corrections.
+        // Jobs that do not interleave keep their order also if they are due at the same time.
         let order_rank = match self.rank_per_layer {
-            0 => 2 * u64::from(self.assignment.position.job.0.0[0]),
+            0 => compute_order_rank(self.assignment.position.job),
             _ => 0,
         };
         Channel {
