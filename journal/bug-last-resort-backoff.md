@@ -12,6 +12,6 @@ resort's 15 s, also those before the job was due.
 **Fix.** That of slow dealers, with which the same run takes 6 s. Only an epoch that ends after half of the last resort's timeout now doubles it, and the party logs each use of it.
 
 **Tests.** `faults_after_a_total_restart_do_not_need_the_last_resort` forces the order by events: the total restart, the new claims, the slow link, and the restarts of four parties that need that dealer.
-Without the replacement of slow dealers it has no result after 90 s. Also those of slow dealers, and `only_epochs_that_end_in_a_stall_double_the_last_resort`. In 250 further simulated runs with a total restart and random faults within the slack, no party used the last resort.
+Without the replacement of slow dealers it has no result after 90 s. Also those of slow dealers, and `only_epochs_that_end_in_a_stall_double_the_last_resort`. In 250 further simulated runs with a total restart and random faults within the slack, no party used the last resort. Neither did any in 300 of the simulator's random dealt seeds.
 
 **Cost.** None.

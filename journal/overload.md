@@ -71,6 +71,8 @@ but the slowest of a run needed 77 to 136 s.
 - **One run paused for 63 s.** The bare quorum needed a party that had received only 60% of the uploads. It recovered those shares at 34 times their size,
   6.7 GB in all. The first job should have needed only its own shares, and why it waited about as long as for all of them is not known.
 
+[Later runs](bug-hundred-parties-without-result.md) give likely causes of both.
+
 ## Still open
 
 - Only the command line takes turns. `hourly --parties 31` once failed at a load average of 280, and was not repeated at that load.
