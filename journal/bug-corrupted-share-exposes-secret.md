@@ -39,3 +39,11 @@ Wrong dealings had the same effect, and have [their own fix](bug-faulty-dealer.m
 
 8 bytes per layer, and no hop. The check of a round's last terms now precedes its shares instead of overlapping the hop, and each opened value is
 hashed once more. A dealt segment has 8 more bytes per round, after the others, so stored snapshots keep their masks.
+
+`quorate demo` ran three times alternately, as development builds on 20 cores of a machine with a load above 150. The later build also has
+the second run of each dealing, and unrelated fixes. The noise hides any difference in time. Larger clusters were not measured.
+
+| parties | last input to result before, s | after | CPU time before, s | after |
+| --- | --- | --- | --- | --- |
+| 11 | 4.0, 5.1, 3.1 | 3.9, 4.9, 4.9 | 15.9, 19.2, 15.4 | 15.2, 16.1, 16.6 |
+| 16, dealt | 4.5, 4.6, 4.6 | 4.5, 4.5, 4.5 | 16.4, 17.2, 17.5 | 17.5, 18.4, 17.3 |
