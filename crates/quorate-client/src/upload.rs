@@ -147,12 +147,7 @@ impl<'a, E: Environment> Upload<'a, E> {
         let quorum_size = self.client.get_quorum_size();
         let mut outcome = self.advance_until(deadline, Self::may_job_be_closed).await;
         if outcome.is_ok() && self.receipts.len() < quorum_size {
-            let (client, job, tag) = (self.client, self.id.job.clone(), self.amounts_tag);
-            outcome = tokio::select! {
-                biased;
-                outcome = self.advance_until(deadline, |_| false) => outcome,
-                () = wait_until_excluded(client, &job, tag) => Err(Refusal::JobClosed(job).into()),
-            };
+            outcome = self.advance_until_closed(deadline).await;
         }
         if let Err(error) = outcome {
             (self.channel).cancel_uploads(self.client.roster.get_parties());
@@ -164,9 +159,30 @@ impl<'a, E: Environment> Upload<'a, E> {
         Ok(Signatures(receipts.take(quorum_size).collect()))
     }
 
+    /// Runs the upload until it has 2t+1 receipts. Fails once the bank's slot is closed, unless it has
+    /// this bundle and the parties still take that. The job of a party that does not has ended.
+    async fn advance_until_closed(&mut self, deadline: Timestamp) -> Result<(), ClientError> {
+        let (client, job) = (self.client, self.id.job.clone());
+        let final_tag = tokio::select! {
+            biased;
+            outcome = self.advance_until(deadline, |_| false) => return outcome,
+            tag = wait_for_final_tag(client, &job) => tag,
+        };
+        if final_tag == Some(self.amounts_tag) {
+            (self.advance_until(deadline, Self::has_closed_refusal)).await?;
+        }
+        match self.receipts.len() < client.get_quorum_size() {
+            true => Err(Refusal::JobClosed(job).into()),
+            false => Ok(()),
+        }
+    }
+
     fn may_job_be_closed(&self) -> bool {
-        self.client.get_wall_time() >= self.job_deadline
-            || (self.refusals.values()).any(|refusal| matches!(refusal, Refusal::JobClosed(_)))
+        self.client.get_wall_time() >= self.job_deadline || self.has_closed_refusal()
+    }
+
+    fn has_closed_refusal(&self) -> bool {
+        (self.refusals.values()).any(|refusal| matches!(refusal, Refusal::JobClosed(_)))
     }
 
     /// Runs the upload until it has 2t+1 receipts, or until `should_stop` holds.
@@ -491,8 +507,8 @@ impl<'a, E: Environment> Upload<'a, E> {
     }
 }
 
-/// Returns once the bank's slot in `job` is closed without the input that has `amounts_tag`.
-async fn wait_until_excluded<E: Environment>(client: &Client<E>, job: &JobId, amounts_tag: Digest) {
+/// Returns the amounts tag of the bank's input to `job`, once its slot is closed.
+async fn wait_for_final_tag<E: Environment>(client: &Client<E>, job: &JobId) -> Option<Digest> {
     loop {
         let deadline = client.compute_deadline(MAX_RETRY_DELAY);
         let request = RequestBody::GetSlot(job.clone());
@@ -503,7 +519,7 @@ async fn wait_until_excluded<E: Environment>(client: &Client<E>, job: &JobId, am
                 ResponseBody::Slot(slot) if !slot.is_closed => {
                     exchange.repeat_request(party, SLOT_POLL_INTERVAL)
                 }
-                ResponseBody::Slot(slot) if slot.amounts_tag != Some(amounts_tag) => return,
+                ResponseBody::Slot(slot) => return slot.amounts_tag,
                 _ => {}
             }
         }

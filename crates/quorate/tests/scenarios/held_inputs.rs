@@ -104,3 +104,26 @@ async fn a_submission_that_its_slot_has_decided_outlasts_a_refused_second_upload
     let (receipt, ()) = tokio::join!(bank.commit_input(input, cluster.get_deadline()), free_disks);
     assert_eq!(receipt.unwrap().revision, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_ends_the_repeated_upload_of_a_decided_input() {
+    let (cluster, job) = start_job(false).await;
+    cluster.stop_parties([3]);
+    let initial_blobs = cluster.lock_world().nodes[2].blobs.clone();
+    let bank = &cluster.banks[3];
+    let input = bank.store_input(&job, build_values(100), false, cluster.get_deadline());
+    let input = input.await.unwrap();
+    cluster.stop_parties([2]);
+    cluster.lock_world().nodes[2].blobs = initial_blobs;
+    cluster.lock_world().nodes[2].is_disk_full = true;
+    cluster.start_parties([2]);
+    let cancel_job = async {
+        sleep_seconds(5).await;
+        let (id, deadline) = (job.get_id(), cluster.get_deadline());
+        cluster.desk.cancel_job(&id, deadline).await.unwrap();
+        sleep_seconds(1).await;
+        cluster.lock_world().nodes[2].is_disk_full = false;
+    };
+    let (receipt, ()) = tokio::join!(bank.commit_input(input, cluster.get_deadline()), cancel_job);
+    assert_eq!(receipt.unwrap().revision, 0);
+}
