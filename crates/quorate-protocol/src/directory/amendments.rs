@@ -5,6 +5,7 @@
 //! proposes an input or a closing before the chain has ended, so all of them belong to one definition.
 //! An end can also declare later occurrences missed. Those have no chain, as [`catch_up`] explains.
 
+mod cancellation;
 mod catch_up;
 
 use std::collections::BTreeSet;

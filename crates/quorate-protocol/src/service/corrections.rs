@@ -47,7 +47,7 @@ fn is_register_open(
 /// Answers once the first undecided amendment register of the series `id` can still be won.
 pub(super) fn read_amendment_register(
     context: &Context,
-    directory: &Directory,
+    directory: &mut Directory,
     member: MemberId,
     id: &JobId,
 ) -> Outcome {
@@ -62,6 +62,7 @@ pub(super) fn read_amendment_register(
     }
     Ok((directory.find_amendment_register(id))
         .filter(|register| is_register_open(context, directory, register))
+        .filter(|register| !directory.end_cancelled_chain(&register.job))
         .map(|register| ResponseBody::AmendmentRegister(Box::new(register))))
 }
 

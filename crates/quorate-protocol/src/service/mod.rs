@@ -338,7 +338,7 @@ impl Service {
                 is_started,
             ),
             RequestBody::GetAmendmentRegister(_) => {
-                read_amendment_register(context, &resources.directory, member, id)
+                read_amendment_register(context, &mut resources.directory, member, id)
             }
             RequestBody::GetOccurrence { requires_final, .. } => {
                 read_occurrence(&resources.directory, id, *requires_final)

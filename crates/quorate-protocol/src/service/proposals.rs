@@ -7,7 +7,7 @@ use quorate_api::limits::{MAX_CLOCK_SKEW, MAX_SUBMISSION_COUNT};
 use quorate_api::plan::{Closing, JobFailure, SlotValue};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, ReservationState, ResponseBody};
-use quorate_api::specification::Definition;
+use quorate_api::specification::{Definition, JobInstance};
 use quorate_api::statement::{BundleStored, InputSaved, sign_statement};
 use quorate_math::SharingParameters;
 use quorate_types::identity::Identity;
@@ -307,6 +307,11 @@ pub(super) fn cancel_job(
     if ends_series && directory.end_lagging_series((requested_at, now), id) == Some(true) {
         return Ok(Some(ResponseBody::Done));
     }
+    let opens_at = JobInstance {
+        definition: *definition,
+        occurrence: id.get_occurrence(),
+    }
+    .get_opening_time();
     let directory = &resources.directory;
     let job = match directory.find_job(id) {
         _ if ends_series => directory
@@ -314,7 +319,10 @@ pub(super) fn cancel_job(
             .next_back()
             .map(|(_, job)| job),
         Ok(None) if !is_series => return Err(Refusal::UnknownJob(id.clone())),
-        Ok(None) => directory.find_opened_job(context.get_wall_time(), id)?,
+        Ok(None) if id.get_report().is_none() && now < opens_at => {
+            return skip_future_occurrence(context, &mut resources.directory, id);
+        }
+        Ok(None) => None,
         found => found?,
     };
     let Some(job) = job.filter(|_| directory.is_synced()) else {
@@ -346,4 +354,16 @@ pub(super) fn cancel_job(
             Ok(None)
         }
     }
+}
+
+/// Cancels the occurrence `id`, which has not opened and whose predecessor has not closed.
+fn skip_future_occurrence(context: &Context, directory: &mut Directory, id: &JobId) -> Outcome {
+    if directory.is_cancelled(id) {
+        return Ok(Some(ResponseBody::Done));
+    }
+    if context.wall_clock.is_unconfirmed || !directory.is_synced() {
+        return Ok(Some(ResponseBody::Busy));
+    }
+    directory.propose_early_cancellation(id, false);
+    Ok(None)
 }

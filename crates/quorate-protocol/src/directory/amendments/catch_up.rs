@@ -2,21 +2,19 @@
 //!
 //! The end of one chain declares a range of occurrences missed. Amendments and inputs are proposed only
 //! by a party that knows all earlier chains, so the later occurrences of the range get none, and their
-//! chain registers are ignored. Each passes the range on, also in its tombstone. A cancellation is
-//! proposed at most one occurrence beyond the known chains, so only the first two can end the series.
+//! chain registers are ignored. Each passes the range on, also in its tombstone. The end of a series is
+//! proposed at most one occurrence beyond the known chains, so only the first two can have it.
 //!
 //! Once those have closed, the occurrence after the range opens, and carries what the range would pass
 //! on. The skipped ones open in order, a window at a time, and each decides its own plan.
 
 use quorate_api::job_id::JobId;
-use quorate_api::plan::Closing;
 use quorate_api::specification::JobInstance;
-use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::AmendmentChain;
-use crate::directory::{Directory, Job, JobRegister, JobRegisters};
+use crate::directory::{Directory, Job};
 
 /// The most skipped occurrences of one range that are decided at once.
 const MAX_WINDOW_COUNT: usize = 32;
@@ -116,14 +114,6 @@ impl Directory {
         self.changed_jobs.extend(blocked.filter(has_predecessor));
     }
 
-    /// Returns the probable or decided closing in the register of `id`, and whether it is decided.
-    fn find_closing_vote(&self, id: &JobId) -> Option<(Closing, bool)> {
-        let key = id.to_register_key(JobRegister::Closing);
-        let decision = self.registers.get_decision(&key);
-        let value = decision.or(self.registers.get_probable(&key))?;
-        Some((postcard::from_bytes(value).ok()?, decision.is_some()))
-    }
-
     /// Proposes to end the series `id` with its first occurrence that is not due at the wall time `now`, if
     /// that should have opened but has not. If the chains lag too, the successor of the first undecided one
     /// ends the series, unless it was already due at `requested_at`. Returns whether such an end is decided.
@@ -156,13 +146,7 @@ impl Directory {
         let is_timely = |instance: &&JobInstance| now < instance.get_deadline();
         let target = (candidates.find(is_timely))
             .or((requested_at < successor.get_deadline()).then_some(&successor))?;
-        let id = target.get_id();
-        let key = id.to_register_key(JobRegister::Closing);
-        if self.find_closing_vote(&id).is_none() && !self.registers.is_pending(&key) {
-            // The suffix says that the chain, which may not have ended, must be read.
-            let value = encode_value(&(Closing::Cancelled { ends_series: true }, 1u8));
-            self.registers.propose_value(key, value.into()).ok()?;
-        }
+        self.propose_early_cancellation(&target.get_id(), true);
         Some(false)
     }
 }
