@@ -79,7 +79,7 @@ impl Archiver {
                 // A restart moves the end of the job in memory, and not the times of its results.
                 entry.ended_at = latest_time
                     .filter(|_| entry.failure.is_none())
-                    .unwrap_or(entry.ended_at);
+                    .map_or(entry.ended_at, |time| time.min(entry.ended_at));
                 Some((group, entry, record))
             })
             .take(MAX_ANNOUNCED_ITEM_COUNT);

@@ -20,8 +20,8 @@ fn encode_key(id: &JobId) -> RecordKey {
 #[derive(Default)]
 pub(super) struct FailureTimes {
     times: BTreeMap<JobId, Timestamp>,
-    /// The jobs that have failed during the current event.
-    new_jobs: Vec<JobId>,
+    /// The monotonic times of the failures that may have no record yet.
+    new_jobs: BTreeMap<JobId, Timestamp>,
 }
 
 impl FailureTimes {
@@ -34,7 +34,7 @@ impl FailureTimes {
         });
         Self {
             times: times.collect(),
-            new_jobs: Vec::new(),
+            new_jobs: BTreeMap::new(),
         }
     }
 
@@ -42,14 +42,17 @@ impl FailureTimes {
         self.times.get(id).copied()
     }
 
-    pub(super) fn add_job(&mut self, id: JobId) {
-        self.new_jobs.push(id);
+    pub(super) fn add_job(&mut self, id: JobId, now: Timestamp) {
+        self.new_jobs.entry(id).or_insert(now);
     }
 
-    /// Stores the current time for the added jobs that have none.
+    /// Stores the wall times of the added jobs that have none, once the clock is confirmed.
     pub(super) fn store_times(&mut self, context: &mut Context) {
-        let time = context.get_wall_time();
-        for id in std::mem::take(&mut self.new_jobs) {
+        if context.wall_clock.is_unconfirmed {
+            return;
+        }
+        for (id, failed_at) in std::mem::take(&mut self.new_jobs) {
+            let time = context.wall_clock.offset.to_wall_time(failed_at);
             self.times.entry(id).or_insert_with_key(|id| {
                 let record = (encode_key(id), Some(encode_value(&time).into()));
                 context.outbox.write_records(vec![record]);
@@ -61,6 +64,7 @@ impl FailureTimes {
     /// Deletes the times of the job `id` and of its reports.
     pub(super) fn remove_job(&mut self, context: &mut Context, id: &JobId) {
         let ids = id.clone()..=id.with_report(Some(u8::MAX));
+        self.new_jobs.retain(|id, _| !ids.contains(id));
         for (id, _) in self.times.extract_if(ids, |_, _| true) {
             context.outbox.write_records(vec![(encode_key(&id), None)]);
         }

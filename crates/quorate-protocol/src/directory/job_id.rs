@@ -18,6 +18,7 @@ const ATTEMPTS_PER_AMENDMENT: u32 = 1 << 24;
 pub(crate) const FIRST_PREPARATION_INDEX: u32 = 1 << 30;
 /// The registers from this index on belong to the engine.
 pub(crate) const FIRST_ENGINE_INDEX: u32 = 1 << 31;
+const END_TIME_INDEX: u32 = FIRST_ENGINE_INDEX - 1;
 
 /// One register of a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +35,8 @@ pub(crate) enum JobRegister {
     Amendment { position: u32 },
     /// Decides the ID of one of the jobs that may restate an occurrence.
     Restatement { position: u32 },
+    /// Decides when the job ended.
+    EndTime,
 }
 
 /// Maps a job to its register group and keys.
@@ -57,6 +60,7 @@ impl JobRegisters for JobId {
         let index = match register {
             JobRegister::Definition => DEFINITION_INDEX,
             JobRegister::Closing => CLOSING_INDEX,
+            JobRegister::EndTime => END_TIME_INDEX,
             JobRegister::Preparation {
                 amendment_count,
                 attempt,
@@ -76,6 +80,7 @@ impl JobRegister {
         match index {
             DEFINITION_INDEX => Self::Definition,
             CLOSING_INDEX => Self::Closing,
+            END_TIME_INDEX => Self::EndTime,
             FIRST_PREPARATION_INDEX.. => Self::Preparation {
                 amendment_count: (index - FIRST_PREPARATION_INDEX) / ATTEMPTS_PER_AMENDMENT,
                 attempt: index % ATTEMPTS_PER_AMENDMENT,

@@ -8,6 +8,7 @@ mod announcements;
 mod archive;
 mod archiver;
 mod archiving;
+mod end_times;
 mod failure_times;
 #[cfg(test)]
 pub(crate) mod fixture;
@@ -43,6 +44,7 @@ pub(crate) use self::announcements::{Announcements, MAX_ANNOUNCED_ITEM_COUNT};
 pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
+use self::end_times::EndTimeProposals;
 use self::failure_times::FailureTimes;
 use self::history::History;
 pub use self::history::SeriesOutcomes;
@@ -119,6 +121,7 @@ pub(crate) struct Directory {
     loads: ArchiveLoads,
     history: History,
     failure_times: FailureTimes,
+    end_time_proposals: EndTimeProposals,
     /// The jobs without a decided plan.
     open_jobs: BTreeSet<JobId>,
     /// The jobs whose state or requests must be evaluated before the current event ends.
@@ -153,6 +156,7 @@ impl Directory {
             loads: ArchiveLoads::default(),
             history: History::default(),
             failure_times: FailureTimes::default(),
+            end_time_proposals: EndTimeProposals::default(),
             open_jobs: BTreeSet::new(),
             programs: ProgramLoads::default(),
             shared_programs: SharedPrograms::default(),
@@ -185,10 +189,9 @@ impl Directory {
         let open_jobs = self.open_jobs.iter().map(|id| (id, &self.jobs[id]));
         self.chain_ends
             .propose_due_ends(now, &mut self.registers, open_jobs);
-        // A lagging series can end with an occurrence whose chain is open, and that job needs its definition.
-        let is_cancelled_early = |(_, job): &(&JobId, &Job)| {
-            job.is_amendable && (job.get_decided_closing()).is_some_and(Closing::is_end_of_series)
-        };
+        // An occurrence can be cancelled while its chain is open, and that job needs its definition.
+        let is_cancelled_early =
+            |(id, job): &(&JobId, &Job)| job.is_amendable && self.is_cancelled(id);
         let cancelled_jobs = self.iter_open_jobs().filter(is_cancelled_early);
         for id in Vec::from_iter(cancelled_jobs.map(|(id, _)| id.clone())) {
             self.request_final_definition(&id);
@@ -318,13 +321,14 @@ impl Directory {
         };
         job.record_outcome(now, failure);
         if job.has_ended() && job.get_failure().is_some() && !self.archive.contains_job(id) {
-            self.failure_times.add_job(id.clone());
+            self.failure_times.add_job(id.clone(), now);
         }
         let Some(plan) = job.get_plan().filter(|_| id.get_report().is_none()) else {
             return;
         };
         let (plan, has_failed) = (&plan.value, job.get_failure().is_some());
         if !self.archive.contains_job(id) {
+            self.end_time_proposals.add_job(id.clone());
             (self.history).record_outcome(
                 id,
                 &PlanSummary::from_plan(plan),
@@ -338,15 +342,6 @@ impl Directory {
                 (self.history).insert_candidate(id, window_end.unwrap_or_default());
             }
         }
-    }
-
-    /// Returns the wall time at which `job` ended. After a restart, only that of a failure is kept.
-    pub(crate) fn find_end_time(&self, context: &Context, job: &Job) -> Option<Timestamp> {
-        let time = context.wall_clock.offset.to_wall_time(job.get_end_time()?);
-        let failed_at = job
-            .get_failure()
-            .and_then(|_| self.failure_times.get_time(&job.get_id()));
-        Some(failed_at.unwrap_or(time))
     }
 
     pub(crate) fn mark_changed(&mut self, ids: impl IntoIterator<Item = JobId>) {

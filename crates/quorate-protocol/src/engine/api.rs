@@ -166,8 +166,13 @@ pub(crate) struct RunStatus {
     pub committee: PartySet,
     /// For each party, how often it took over the job's state from a checkpoint.
     pub handoff_counts: Vec<u32>,
-    /// When the result became durable at this party.
+    /// When the result became durable at this party, or [`Self::UNKNOWN_TIME`].
     pub finished_at: Option<Timestamp>,
+}
+
+impl RunStatus {
+    /// The time of a result that was stored while the clock was unconfirmed. It follows all others.
+    pub(crate) const UNKNOWN_TIME: Timestamp = Timestamp(u64::MAX);
 }
 
 /// Statistics of job execution, for monitoring.

@@ -198,6 +198,7 @@ impl Components {
             (engine.get_stored_status(context, plan)?.finished_at)
                 .filter(|_| self.runs.has_checked_result(engine, plan))
         };
+        (resources.directory).propose_end_times(context, get_result_time);
         (self.archiver).handle_tick(
             context,
             &mut resources.directory,

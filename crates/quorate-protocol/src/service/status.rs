@@ -191,15 +191,24 @@ pub(super) fn is_unfinished(context: &Context, resources: &Resources, id: &JobId
         && directory.get_job(id).is_none_or(is_active)
 }
 
-/// A set shows the run of the report that is furthest behind, or that finished last.
+/// A set shows the run of the report that is furthest behind. Once all have finished, it shows the one
+/// with the most layers, and the latest of their times.
 fn select_run(
     context: &Context,
     resources: &Resources,
     plans: impl IntoIterator<Item = PlanDigest>,
 ) -> Option<RunStatus> {
-    (plans.into_iter())
+    let (finished, unfinished): (Vec<_>, Vec<_>) = (plans.into_iter())
         .filter_map(|plan| resources.engine.get_stored_status(context, plan))
-        .min_by_key(|run| (run.finished_at.map(Reverse), run.committed_layer))
+        .partition(|run| run.finished_at.is_some());
+    if !unfinished.is_empty() {
+        return unfinished.into_iter().min_by_key(|run| run.committed_layer);
+    }
+    let latest_time = finished.iter().filter_map(|run| run.finished_at).max();
+    Some(RunStatus {
+        finished_at: latest_time.filter(|&time| time != RunStatus::UNKNOWN_TIME),
+        ..finished.into_iter().max_by_key(|run| run.committed_layer)?
+    })
 }
 
 fn build_archived_view(
@@ -279,6 +288,8 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         _ if directory.has_quorum(context) => JobState::Running,
         _ => JobState::Paused,
     };
+    let result_time = (run.as_ref().and_then(|run| run.finished_at))
+        .filter(|_| job.has_ended() && job.get_failure().is_none());
     let deadline_at = job.instance.get_deadline();
     let known_plan = job.get_plan().or(started_plan);
     let due_at = known_plan.map_or(deadline_at, |plan| plan.value.get_due_time());
@@ -308,10 +319,9 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         opened_at: job.instance.get_opening_time(),
         deadline_at,
         due_at: filter_due_time(context, due_at, deadline_at),
-        finished_at: run
-            .as_ref()
-            .and_then(|run| run.finished_at)
-            .or(directory.find_end_time(context, job)),
+        finished_at: (result_time.into_iter())
+            .chain(directory.find_end_time(context, job))
+            .min(),
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
     }
 }

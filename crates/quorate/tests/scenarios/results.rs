@@ -1,6 +1,7 @@
 //! Deadlines, status, recipients and certificates.
 
 mod default_policy;
+mod ended_jobs;
 mod quorum_views;
 mod status;
 

@@ -38,13 +38,13 @@ pub(crate) struct PlanSummary {
     /// By bank, when its input was saved.
     pub input_times: Vec<Option<Timestamp>>,
     pub stale_banks: PartySet,
-    /// The suppliers without an input.
+    /// The banks that could submit and have no input.
     pub absent_banks: PartySet,
 }
 
 impl PlanSummary {
     pub(crate) fn from_plan(plan: &Plan) -> Self {
-        let find_banks = |kind| {
+        let find_banks = |kind| -> PartySet {
             let banks = plan.find_banks(&[kind]).into_iter();
             banks.map(|bank| PartyId(bank as u8)).collect()
         };
@@ -56,7 +56,8 @@ impl PlanSummary {
                 .map(|input| Some(input.as_ref()?.committed_at))
                 .collect(),
             stale_banks: find_banks(Participation::Stale),
-            absent_banks: find_banks(Participation::Absent),
+            absent_banks: find_banks(Participation::Absent)
+                & plan.job.get_specification().get_submitters(),
         }
     }
 
@@ -80,7 +81,7 @@ pub(crate) struct ArchiveEntry {
     pub plan: PlanDigest,
     pub closing: Closing,
     pub summary: PlanSummary,
-    /// When the job ended at the party that wrote the entry.
+    /// The earliest end time that the parties which voted for the entry knew.
     pub ended_at: Timestamp,
     pub failure: Option<JobFailure>,
     /// One element per report of a set.

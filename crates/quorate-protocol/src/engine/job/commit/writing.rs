@@ -6,7 +6,6 @@ use quorate_types::ids::{PartyId, encode_value};
 use quorate_types::time::Timestamp;
 
 use super::{Commit, Summary, SummaryWrite, get_summary_key};
-use crate::engine::EngineEvent;
 use crate::engine::job::committee::Committee;
 use crate::engine::job::state::JobView;
 use crate::engine::message::Body;
@@ -15,6 +14,7 @@ use crate::engine::resources::JobContext;
 use crate::engine::round::compute_result_shares;
 use crate::engine::slots::KnownPositions;
 use crate::engine::task::JobOutput;
+use crate::engine::{EngineEvent, RunStatus};
 use crate::peers::timeouts::{COMMIT_RETRY_DELAY, SLOW_WRITE_DURATION};
 use crate::storage::{BlobName, WriteId};
 
@@ -150,7 +150,11 @@ impl Commit {
         self.stored = Some(position);
         if position.is_result {
             context.engine.statistics.finished_job_count += u64::from(self.finished_at.is_none());
-            self.finished_at.get_or_insert(context.get_wall_time());
+            let time = match context.wall_clock.is_unconfirmed {
+                true => RunStatus::UNKNOWN_TIME,
+                false => context.get_wall_time(),
+            };
+            self.finished_at.get_or_insert(time);
             let plan = job.channel.plan;
             context.push_event(EngineEvent::Ended { plan });
         }
