@@ -23,6 +23,9 @@ use crate::exchange::Exchange;
 /// The bounds of the longest random delay after a contended reservation. It doubles each time.
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// The bounds of the wait for further answers, after 2t+1 that disagree.
+const MIN_GRACE_PERIOD: Duration = Duration::from_millis(500);
+const MAX_GRACE_PERIOD: Duration = Duration::from_secs(8);
 /// An older reservation is renewed before the proposal, because the parties drop it after 15 s.
 const MAX_RESERVATION_AGE: Duration = Duration::from_secs(2);
 
@@ -69,43 +72,65 @@ pub(crate) async fn reserve_jobs<E: Environment>(
     definition: Option<&Signed<Definition>>,
     deadline: Timestamp,
 ) -> Result<(), ClientError> {
-    let request_states = |job_count, definition: Option<Signed<Definition>>| async move {
+    let start_exchange = |job_count, definition: Option<&Signed<Definition>>| {
         let request = RequestBody::ReserveJobs {
             job: job.clone(),
             job_count,
-            definition: definition.map(Box::new),
+            definition: definition.cloned().map(Box::new),
         };
-        let accept = |_, answer| match answer {
-            ResponseBody::Reservation(state) => Some(state),
-            _ => None,
-        };
-        let mut exchange = Exchange::start_request(client, "checking the job", request, deadline);
-        exchange.collect_quorum(accept).await
+        Exchange::start_request(client, "checking the job", request, deadline)
     };
-    let mut backoff = MIN_BACKOFF;
+    let (mut backoff, mut grace_period) = (MIN_BACKOFF, MIN_GRACE_PERIOD);
     loop {
-        let states = request_states(job_count, definition.cloned()).await?;
-        let count_states = |expected| {
-            states
-                .iter()
-                .filter(|(_, state)| *state == expected)
-                .count()
-        };
-        let granted_count = count_states(ReservationState::Granted);
-        if granted_count > 0
-            && granted_count + count_states(ReservationState::Provisional) == states.len()
-        {
+        let exchange = start_exchange(job_count, definition);
+        let state = collect_states(client, exchange, &mut grace_period).await?;
+        if state == ReservationState::Granted {
             return Ok(());
         }
         // Partial reservations of concurrent requests would block each other.
-        request_states(0, None).await?;
-        if count_states(ReservationState::Full) == states.len() {
+        let accept = |_, answer| matches!(answer, ResponseBody::Reservation(_)).then_some(());
+        start_exchange(0, None).collect_quorum(accept).await?;
+        if state == ReservationState::Full {
             return Err(Refusal::TooManyJobs.into());
         }
         let fraction = ChaCha20Rng::from_seed(client.environment.generate_seed()).random();
         let retry_at = client.compute_deadline(backoff.mul_f64(fraction));
         client.sleep_until(retry_at.min(deadline)).await;
         backoff = MAX_BACKOFF.min(2 * backoff);
+    }
+}
+
+/// Returns `Granted` or `Full` once any 2t+1 answers support it. Returns `Contended` once the other
+/// parties cannot change that, or `grace_period` after the first 2t+1 answers, which then doubles.
+async fn collect_states<E: Environment>(
+    client: &Client<E>,
+    mut exchange: Exchange<'_, E>,
+    grace_period: &mut Duration,
+) -> Result<ReservationState, ClientError> {
+    let accept = |_, answer| match answer {
+        ResponseBody::Reservation(state) => Some(state),
+        _ => None,
+    };
+    let mut states = exchange.collect_quorum(accept).await?;
+    let (quorum_size, retry_at) = (states.len(), client.compute_deadline(*grace_period));
+    loop {
+        let count_states = |expected| states.iter().filter(|entry| entry.1 == expected).count();
+        let granted_count = count_states(ReservationState::Granted);
+        let reserved_count = granted_count + count_states(ReservationState::Provisional);
+        let full_count = count_states(ReservationState::Full);
+        let silent_count = client.roster.get_parties().len() - states.len();
+        if granted_count > 0 && reserved_count >= quorum_size {
+            return Ok(ReservationState::Granted);
+        } else if full_count >= quorum_size {
+            return Ok(ReservationState::Full);
+        } else if silent_count == 0 || reserved_count.max(full_count) + silent_count < quorum_size {
+            return Ok(ReservationState::Contended);
+        }
+        let Some((party, answer)) = exchange.receive_answer_before(retry_at).await? else {
+            *grace_period = MAX_GRACE_PERIOD.min(2 * *grace_period);
+            return Ok(ReservationState::Contended);
+        };
+        states.extend(accept(party, answer).map(|state| (party, state)));
     }
 }
 

@@ -381,11 +381,20 @@ impl Runs {
 
     /// Returns the number of jobs that are collecting inputs or running.
     pub(crate) fn count_active_jobs(&self, directory: &Directory) -> usize {
+        self.iter_counted_jobs(directory).count()
+    }
+
+    /// Yields the jobs that [`Self::count_active_jobs`] counts.
+    pub(crate) fn iter_counted_jobs<'a>(
+        &'a self,
+        directory: &'a Directory,
+    ) -> impl Iterator<Item = &'a JobId> {
         let is_active = |id: &&JobId| match self.get_started_decision(id) {
             _ if directory.get_archive().contains_job(id) => false,
             Some(plan) => !self.backlog.contains_job(plan.get_digest()),
-            None => (directory.get_job(id))
-                .is_none_or(|job| job.get_plan().is_none() && !job.is_skipped()),
+            None => (directory.get_job(id)).is_none_or(|job| {
+                job.get_plan().is_none() && !job.is_skipped() && !directory.is_cancelled(id)
+            }),
         };
         // A set counts as its reports.
         let has_no_reports = |id: &&JobId| directory.iter_reports(id).next().is_none();
@@ -393,7 +402,6 @@ impl Runs {
             .iter()
             .filter(is_active)
             .filter(has_no_reports)
-            .count()
     }
 
     /// Returns the first violated invariant.

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use itertools::Itertools;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
 use quorate_api::request::ReservationState;
@@ -140,12 +141,19 @@ fn count_unknown_reports(directory: &Directory, runs: &Runs) -> usize {
     jobs.filter(may_be_set).count() * (MAX_REPORT_COUNT - 1)
 }
 
+/// A series counts as its largest occurrence that is active or that an amendment has defined.
 fn count_free_jobs(directory: &Directory, runs: &Runs) -> usize {
-    let series = (directory.iter_open_jobs())
-        .filter(|(id, _)| id.get_occurrence().is_some() && id.get_report().is_none())
-        .map(|(id, _)| id.with_occurrence(None));
-    let future_count: usize = series
-        .map(|id| count_jobs(directory, &id) - count_opened_jobs(directory, &id))
-        .sum();
-    MAX_ACTIVE_JOB_COUNT.saturating_sub(runs.count_active_jobs(directory) + future_count)
+    let occurrences = (runs.iter_counted_jobs(directory))
+        .map(|id| id.with_report(None))
+        .dedup_with_count();
+    let open_series = (directory.iter_open_jobs().map(|(id, _)| id))
+        .filter(|id| id.get_occurrence().is_some() && id.get_report().is_none())
+        .filter(|id| !directory.has_series_ended(id))
+        .map(|id| (count_jobs(directory, &id.with_occurrence(None)), id.clone()));
+    let mut job_counts = BTreeMap::new();
+    for (job_count, id) in occurrences.chain(open_series) {
+        let largest_count = job_counts.entry(id.with_occurrence(None)).or_insert(0);
+        *largest_count = job_count.max(*largest_count);
+    }
+    MAX_ACTIVE_JOB_COUNT.saturating_sub(job_counts.values().sum())
 }

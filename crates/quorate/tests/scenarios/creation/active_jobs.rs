@@ -164,3 +164,53 @@ async fn a_set_whose_reservations_are_forgotten_must_still_fit() {
     (cluster.lock_world().packets).extend(delayed_packets.into_iter().filter(is_proposal));
     assert_eq!(count_jobs(cluster).await, MAX_SET_COUNT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_party_that_is_cut_off_from_its_peers_blocks_no_creation() {
+    let cluster = &Cluster::start_default().await;
+    create_sets(cluster, 0..MAX_SET_COUNT).await;
+    sleep_seconds(1).await;
+    // Party 0 answers first, and misses the cancellations.
+    let is_cut = |sender, receiver, _: &Message| sender == 0 || receiver == 0;
+    let replace_sets = async {
+        for index in 0..2 {
+            let (id, deadline) = (build_set(index).id, cluster.get_deadline());
+            cluster.desk.cancel_job(&id, deadline).await.unwrap();
+        }
+        create_sets(cluster, 100..102).await;
+    };
+    cluster.run_with_drops(is_cut, replace_sets).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_job_does_not_count_before_its_slots_are_closed() {
+    let cluster = &Cluster::start_default().await;
+    create_sets(cluster, 0..MAX_SET_COUNT).await;
+    let (id, deadline) = (build_set(0).id, cluster.get_deadline());
+    cluster.desk.cancel_job(&id, deadline).await.unwrap();
+    let is_dropped = |_, _, message: &Message| has_job_register(message, "set-0");
+    let creation = create_sets(cluster, 100..101);
+    cluster.run_with_drops(is_dropped, creation).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_counts_once_while_an_occurrence_runs() {
+    let cluster = &Cluster::start_default().await;
+    create_sets(cluster, 2..MAX_SET_COUNT).await;
+    let mut parameters = build_set(0);
+    parameters.deadline = Duration::from_secs(600);
+    parameters.set_period(Duration::from_secs(3600), None);
+    let series = cluster.create_job(&parameters).await.unwrap();
+    let is_dropped = |_, _, message: &Message| matches!(message, Message::Engine(_));
+    let fill_limit = async {
+        for bank in &cluster.banks {
+            let submission = bank.submit_input(&series, vec![1], false, cluster.get_deadline());
+            submission.await.unwrap();
+        }
+        sleep_seconds(1).await;
+        create_sets(cluster, 1..2).await;
+        let outcome = cluster.create_job(&build_parameters("x")).await;
+        assert_eq!(get_refusal(outcome), Refusal::TooManyJobs);
+    };
+    cluster.run_with_drops(is_dropped, fill_limit).await;
+}
