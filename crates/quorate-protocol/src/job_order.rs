@@ -36,12 +36,7 @@ impl Priority {
     /// Delays `due_at` by the size of `program`. A large job therefore yields to smaller ones, but
     /// only to those that are due a bounded time after it.
     pub(crate) fn from_due_time(due_at: Timestamp, program: &Program) -> Self {
-        let size_bytes = match program {
-            Program::Report(report) => report.counterparty_count as u64 * BYTES_PER_COUNTERPARTY,
-            Program::Custom(program) => program.get_vector_bytes(),
-            Program::ReportSet(_) => 0,
-        };
-        Self::Due(due_at + Duration::from_micros(size_bytes / BYTES_PER_MICROSECOND))
+        Self::Due(due_at + compute_size_delay(program))
     }
 
     pub(crate) fn is_due(self) -> bool {
@@ -55,6 +50,16 @@ impl Priority {
             Self::Open(deadline) | Self::Upcoming(deadline) => deadline + RANK_DELAY,
         }
     }
+}
+
+/// Returns what the job order adds to the due time of a job with `program`.
+pub(crate) fn compute_size_delay(program: &Program) -> Duration {
+    let size_bytes = match program {
+        Program::Report(report) => report.counterparty_count as u64 * BYTES_PER_COUNTERPARTY,
+        Program::Custom(program) => program.get_vector_bytes(),
+        Program::ReportSet(_) => 0,
+    };
+    Duration::from_micros(size_bytes / BYTES_PER_MICROSECOND)
 }
 
 /// Returns what the rank of a dealt job adds to its due time or deadline, so that jobs with the same one

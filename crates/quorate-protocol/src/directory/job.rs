@@ -50,6 +50,8 @@ struct ProgramState {
     deferred_need: Option<ProgramNeed>,
     /// Whether it has been validated. It is then no set.
     was_deferred: bool,
+    /// Whether the due job has reached the part of the job order that gets its programs.
+    is_admitted: bool,
 }
 
 pub(crate) struct Job {
@@ -258,7 +260,12 @@ impl Job {
     pub(super) fn get_program_need(&self, roster: &Roster) -> ProgramNeed {
         let has_input = |slot: &Slot| slot.find_end(Certainty::Probable).record.is_some();
         match self.get_plan() {
-            Some(plan) if plan.value.check_runnable(roster).is_ok() => ProgramNeed::Plan,
+            Some(plan) if plan.value.check_runnable(roster).is_ok() => {
+                match self.program_state.is_admitted || self.has_ended() {
+                    true => ProgramNeed::Plan,
+                    false => ProgramNeed::Input,
+                }
+            }
             None if self.slots.iter().any(has_input) => ProgramNeed::Input,
             _ => ProgramNeed::None,
         }
@@ -269,6 +276,18 @@ impl Job {
         self.program = None;
         let state = &mut self.program_state;
         (state.deferred_need, state.was_deferred) = (Some(need), true);
+    }
+
+    /// Returns whether the job has a plan, and its program was dropped for lack of memory.
+    pub(crate) fn is_program_queued(&self) -> bool {
+        self.program_state.deferred_need == Some(ProgramNeed::Input)
+            && !self.program_state.is_admitted
+            && self.get_plan().is_some()
+    }
+
+    /// Lets the due job keep its program at any size.
+    pub(super) fn admit_program(&mut self) {
+        self.program_state.is_admitted = true;
     }
 
     /// Lets an ended job load its dropped program again. Returns whether it has to.

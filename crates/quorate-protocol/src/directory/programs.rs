@@ -1,7 +1,8 @@
 //! Decodes the programs of jobs outside the event loop, and bounds the memory of those that no job needs now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
@@ -10,15 +11,18 @@ use quorate_circuit::{InputPart, Program};
 use quorate_types::ids::{Digest, JobDigest};
 use quorate_types::roster::Roster;
 
-use super::Job;
+use super::{Directory, Job};
 use crate::action::CLIENT_PRIORITY;
 use crate::context::Context;
+use crate::job_order::compute_size_delay;
 use crate::lazy_program::ProgramDecoder;
 
 /// The programs of jobs without an input, and of ended ones, are kept within this part of the memory budget.
 const BUDGET_DIVISOR: usize = 8;
-/// Those of jobs that collect further inputs are kept within this part.
+/// Those of jobs that collect further inputs, or wait in the job order, are kept within this part.
 const INPUT_BUDGET_DIVISOR: usize = 2;
+/// The first due jobs in the job order get their programs, up to this part.
+const DUE_BUDGET_DIVISOR: usize = 4;
 /// A smaller program is always kept.
 const MIN_DEFERRED_BYTES: usize = 32 << 10;
 /// A decoded constant, gate or row takes up to this multiple of its encoding.
@@ -34,18 +38,23 @@ pub struct DecodedProgram(
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ProgramNeed {
     None,
-    /// The job has an input, and so will probably run. The program lets it work ahead.
+    /// The job has an input, and so will probably run. The program lets it work ahead. A due job
+    /// has this need until [`Directory::admit_due_programs`] selects it.
     Input,
-    /// The job has a plan that can run.
+    /// The job has a plan that can run, and is among the first in the job order.
     Plan,
 }
 
-/// What the bundles of a job are checked against. A job keeps it while its program is dropped.
+/// What the bundles of a job are checked against, and what orders the job. A job keeps it while its program is dropped.
 pub(crate) struct InputLayouts {
     /// By bank.
     pub banks: Vec<Vec<InputPart>>,
     /// That of an input in the bit encoding, if the program has one.
     pub bit_input: Option<Vec<InputPart>>,
+    /// See [`compute_size_delay`].
+    size_delay: Duration,
+    /// See [`estimate_plan_bytes`].
+    plan_bytes: usize,
 }
 
 impl InputLayouts {
@@ -54,6 +63,8 @@ impl InputLayouts {
         Self {
             banks: banks.map(|bank| program.get_input_layout(bank)).collect(),
             bit_input: program.get_bit_input_layout(),
+            size_delay: compute_size_delay(program),
+            plan_bytes: estimate_plan_bytes(program),
         }
     }
 }
@@ -173,12 +184,11 @@ impl SharedPrograms {
         }
         let decoder = known.map_or(decoder, |known| &known.decoder).clone();
         let encoded_bytes = job.get_program_blob().size_bytes as usize;
-        let content_bytes = encoded_bytes * DECODED_SIZE_FACTOR;
-        let (decoded_bytes, need) = match &**program {
-            Program::Custom(custom) => (content_bytes + custom.estimate_plan_bytes(), need),
-            Program::Report(_) => (content_bytes, need),
+        let decoded_bytes = estimate_decoded_bytes(job, estimate_plan_bytes(program));
+        let need = match &**program {
             // It defines the jobs of its reports.
-            Program::ReportSet(_) => (content_bytes, ProgramNeed::Plan),
+            Program::ReportSet(_) => ProgramNeed::Plan,
+            _ => need,
         };
         let limit_bytes = match need {
             ProgramNeed::None => budget_bytes / BUDGET_DIVISOR,
@@ -198,6 +208,51 @@ impl SharedPrograms {
             program.clone()
         })
     }
+}
+
+impl Directory {
+    /// Lets the first of the due jobs `ids` in the job order load their queued programs. The programs
+    /// of later jobs are not counted, so parties that have kept different ones still share a prefix of the order.
+    pub(crate) fn admit_due_programs(&mut self, ids: &[&JobId], budget_bytes: usize) {
+        let mut demands = Vec::from_iter(ids.iter().filter_map(|&id| {
+            let job = (self.jobs.get(id)).filter(|job| job.get_report_set().is_none())?;
+            let (plan, layouts) = (job.get_plan()?, job.input_layouts.as_ref()?);
+            let time = plan.value.get_due_time() + job.get_rank_offset() + layouts.size_delay;
+            let size_bytes = estimate_decoded_bytes(job, layouts.plan_bytes);
+            Some((time, job.digest, id, size_bytes))
+        }));
+        demands.sort_unstable();
+        let (mut keys, mut total_bytes) = (BTreeSet::new(), 0);
+        for (.., id, size_bytes) in demands {
+            if keys.insert(compute_program_key(&self.jobs[id])) {
+                total_bytes += size_bytes;
+            }
+            if keys.len() > 1 && total_bytes > budget_bytes / DUE_BUDGET_DIVISOR {
+                return;
+            }
+            self.admit_queued_program(id);
+        }
+    }
+
+    /// Lets the job `id` load its program at any size, if it is queued.
+    pub(crate) fn admit_queued_program(&mut self, id: &JobId) {
+        if let Some(job) = self.jobs.get_mut(id).filter(|job| job.is_program_queued()) {
+            job.admit_program();
+            self.changed_jobs.insert(id.clone());
+        }
+    }
+}
+
+/// Returns the memory of the decoded `program` that the size of its encoding does not predict.
+fn estimate_plan_bytes(program: &Program) -> usize {
+    match program {
+        Program::Custom(custom) => custom.estimate_plan_bytes(),
+        Program::Report(_) | Program::ReportSet(_) => 0,
+    }
+}
+
+fn estimate_decoded_bytes(job: &Job, plan_bytes: usize) -> usize {
+    job.get_program_blob().size_bytes as usize * DECODED_SIZE_FACTOR + plan_bytes
 }
 
 /// Returns the hash of the program's blob and of the fields that it is validated against.

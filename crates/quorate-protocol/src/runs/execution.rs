@@ -23,6 +23,35 @@ use crate::job_order::{JobPosition, Priority};
 use crate::register::RegisterKey;
 
 impl Runs {
+    /// Lets the due jobs that wait for memory load their programs, in the job order.
+    pub(super) fn admit_queued_programs(&self, resources: &mut Resources) {
+        let (directory, engine) = (&mut resources.directory, &resources.engine);
+        let is_queued = |id| directory.get_job(id).is_some_and(Job::is_program_queued);
+        if !self.active_jobs.iter().any(is_queued) {
+            return;
+        }
+        // Jobs that only read or fetch a result have their own order, so that they delay no other job.
+        let (mut finished_ids, mut running_ids) = (Vec::new(), Vec::new());
+        for id in &self.active_jobs {
+            let Some(plan) = directory.get_job(id).and_then(Job::get_plan) else {
+                continue;
+            };
+            if directory.get_archive().contains_job(id) {
+                // A client or the repair has opened it.
+                directory.admit_queued_program(id);
+            } else if self.backlog.contains_job(plan.digest)
+                || engine.has_committed_result(plan.digest)
+            {
+                finished_ids.push(id);
+            } else {
+                running_ids.push(id);
+            }
+        }
+        for ids in [running_ids, finished_ids] {
+            directory.admit_due_programs(&ids, engine.get_memory_budget_bytes());
+        }
+    }
+
     /// Starts the decided plan, or the probable one while the job closes.
     pub(super) fn start_run(
         &mut self,

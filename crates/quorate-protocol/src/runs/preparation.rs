@@ -50,6 +50,8 @@ fn build_demand<'a>(
 impl Runs {
     /// Tells the preparations which jobs need one, and carries out their events.
     pub(crate) fn advance_preparations(&self, context: &mut Context, resources: &mut Resources) {
+        // A job needs its program before it can have a preparation.
+        self.admit_queued_programs(resources);
         if !resources.preparations.should_advance(context.now) {
             return;
         }

@@ -181,7 +181,6 @@ async fn programs_of_jobs_that_wait_for_their_deadlines_stay_within_the_budget()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "exceeds BUDGET_BYTES")]
 async fn programs_of_due_jobs_stay_within_the_budget() {
     let cluster = &start_cluster(false).await;
     set_budget(cluster, 0..4, BUDGET_BYTES).await;
@@ -194,4 +193,30 @@ async fn programs_of_due_jobs_stay_within_the_budget() {
         size_bytes <= BUDGET_BYTES,
         "program_bytes={size_bytes} exceeds BUDGET_BYTES"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn due_jobs_that_wait_for_their_programs_end_with_unequal_budgets_and_a_restart() {
+    for is_dealt in [false, true] {
+        let cluster = &start_cluster(is_dealt).await;
+        set_budget(cluster, 0..2, BUDGET_BYTES).await;
+        set_budget(cluster, 3..4, 1).await;
+        let is_held_back = |_, _, message: &Message| matches!(message, Message::Engine(_));
+        let submit_and_restart = async {
+            let jobs = submit_to_jobs(cluster).await;
+            cluster.stop_parties([0, 2]);
+            cluster.start_parties([0]);
+            sleep_seconds(5).await;
+            let size_bytes = get_program_bytes(cluster).await;
+            assert!(size_bytes <= BUDGET_BYTES, "program_bytes={size_bytes}");
+            jobs
+        };
+        let jobs = (cluster.run_with_drops(is_held_back, submit_and_restart)).await;
+        for (addend, job) in (0..).zip(&jobs) {
+            let outputs = cluster.wait_for_result(job).await.unwrap().to_outputs();
+            let expected = 7 + addend * ADDITION_COUNT as i64;
+            assert_eq!(outputs.unwrap()[0].values, [expected]);
+        }
+        assert!(get_program_bytes(cluster).await <= BUDGET_BYTES / 8);
+    }
 }
