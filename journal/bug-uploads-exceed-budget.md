@@ -1,19 +1,36 @@
-# Hundreds of simultaneous uploads take a party far beyond its memory budget
+# Hundreds of simultaneous uploads take a party beyond its memory budget
 
-**This bug is open.**
+**This bug is reduced, and still open.**
 
 **Found by** a model measuring `burst --jobs 300 --parties 7`.
 
-**Symptom.** With a budget of 1 GiB a party reached 1.86 GB, and 2.06 GB in a later run on an overloaded machine. All results were correct.
+**Symptom.** With a budget of 1 GiB a party reached 1.9 to 2.1 GB, and stayed near its peak until the jobs had ended. All results were correct.
 
-**Cause.** The preparations of the open jobs fill the budget. Bundles in transit and unwritten uploads have limits of their own, 256 MiB each, and
-the heap keeps their pages until its peak has halved. Halfway through the later run, parties with 0.68 to 0.94 GB in the budget had up to 1.88 GB resident. Two
-then fell to 0.69 and 0.95 GB within seconds, so much of the excess is probably free pages. Live and free bytes were not measured apart.
+**Cause.** The first guess was free pages. Sampling `mallinfo2` showed that the peak is live: up to 1.72 GB of buffers at 2.07 GB resident, while one party's budget
+counted 0.75 GB. Bundles in transit may take 256 MiB, and the messages ahead of the event loop could take as much again. Send queues come on top.
+Free pages only prolong the excess: after the uploads, about 0.8 GB were live and 0.8 GB free.
 
-**Considered, and not built.**
+**Changes.** Each row is one run on a shared machine, with the range over the 7 parties. The first two are release builds, and the others have the
+optimized development profile. No submission failed, and all results were correct.
 
-- Trimming the heap earlier. It shortens the excess, and leaves the peak.
-- Counting uploads in the budget. The preparations hold their memory before the uploads start, so the limits would have to be reserved at all times. That is half of the default budget.
-- Scaling the limits with the budget. A smaller one would then refuse the windows that [senders assume](overload.md), and banks would miss deadlines.
+| version | load average | peak of live buffers, GB | peak resident, GB | time above 1.3 GB |
+| --- | --- | --- | --- | --- |
+| before | about 200 at its start | 1.41 to 1.72 | 1.71 to 2.07 | 72 to 78% |
+| before | about 35 | 1.14 to 1.57 | 1.44 to 1.88 | 69 to 72% |
+| uploads displace the preparations of open jobs; a trim when the live size falls | about 110 | 1.03 to 1.24 | 1.36 to 1.54 | 2 to 57% |
+| the same, with a trim by the resident size instead | about 110 | 1.07 to 1.41 | 1.28 to 1.67 | 0 to 3% |
+| and 32 MiB instead of 128 MiB for received bulk and client messages | about 115 | 1.09 to 1.23 | 1.30 to 1.40 | 0 to 2% |
 
-**Test.** `uploads_that_wait_at_a_party_stay_within_its_budget` in the scenarios is expected to fail.
+- The displacement follows the allocator's count of all buffers. Counting only the bundles in transit would never have triggered it: 0.75 GB and 256 MiB fit the budget.
+- The trim by the live size was replaced, because the resident size grew again while the live size did not.
+- In the fourth run, 9,659 events were queued at one party. The displacement runs in a tick, which waits for the queued events. That led to the last change.
+
+**What remains.** The displacement reacts to an excess, and so cannot prevent it. Small objects and the holes between buffers add about 0.2 GB. The limit for bundles in transit
+does not follow the budget, so a party with a small budget has too few preparations to make room. Scaling that limit was not built: a party drops the ranges that it has no room for,
+and [senders assume](overload.md) their windows, so banks could miss deadlines. A bound needs credits from the receiver for forwarded ranges.
+
+**Cost.** Displaced preparations are computed again, and released pages are faulted in again. The load allowed no measurement of either. In one run of `hourly`,
+the sampled buffers stayed below 0.99 GB, which displaces nothing.
+
+**Tests.** `uploads_that_fill_the_heap_displace_preparations_and_every_job_still_ends` and `free_space_is_released_at_once_only_above_the_limit`.
+`uploads_that_wait_at_a_party_stay_within_its_budget`, with a budget of 1 MiB, is still expected to fail.

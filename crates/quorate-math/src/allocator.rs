@@ -16,6 +16,11 @@ const MIN_BUFFER_BYTES: usize = 18 << 10;
 /// Free space stays resident for one to two of these intervals after the load has dropped.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 
+/// Above [`LIMIT_BYTES`], free space is released at this interval.
+const LIMIT_INTERVAL: Duration = Duration::from_millis(500);
+/// Small objects take part of what is resident beside the buffers, so less is not worth a release.
+const MIN_SURPLUS_BYTES: usize = 256 << 20;
+
 /// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 
@@ -23,6 +28,8 @@ const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 static LIVE_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The maximum of [`LIVE_BYTES`] in the current [`RELEASE_INTERVAL`].
 static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// See [`Allocator::set_resident_limit`].
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 /// Chooses a heap by the size of the allocation.
 pub struct Allocator;
@@ -40,18 +47,38 @@ impl Allocator {
         let builder = std::thread::Builder::new().name("heap".to_owned());
         builder.spawn(release_periodically).map(drop)
     }
+
+    /// Returns the total size of the buffers, which is zero unless this is the global allocator.
+    pub fn get_live_bytes() -> usize {
+        LIVE_BYTES.load(Relaxed)
+    }
+
+    /// Lets free space be released without delay while more than `limit_bytes` are resident.
+    pub fn set_resident_limit(limit_bytes: usize) {
+        LIMIT_BYTES.store(limit_bytes, Relaxed);
+    }
 }
 
 fn release_periodically() {
     let mut resident_bytes = 0;
     loop {
-        std::thread::sleep(RELEASE_INTERVAL);
+        for _ in 0..RELEASE_INTERVAL.as_millis() / LIMIT_INTERVAL.as_millis() {
+            std::thread::sleep(LIMIT_INTERVAL);
+            release_above_limit();
+        }
         let peak_bytes = PEAK_BYTES.swap(LIVE_BYTES.load(Relaxed), Relaxed);
         resident_bytes = peak_bytes.max(resident_bytes);
         if peak_bytes < resident_bytes / 2 {
             heap::release_free_space();
             resident_bytes = peak_bytes;
         }
+    }
+}
+
+fn release_above_limit() {
+    let limit_bytes = (LIMIT_BYTES.load(Relaxed)).max(LIVE_BYTES.load(Relaxed) + MIN_SURPLUS_BYTES);
+    if heap::read_resident_bytes().is_some_and(|size_bytes| size_bytes > limit_bytes) {
+        heap::release_free_space();
     }
 }
 
@@ -159,6 +186,14 @@ mod heap {
         ADVISED_END.fetch_min(get_end(), Relaxed);
     }
 
+    /// Returns the resident size of the process, unless `/proc` is inaccessible.
+    pub(super) fn read_resident_bytes() -> Option<usize> {
+        let text = std::fs::read_to_string("/proc/self/statm").ok()?;
+        let page_count: usize = text.split(' ').nth(1)?.parse().ok()?;
+        // SAFETY: `sysconf` takes no pointer.
+        Some(page_count * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize)
+    }
+
     /// Asks for transparent huge pages where the heap has grown.
     pub(super) fn request_huge_pages() {
         let (start, end) = (ADVISED_END.load(Relaxed), get_end());
@@ -183,12 +218,35 @@ mod heap {
 
     pub(super) fn release_free_space() {}
 
+    pub(super) fn read_resident_bytes() -> Option<usize> {
+        None
+    }
+
     pub(super) fn request_huge_pages() {}
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    fn free_space_is_released_at_once_only_above_the_limit() {
+        const SIZE_BYTES: usize = 2 * MIN_SURPLUS_BYTES;
+        heap::retain_free_space();
+        let mut buffers = std::hint::black_box(vec![vec![1_u8; 1 << 20]; SIZE_BYTES >> 20]);
+        // The remaining buffers keep the heap of this thread from shrinking by itself.
+        let remaining = Vec::from_iter(buffers.drain(..).rev().step_by(16));
+        for (limit_bytes, is_kept) in [(2 * SIZE_BYTES, true), (SIZE_BYTES / 2, false)] {
+            Allocator::set_resident_limit(limit_bytes);
+            release_above_limit();
+            assert_eq!(
+                heap::read_resident_bytes().unwrap() >= SIZE_BYTES * 3 / 4,
+                is_kept
+            );
+        }
+        drop(std::hint::black_box(remaining));
+    }
 
     #[test]
     fn content_survives_moves_between_the_heaps_and_a_release() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use quorate_math::allocator::Allocator;
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::party::Party;
 use quorate_transport::{PartyEndpoint, create_ticker};
@@ -90,6 +91,7 @@ impl EventLoop {
             .set_disk_error(self.storage.get_statistics().health.get_error());
         let now = self.clock.read_time();
         (self.party).set_wall_time(now, Timestamp::default() + read_wall_time());
+        self.party.set_heap_bytes(Allocator::get_live_bytes());
         self.party.handle_tick(now);
         (self.endpoint).set_link_reserved(self.party.is_link_reserved(now), |peers| {
             self.party.has_unreserved_quorum(now, peers)

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quorate_math::allocator::Allocator;
 use quorate_protocol::party::{Party, PartyConfig};
 use quorate_protocol::storage::DiskCondition;
 use quorate_transport::PartyEndpoint;
@@ -89,7 +90,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     }
 
     let clock = Clock::new();
-    // The buffers of uploads touch the rest of the budget, at the same time.
+    Allocator::set_resident_limit(config.engine.memory_budget_bytes);
     let party_config = PartyConfig {
         party,
         roster,

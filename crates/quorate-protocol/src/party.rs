@@ -228,6 +228,14 @@ impl Party {
         self.components.service.get_host_mut().disk_error = error;
     }
 
+    /// Sets the measured size of the process's buffers. While uploads take it above the memory
+    /// budget, open jobs lose their preparations.
+    pub fn set_heap_bytes(&mut self, heap_bytes: usize) {
+        let is_receiving = self.components.service.get_uploads().is_receiving();
+        let engine = &mut self.components.resources.engine;
+        engine.set_upload_heap_bytes(if is_receiving { heap_bytes } else { 0 });
+    }
+
     /// Applies the outcome of a write.
     pub fn handle_written(&mut self, now: Timestamp, id: WriteId, outcome: Result<(), WriteError>) {
         self.run_handler(now, |context, components| {

@@ -25,6 +25,9 @@ const PREPARED_MASK_PERCENT: usize = 17;
 /// The limit for the segments of open jobs.
 const OPEN_POOL_PERCENT: usize = 25;
 
+/// The preparations that uploads have displaced restart after the heap has fitted the budget for this long.
+const RESTART_DELAY: Duration = Duration::from_secs(10);
+
 /// The limits and the current use of memory.
 #[derive(Default)]
 pub(crate) struct MemoryBudget {
@@ -42,6 +45,10 @@ pub(crate) struct MemoryBudget {
     /// Finished preparations and their due jobs own these.
     prepared_masks: Vec<Weak<PreparedMasks>>,
     admission: Admission,
+    /// By how much the process's buffers exceed the budget. It is zero unless uploads arrive.
+    excess_bytes: usize,
+    /// The size of the preparations that uploads leave room for, and the time of the latest excess.
+    upload_limit: Option<(usize, Timestamp)>,
 }
 
 /// The totals of one pass over the jobs in their order.
@@ -73,6 +80,21 @@ impl MemoryBudget {
         }
     }
 
+    /// Records the measured size of all buffers of the process while uploads arrive, and otherwise zero.
+    /// Uploads also occupy the transport's queues, which no estimate covers.
+    pub(crate) fn set_upload_heap_bytes(&mut self, heap_bytes: usize) {
+        self.excess_bytes = heap_bytes.saturating_sub(self.budget_bytes);
+    }
+
+    /// Returns the size of the preparations above which open jobs lose theirs to uploads.
+    fn update_upload_limit(&mut self, now: Timestamp, started_bytes: usize) -> usize {
+        if self.excess_bytes > 0 {
+            self.upload_limit = Some((started_bytes.saturating_sub(self.excess_bytes), now));
+        }
+        (self.upload_limit).take_if(|(_, time)| now - *time >= RESTART_DELAY);
+        self.upload_limit.map_or(usize::MAX, |(bytes, _)| bytes)
+    }
+
     /// Selects the jobs that may have a preparation, from their sorted `demands` and its size. The
     /// first always may. `input_bytes` is the size of the input shares that were derived early.
     pub(crate) fn admit_preparations(
@@ -85,6 +107,7 @@ impl MemoryBudget {
         let get_fit_time = |position: JobPosition| previous.get(&position.job).copied().flatten();
         let started = (demands.iter()).filter(|demand| get_fit_time(demand.0).is_some());
         self.prepared_bytes = input_bytes + started.map(|(_, bytes)| bytes).sum::<usize>();
+        let upload_limit_bytes = self.update_upload_limit(now, self.prepared_bytes - input_bytes);
         let limit_bytes = self.get_share_bytes(PREPARATION_PERCENT);
         let (mut total_bytes, mut admitted_bytes) = (0, 0);
         for &(position, size_bytes) in demands {
@@ -103,6 +126,11 @@ impl MemoryBudget {
                 && self.get_used_bytes() + size_bytes <= self.get_share_bytes(limit_percent);
             let fit_time = match get_fit_time(position) {
                 _ if self.preparations.is_empty() => Some(now),
+                _ if !position.priority.is_due()
+                    && admitted_bytes + size_bytes > upload_limit_bytes =>
+                {
+                    None
+                }
                 Some(_) if fits => Some(now),
                 Some(time) => (now - time < DISPLACEMENT_DELAY
                     && admitted_bytes + size_bytes <= limit_bytes)
@@ -349,6 +377,29 @@ mod tests {
         assert_eq!(admissions, [true, true, false]);
         budget.admit_preparations(Timestamp(0), &positions.map(|position| (position, 10)), 0);
         assert!(!budget.is_preparation_waiting(positions[3].job));
+    }
+
+    #[test]
+    fn uploads_displace_the_last_open_jobs_until_the_heap_has_fitted_for_a_delay() {
+        let mut budget = create_budget();
+        let demands = [0, 1, 2, 3].map(|index| {
+            let mut position = JobPosition::from_index(index);
+            if index >= 2 {
+                position.priority = Priority::Open(Timestamp(0));
+            }
+            (position, 10)
+        });
+        let mut count_preparations = |delay, heap_bytes| {
+            budget.set_upload_heap_bytes(heap_bytes);
+            budget.admit_preparations(Timestamp(0) + delay, &demands, 0);
+            budget.get_used_bytes() / 10
+        };
+        assert_eq!(count_preparations(Duration::ZERO, 100), 4);
+        assert_eq!(count_preparations(Duration::ZERO, 105), 3);
+        assert_eq!(count_preparations(Duration::ZERO, 95), 3);
+        assert_eq!(count_preparations(Duration::ZERO, 500), 2);
+        assert_eq!(count_preparations(RESTART_DELAY / 2, 0), 2);
+        assert_eq!(count_preparations(RESTART_DELAY, 0), 4);
     }
 
     #[test]

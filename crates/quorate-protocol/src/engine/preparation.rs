@@ -84,6 +84,11 @@ impl Engine {
         demands.retain(|demand| !memory.is_preparation_waiting(demand.position.job));
     }
 
+    /// See [`super::memory::MemoryBudget::set_upload_heap_bytes`].
+    pub(crate) fn set_upload_heap_bytes(&mut self, heap_bytes: usize) {
+        self.resources.memory.set_upload_heap_bytes(heap_bytes);
+    }
+
     /// Returns [`super::EngineConfig::memory_budget_bytes`].
     pub(crate) fn get_memory_budget_bytes(&self) -> usize {
         self.resources.config.memory_budget_bytes

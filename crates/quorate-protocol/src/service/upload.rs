@@ -112,6 +112,11 @@ impl Uploads {
         self.transfers.is_link_saturated(now) || self.link_reservation.is_needed(now)
     }
 
+    /// Returns whether a range of a bundle has arrived in the last seconds.
+    pub(crate) fn is_receiving(&self) -> bool {
+        self.transfers.is_receiving()
+    }
+
     pub(crate) fn get_received_bytes(&self) -> u64 {
         self.transfers.get_uploaded_bytes()
     }

@@ -105,6 +105,11 @@ impl Receiver {
         self.uploaded_bytes
     }
 
+    /// Returns whether a range has arrived in the last seconds.
+    pub(crate) fn is_receiving(&self) -> bool {
+        self.banks.iter().any(|bank| bank.recent_bytes > 0)
+    }
+
     /// Takes a bundle to verify and store. Answer with [`Self::handle_outcome`].
     pub(crate) fn poll_bundle(&mut self) -> Option<(TransferId, BundleData)> {
         self.complete_bundles.pop_front()

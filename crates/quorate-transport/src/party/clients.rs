@@ -24,7 +24,6 @@ use crate::inbound::InboundBudget;
 
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub(super) struct Clients {
     /// By member, then by connection number.
     channels: Mutex<HashMap<MemberId, HashMap<u64, Arc<Channel>>>>,
@@ -34,6 +33,15 @@ pub(super) struct Clients {
 }
 
 impl Clients {
+    pub(super) fn new() -> Self {
+        Self {
+            channels: Mutex::default(),
+            connection_count: AtomicU64::default(),
+            counters: TrafficCounters::default(),
+            budget: InboundBudget::create_for_uploads(),
+        }
+    }
+
     pub(super) fn send_response(&self, client: ClientId, pieces: Vec<Bytes>) {
         let channel = (self.channels.lock().get(&client.member))
             .and_then(|channels| channels.get(&client.connection).cloned());

@@ -109,8 +109,11 @@ impl PartyEndpoint {
         let shared = Arc::new(PartyState {
             connector,
             peers,
-            peer_budgets: Default::default(),
-            clients: Clients::default(),
+            peer_budgets: [
+                InboundBudget::default(),
+                InboundBudget::create_for_uploads(),
+            ],
+            clients: Clients::new(),
             handle_event: Box::new(handle_event),
         });
         shared

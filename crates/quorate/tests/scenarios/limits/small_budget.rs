@@ -77,6 +77,55 @@ fn build_report(name: &str, row_count: usize) -> JobParameters {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn uploads_that_fill_the_heap_displace_preparations_and_every_job_still_ends() {
+    const ROW_COUNT: usize = 2_000;
+    for is_dealt in [false, true] {
+        let cluster = &start_cluster(is_dealt).await;
+        let mut jobs = Vec::new();
+        for index in 0..4 {
+            let parameters = build_report(&format!("job-{index}"), ROW_COUNT);
+            jobs.push(cluster.create_job(&parameters).await.unwrap());
+        }
+        let measure_budget = async |heap_bytes| {
+            for node in &mut cluster.lock_world().nodes {
+                node.party.as_mut().unwrap().set_heap_bytes(heap_bytes);
+            }
+            sleep_seconds(15).await;
+            let world = cluster.lock_world();
+            let party = world.nodes[0].party.as_ref().unwrap();
+            party.get_statistics().engine.budgeted_bytes
+        };
+        let submit_input = async |job, bank: usize| {
+            let (values, deadline) = (vec![1; ROW_COUNT], cluster.get_deadline());
+            let submission = cluster.banks[bank].submit_input(job, values, false, deadline);
+            submission.await.unwrap();
+        };
+        let prepared_bytes = measure_budget(0).await;
+        assert_eq!(measure_budget(usize::MAX).await, prepared_bytes);
+        submit_input(&jobs[0], 0).await;
+        let displaced_bytes = measure_budget(usize::MAX).await;
+        assert!(displaced_bytes < prepared_bytes, "is_dealt={is_dealt}");
+        // The last job becomes due while its preparation is displaced.
+        for bank in 0..4 {
+            submit_input(&jobs[3], bank).await;
+        }
+        cluster.wait_for_result(&jobs[3]).await.unwrap();
+        submit_input(&jobs[0], 1).await;
+        let displaced_bytes = measure_budget(usize::MAX).await;
+        assert!(
+            measure_budget(0).await > displaced_bytes,
+            "is_dealt={is_dealt}"
+        );
+        for (index, job) in jobs[..3].iter().enumerate() {
+            for bank in 2 * usize::from(index == 0)..4 {
+                submit_input(job, bank).await;
+            }
+            cluster.wait_for_result(job).await.unwrap();
+        }
+    }
+}
+
 /// A party that has not learned of a job keeps its bundles in memory, like one whose disk is slow.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "exceeds BUDGET_BYTES")]
