@@ -19,7 +19,7 @@ optimized development profile. No submission failed, and all results were correc
 | before | about 35 | 1.14 to 1.57 | 1.44 to 1.88 | 69 to 72% |
 | uploads displace the preparations of open jobs; a trim when the live size falls | about 110 | 1.03 to 1.24 | 1.36 to 1.54 | 2 to 57% |
 | the same, with a trim by the resident size instead | about 110 | 1.07 to 1.41 | 1.28 to 1.67 | 0 to 3% |
-| and 32 MiB instead of 128 MiB for received bulk and client messages | about 115 | 1.09 to 1.23 | 1.30 to 1.40 | 0 to 2% |
+| and 32 MiB instead of 128 MiB for received bulk and client messages | about 115 | 1.09 to 1.23 | 1.30 to 1.40 | 0 to 1% |
 
 - The displacement follows the allocator's count of all buffers. Counting only the bundles in transit would never have triggered it: 0.75 GB and 256 MiB fit the budget.
 - The trim by the live size was replaced, because the resident size grew again while the live size did not.
@@ -29,7 +29,8 @@ optimized development profile. No submission failed, and all results were correc
 does not follow the budget, so a party with a small budget has too few preparations to make room. Scaling that limit was not built: a party drops the ranges that it has no room for,
 and [senders assume](overload.md) their windows, so banks could miss deadlines. A bound needs credits from the receiver for forwarded ranges.
 
-**Cost.** Displaced preparations are computed again, and released pages are faulted in again. The load allowed no measurement of either. In one run of `hourly`,
+**Cost.** Displaced preparations are computed again, and released pages are faulted in again. In one pair of release builds, side by side, the peak fell
+from 1.71 to 1.37 GB. The CPU time after due rose from 0.32 to 0.37 s per party and job, and the slowest job from 72.6 to 79.1 s. In one run of `hourly`,
 the sampled buffers stayed below 0.99 GB, which displaces nothing.
 
 **Tests.** `uploads_that_fill_the_heap_displace_preparations_and_every_job_still_ends` and `free_space_is_released_at_once_only_above_the_limit`.
