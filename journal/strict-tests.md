@@ -4,7 +4,7 @@ A model listed the fault tests of release 0.2.0 that had become looser. Each str
 
 | loosening | the strict form | now |
 | --- | --- | --- |
-| Serial scenarios queued 3 reports instead of 12 (`a6c2140`). | fails | An expected failure: `twelve_reports_under_a_small_budget_end_within_the_time_to_resume`. |
+| Serial scenarios queued 3 reports instead of 12 (`a6c2140`). | failed, and passed after later fixes; which one is not known | `twelve_reports_under_a_small_budget_end_within_the_time_to_resume` runs it on four scenarios. Random scenarios still queue 3. |
 | The overload test had fewer rows and another metric (`f5e6d00`). | failed, 7.03 s against 5.83 s | A [bug](bug-vote-delay-of-saturated-quorum.md), fixed. Both forms run. The strict one allows 0.1 s for the headers of later inputs. |
 | A short report's faults came 2 s later (`2e83262`). | passed | Both forms run. |
 | A dealer test waited 8 s instead of 6 s (`df710ce`). | passed | It waits 6 s. |

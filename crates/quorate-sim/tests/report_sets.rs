@@ -34,7 +34,6 @@ fn preparations_and_the_engine_take_reports_in_the_same_order() -> Result<(), Ru
 
 /// Random scenarios queue at most three reports under a budget that fits one.
 #[test]
-#[should_panic(expected = "property: Resumption")]
 fn twelve_reports_under_a_small_budget_end_within_the_time_to_resume() {
     let is_serial_set = |scenario: &Scenario| {
         scenario.jobs.len() == 3
