@@ -318,3 +318,48 @@ async fn a_series_keeps_its_carried_input_and_every_occurrence_through_random_ou
         run_random_outages(seed).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the list omits skipped occurrences")]
+async fn the_job_list_includes_skipped_occurrences_that_have_not_failed_yet() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_amended_series(cluster).await;
+    skip_periods(cluster, 5000);
+    run_next_occurrence(cluster, &series).await;
+    let jobs = cluster.desk.list_jobs(cluster.get_deadline()).await;
+    let jobs = jobs.unwrap();
+    let occurrences = Vec::from_iter(jobs.iter().filter_map(|job| job.id.get_occurrence()));
+    let gap = occurrences.windows(2).find(|pair| pair[0] != pair[1] + 1);
+    assert_eq!(gap, None, "the list omits skipped occurrences");
+    assert!(occurrences.len() > 100 && occurrences[0] > 5000);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "too many skipped occurrences are in memory")]
+async fn skipped_occurrences_of_all_series_share_one_memory_limit() {
+    // The two ranges together exceed the limit of 8,192 unarchived occurrences.
+    const MISSED_COUNT: u32 = 4200;
+    let config = DirectoryConfig {
+        archive_delay: Duration::from_secs(86_400),
+        ..DirectoryConfig::default()
+    };
+    let cluster = &Cluster::start_with(3, 1, config).await;
+    let mut last_ids = Vec::new();
+    for name in ["first", "second"] {
+        let mut parameters = build_parameters(name);
+        parameters.deadline = PERIOD;
+        parameters.series = Some(Series::new(PERIOD, PERIOD).with_start_at_creation());
+        let series = cluster.create_job(&parameters).await.unwrap();
+        last_ids.push(series.with_occurrence(MISSED_COUNT).unwrap().get_id());
+    }
+    skip_periods(cluster, MISSED_COUNT);
+    let mut opened_range_count = 0;
+    for id in &last_ids {
+        let status = cluster.desk.get_status(id, cluster.get_deadline()).await;
+        opened_range_count += usize::from(status.is_ok());
+    }
+    assert!(
+        opened_range_count < last_ids.len() || cluster.count_archived_jobs()[0] > 100,
+        "too many skipped occurrences are in memory"
+    );
+}
