@@ -17,4 +17,4 @@ times. Taking turns would need the state of the waiting jobs on disk, since even
 
 For the same cause, a6c2140 cut the simulator's scenarios under such a budget from 12 reports to 3. With 12, one job ends 55 s after it became due.
 
-**Tests.** `twelve_reports_under_a_small_budget_end_within_the_time_to_resume` and `jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume` in the simulator are expected to fail.
+**Tests.** `jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume` in the simulator is expected to fail.

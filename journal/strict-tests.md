@@ -28,3 +28,10 @@ second plan would be a second result. On a bare quorum that agreement takes two 
 ([the count](relay-tail.md#short-programs-and-a-missed-deadline)). Three hops and a write exceed three times one hop, so no protocol
 meets the bound for these jobs, except by holding back results that have no fault. Counted from `due_at`, which precedes the agreement in both cases, the
 two times are about equal.
+
+## What a second reader found still lenient
+
+- The committed layer is not checked for any job that overlapped corrupted memory, although only a retry justifies that. A status has no attempt number.
+- The storage outage runs alone. The earlier form mixed disk errors with kills and cuts beyond the slack.
+- References that run after the faults would hide a lasting slowdown. A short reference counts from `due_at`, and the compared job from the later return of its submission.
+- The direct wipe test does not assert a handoff.

@@ -244,3 +244,37 @@ def test_slow_pages_stay_small_and_still_list_every_job(page, executable, tmp_pa
         expect(page.locator("#jobs tbody tr")).to_contain_text("failed")
         page.unroute_all(behavior="ignoreErrors")
         assert max(page_sizes) < job_count / 2
+
+
+def test_a_slow_page_without_a_quorum_does_not_enlarge_the_next_one(page, cluster, clients):
+    clients[0].create_report("paged", ["A"], deadline="1h")
+    clients[0].cancel_job("paged")
+    limits = []
+
+    def answer_late_without_quorum(route):
+        match = re.search(r"\?limit=(\d+)&timeout", route.request.url)
+        if not match:
+            return route.continue_()
+        limits.append(int(match[1]))
+        jobs = [job | {"has_quorum": False, "state": "failed"} for job in route.fetch().json()]
+        page.wait_for_timeout(1000)
+        return route.fulfill(json=jobs)
+
+    with cluster.start_server("bank-01") as server:
+        page.route(JOB_LIST_URL, answer_late_without_quorum)
+        sign_in(page, server)
+        while len(limits) < 3:
+            page.wait_for_timeout(100)
+        page.unroute_all(behavior="ignoreErrors")
+    assert limits[:3] == [limits[0]] * 3
+
+
+def test_a_report_names_the_banks_whose_inputs_are_floored_per_group(page, cluster, ended_series):
+    def add_bank(route):
+        route.fulfill(json=route.fetch().json() | {"group_floor_banks": ["bank-02"]})
+
+    with cluster.start_server(RISK_DESK) as server:
+        page.route(RESULT_URL, add_bank)
+        open_job(page, server, ended_series[0])
+        expect(page.locator("#job")).to_contain_text("bank-02, which are floored per group")
+        page.unroute_all(behavior="ignoreErrors")

@@ -7,7 +7,7 @@ const MAX_JOB_COUNT = 1000;
 /** At 11 parties a page of this size takes 0.5 s on 1 Mbit/s. */
 const MIN_PAGE_SIZE = 25;
 const PAGE_GROWTH_FACTOR = 4;
-/** The page size grows after a shorter request, and shrinks after one of twice this duration. */
+/** The page size grows after a shorter request, and shrinks after one of twice this duration, such as one without a quorum. */
 const FAST_PAGE_MILLISECONDS = 400;
 /** The server waits 2 s for a quorum before it answers without one. */
 const PARTIAL_PAGE_TIMEOUT_SECONDS = 4;
@@ -32,9 +32,12 @@ export class JobHistory {
   async fetchJobs() {
     const limit = Math.min(MAX_JOB_COUNT, this.#pageSize + this.#jobs.filter((job) => !hasEnded(job)).length);
     const startedAt = performance.now();
-    const newestJobs = await fetchPage({ limit });
+    const newestJobs = await fetchPage({ limit }).catch((error) => {
+      this.#pageSize = MIN_PAGE_SIZE;
+      throw error;
+    });
     const hasQuorum = newestJobs.every((job) => job.has_quorum);
-    this.#updatePageSize(hasQuorum ? performance.now() - startedAt : 0);
+    this.#updatePageSize(performance.now() - startedAt);
     if (newestJobs.length < limit) {
       this.#jobs = newestJobs;
       return newestJobs;
@@ -61,7 +64,9 @@ export class JobHistory {
 
   #updatePageSize(durationMilliseconds) {
     if (durationMilliseconds < FAST_PAGE_MILLISECONDS) this.#pageSize *= PAGE_GROWTH_FACTOR;
-    if (durationMilliseconds > 2 * FAST_PAGE_MILLISECONDS) this.#pageSize = Math.ceil(this.#pageSize / 2);
+    if (durationMilliseconds > 2 * FAST_PAGE_MILLISECONDS) {
+      this.#pageSize = Math.ceil((this.#pageSize * FAST_PAGE_MILLISECONDS) / durationMilliseconds);
+    }
     this.#pageSize = Math.max(MIN_PAGE_SIZE, Math.min(MAX_JOB_COUNT, this.#pageSize));
   }
 

@@ -81,6 +81,8 @@ function listQualifiers(result, options) {
   const qualifiers = [
     options.rounding_unit !== "0.01" && `Totals are rounded to multiples of ${formatAmount(options.rounding_unit)}.`,
     options.is_floored && "Totals are floored: each bank's negative net amounts count as zero.",
+    result.group_floor_banks?.length > 0 &&
+      `An earlier release saved the inputs of ${result.group_floor_banks.join(", ")}, which are floored per group.`,
     options.group_count !== null && "Totals are grouped: each row adds up connected counterparties.",
     options.where && `Only rows with ${Object.entries(options.where).map((pair) => pair.join(" = ")).join(" and ")}.`,
     options.group_by && `Totals are grouped by ${options.group_by}.`,

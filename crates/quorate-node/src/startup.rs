@@ -42,11 +42,13 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     let roster = membership.roster;
     roster.install_display_names();
     process::configure_process()?;
-    let _pid_lock = config
+    let pid_lock = config
         .pid_file
         .as_deref()
         .map(process::lock_pid_file)
         .transpose()?;
+    // The lock lasts until the process exits, which is after its queued log lines are written.
+    let _pid_lock = std::mem::ManuallyDrop::new(pid_lock);
 
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let runtime = build_runtime(config.io_thread_count.map_or(1, NonZeroUsize::get))?;

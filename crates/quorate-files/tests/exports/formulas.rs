@@ -240,3 +240,39 @@ fn an_error_within_a_formula_contradicts_no_saved_value() {
         read_amounts(bytes, json!({}))
     });
 }
+
+#[test]
+fn an_outdated_value_is_refused_behind_a_test_for_a_missing_value() {
+    assert_sheet_cases(&[
+        (
+            "exposure|a|b\nA|=IF(C2=\"\",0,C2*D2)->7|1|5",
+            OUTDATED_REFUSAL,
+        ),
+        ("exposure|a|b\nA|=IF(C2=\"\",0,C2*D2)->5|1|5", "[A 5.00]"),
+        (
+            "exposure|a|b\nA|=IF(C2<>\"\",C2,D2)->7||5",
+            OUTDATED_REFUSAL,
+        ),
+        ("exposure|a|b\nA|=IF(C2<>\"\",C2,D2)->5||5", "[A 5.00]"),
+        (
+            "exposure|a|b\nA|=IFNA(VLOOKUP(A2,C2:D2,2,FALSE),2)->7|X|5",
+            OUTDATED_REFUSAL,
+        ),
+        (
+            "exposure|a|b\nA|=IFNA(VLOOKUP(A2,C2:D2,2,FALSE),2)->2|X|5",
+            "[A 2.00]",
+        ),
+        (
+            "exposure|a|b\nA|=VLOOKUP(A2,C2:D3,2,FALSE)->7|A|5\nB|0|-|1",
+            OUTDATED_REFUSAL,
+        ),
+    ]);
+}
+
+/// A known issue: a spreadsheet may read such a key as a date.
+#[test]
+#[should_panic(expected = "input, expected, actual")]
+fn an_outdated_lookup_is_refused_although_a_key_is_a_date_as_text() {
+    let cells = "exposure|a|b\nA|=VLOOKUP(A2,C2:D3,2,FALSE)->7|A|5\nB|0|1/2/2027|1";
+    assert_sheet_cases(&[(cells, OUTDATED_REFUSAL)]);
+}

@@ -146,6 +146,19 @@ impl Parser<'_, '_> {
             (left, ["<", ">", rest @ ..]) => (left, false, rest),
             _ => return None,
         };
+        if let ["\"\"", rest @ ..] = rest
+            && let ["," | ")", ..] = rest
+        {
+            let is_empty = match left.read_value(self.read_range)? {
+                None => Some(true),
+                // Either may be spaces, or an empty result of a formula.
+                Some(CellValue::EmptyText | CellValue::Unknown) => None,
+                Some(CellValue::Number(number)) if number.is_nan() => None,
+                Some(_) => Some(false),
+            };
+            self.tokens = rest;
+            return Some(is_empty.map(|is_empty| is_empty == is_equal));
+        }
         let (right, rest @ ["," | ")", ..]) = parse_operand(rest)? else {
             return None;
         };

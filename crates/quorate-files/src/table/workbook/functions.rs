@@ -117,13 +117,12 @@ pub(super) fn apply_function(
             .into_iter()
             .reduce(f64::max),
         ("ABS", [number]) => Some(number.read_number(read_range)?.abs()),
-        ("IFERROR", [number, default]) => match number.read_number(read_range)? {
+        ("IFERROR" | "IFNA", [number, default]) => match number.read_number(read_range)? {
             error if error.is_nan() => default.read_number(read_range),
             number => Some(number),
         },
         // Rows that are hidden or filtered may or may not count.
         ("SUBTOTAL", _) => None,
-        ("IFNA", [number, _]) => read_finite(number, read_range),
         ("IF", [condition, if_true, if_false]) => {
             let condition = read_finite(condition, read_range)?;
             if condition == 0.0 { if_false } else { if_true }.read_number(read_range)

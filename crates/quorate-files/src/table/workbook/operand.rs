@@ -77,6 +77,10 @@ impl CellValue {
             {
                 Self::Label(key)
             }
+            // A mark such as `-` is neither a number nor a date.
+            Err(_) if !text.trim().is_empty() && !text.contains(char::is_alphanumeric) => {
+                Self::Label(key)
+            }
             _ => Self::Unknown,
         }
     }
