@@ -21,16 +21,17 @@ design's assumptions grant. It comes from reading; [the open limits](open-limits
 | A due job waited on a timer for slow dealers; `cluster status` hid a party that recovers its randomness. | bug, fixed | |
 | `--safe-to-stop` kept failing under submissions. | bug, fixed | It is still no lock. |
 | A file's flaw can pass; amounts are checked only by their bank's client. | bug, open in part | Some flaws leave no trace in the file. |
-| Corrupted memory can expose a secret, fail a job, or get the wrong party named. | bug, open | The last has no test. |
+| Corrupted memory can expose a secret, fail a job, or get the wrong party named. | bug, fixed | Locating the faulty party can still take more than 3 times the no-fault time; that has no test. |
 | A missed deadline adds hops to the 3x bound. | bug, open | [No protocol avoids it](strict-tests.md#a-very-short-job-that-closes-at-its-deadline). |
 | The fault test has a floor of 450 ms for its references. | bug of the test, [fixed](strict-tests.md) | |
 | The fault test counts a party as recovering for 5 s. | precondition | A recovering party is unresponsive, and a silent link is redialed within that time. |
-| Memory beyond the budget: the programs of due jobs, and uploads. | bug, open | |
+| Memory beyond the budget: programs and uploads. | bug, open for uploads | |
 | A total restart before the first commit repeats the preparation. | precondition | No layer was committed. |
-| Inputs of 0.1.0 have no proof; t+1 identities open old backups. | bug, open | |
+| Inputs of 0.1.0 have no proof. | bug, fixed | |
+| t+1 identities open old backups. | bug, open | |
 | Rollbacks of memory beyond the limit can reuse a mask. | precondition | Preprocessed randomness lives in memory. A quorum that is returned to that state must finish the job, and cannot know that it has used the randomness. |
 | A bank's identity can test a guess of its input. | precondition | A repetition must succeed and other amounts be refused, from any host with that identity. That is the test. |
-| One run of 100 machines gave no result. | bug, open | It is not reproduced. |
+| One run of 100 machines gave no result. | bug, not reproduced | [A bank that died before submitting](bug-hundred-parties-without-result.md) would explain it. |
 
 ## Contradictions
 

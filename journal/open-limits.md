@@ -44,4 +44,4 @@ randomness that the parties have dealt and opened to it, which costs its link t+
 When the last input is saved, the agreement on it is over before the job counts as due. At a deadline, the agreement on the missing
 input starts only then, and takes two more hops. For a job of 0.11 s that makes 3.7 to 4.5 times its no-fault time. The simulator's checker
 excludes those hops; `a_short_job_that_closes_at_its_deadline_takes_at_most_three_times_its_no_fault_time` is the strict form.
-**Not attempted.**
+**No fix is possible** except by delaying results without a fault ([the argument](strict-tests.md#a-very-short-job-that-closes-at-its-deadline)).
