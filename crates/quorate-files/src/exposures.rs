@@ -465,7 +465,7 @@ impl<'a> ExposuresBuilder<'a> {
             return Ok(SumRows::default());
         }
         let has_repeated_ids = self.net_exposures.get_entries().len() < self.row_count;
-        let sum_rows = self.row_amounts.find_sum_rows(has_repeated_ids);
+        let mut sum_rows = self.row_amounts.find_sum_rows(has_repeated_ids);
         sum_rows.check_counterparties()?;
         let ignored_columns =
             (summary.ignored_indices.iter().copied()).zip(&summary.layout.ignored_columns);
@@ -475,6 +475,7 @@ impl<'a> ExposuresBuilder<'a> {
                 Ok(())
             })?;
             check.check_markers()?;
+            sum_rows.check_block_totals(&self.row_amounts, &check.find_block_totals())?;
         }
         Ok(sum_rows)
     }

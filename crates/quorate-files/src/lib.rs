@@ -23,6 +23,7 @@ mod qualifiers;
 mod report;
 mod report_set;
 mod subtotals;
+mod sum_row_blocks;
 mod sum_row_markers;
 mod sum_rows;
 mod table;

@@ -4,6 +4,7 @@
 use foldhash::HashMap;
 
 use crate::error::LineError;
+use crate::sum_row_blocks::{BlockTotal, find_block_totals};
 use crate::sum_rows::{RowAmounts, SumRow, SumRows, hash_id};
 use crate::table::cell::{MAX_EXAMINED_BYTES, has_total_word, is_any_of, iter_words};
 use crate::table::{Row, matches_column};
@@ -66,6 +67,8 @@ pub(crate) struct MarkerCheck<'a> {
     usual_markers: Markers,
     /// The name of each counterparty in its ordinary rows, by hash, unless any has several.
     names: Option<HashMap<u64, Option<u64>>>,
+    /// The index of each nonzero row, with its empty columns and its labelled ones.
+    row_markers: Vec<(usize, [u128; 2])>,
     row_count: usize,
 }
 
@@ -102,7 +105,10 @@ impl<'a> MarkerCheck<'a> {
                 .iter()
                 .any(|name| matches_column(heading, name))
         };
-        rows.iter().any(|row| row.summand_count > 1).then(|| Self {
+        let searches = sums.by_file.iter().chain(&sums.by_counterparty);
+        let has_sum_row =
+            (searches.flat_map(|search| &search.rows)).any(|row| row.summand_count > 1);
+        has_sum_row.then(|| Self {
             amounts,
             name_index: ignored_columns
                 .find_map(|(index, heading)| is_name(heading).then_some(index)),
@@ -111,6 +117,7 @@ impl<'a> MarkerCheck<'a> {
             suspects: Vec::new(),
             usual_markers: Markers::default(),
             names: Some(HashMap::default()),
+            row_markers: Vec::new(),
             row_count: 0,
         })
     }
@@ -123,6 +130,7 @@ impl<'a> MarkerCheck<'a> {
             return;
         }
         let (markers, sum_row) = (self.read_markers(row), self.sum_rows.get(&index));
+        (self.row_markers).push((index, [markers.empty_columns, markers.labelled_columns]));
         match sum_row {
             Some(row) if row.summand_count > 1 => self.suspects.push((*row, markers)),
             Some(row) if row.is_complete => {}
@@ -148,6 +156,25 @@ impl<'a> MarkerCheck<'a> {
                 || usual_name.is_some() && usual_name != markers.name_hash
         });
         subtotal.map_or(Ok(()), |(row, _)| Err(row.build_error()))
+    }
+
+    /// Returns the subtotals that any one marker reveals, below their summands or above them.
+    pub(crate) fn find_block_totals(&self) -> Vec<BlockTotal> {
+        let mut totals = Vec::new();
+        for kind in 0..2 {
+            let rows = (self.row_markers.iter()).map(|(index, columns)| (*index, columns[kind]));
+            let (union, intersection) = (rows.clone())
+                .fold((0, u128::MAX), |bits, (_, columns)| {
+                    (bits.0 | columns, bits.1 & columns)
+                });
+            let bits = (0..u128::BITS).map(|shift| 1 << shift);
+            for bit in bits.filter(|bit| union & !intersection & bit != 0) {
+                let rows = (rows.clone()).map(|(index, columns)| (index, columns & bit != 0));
+                totals.extend(find_block_totals(self.amounts, rows.clone()));
+                totals.extend(find_block_totals(self.amounts, rows.rev()));
+            }
+        }
+        totals
     }
 
     fn read_markers(&self, row: &Row<'_, 4>) -> Markers {

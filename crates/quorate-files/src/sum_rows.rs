@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::counterparties::{CounterpartyList, normalize_id};
 use crate::error::{FileErrorKind, LineError};
+use crate::sum_row_blocks::BlockTotal;
 
 /// A longer run of rows must start at the first row, or at the previous sum row.
 const MAX_RUN_LENGTH: usize = 32;
@@ -21,6 +22,9 @@ const MAX_RUN_LENGTH: usize = 32;
 /// this range. A large file has more ways to produce them, and its subtotals give more evidence.
 const MIN_REQUIRED_ODDS: f64 = 1e3;
 const MAX_REQUIRED_ODDS: f64 = 1e6;
+
+/// Two amounts count as rounded multiples of one unit only if at most 1 in this many random pairs fits as well.
+const MIN_RATIO_ODDS: u128 = 50;
 
 /// The rows of a file, in its order.
 #[derive(Default)]
@@ -66,6 +70,8 @@ pub(crate) struct SumRows {
     pub(crate) by_file: [SumSearch; 2],
     /// The number of counterparties with 2 nonzero rows, and with more.
     repeated_id_counts: [usize; 2],
+    /// The ID hash, line and summand count of each marked total over other counterparties.
+    block_totals: Vec<(u64, usize, usize)>,
     row_count: usize,
 }
 
@@ -183,6 +189,15 @@ impl RowAmounts {
             if run.count > 1 {
                 segment = Run::default();
             }
+            // The further rows of a longer run cancel, and may have another unit.
+            let shortest = find_short_run().unwrap_or(run);
+            let unit = find_rounded_unit(
+                amounts
+                    .clone()
+                    .take(shortest.count)
+                    .chain([shortest.largest]),
+            )
+            .unwrap_or(1);
             // The other summands may cancel, as a booking and its reversal do.
             let summands = amounts.take(run.count).chain([run.largest]);
             let closest = summands
@@ -201,15 +216,45 @@ impl RowAmounts {
                 has_unequal_summands: closest != total
                     && i128::from(run.largest) * run.count as i128 != run.sum,
                 is_repetition: false,
-                odds: run.estimate_odds(total, closest, is_complete),
+                odds: run.estimate_odds(total, closest, unit, is_complete),
             });
         }
     }
 }
 
 /// Returns whether `total` is the `sum` of `count` amounts, apart from their rounding to hundredths.
-fn is_rounded_sum(total: i64, sum: i128, count: usize) -> bool {
+pub(crate) fn is_rounded_sum(total: i64, sum: i128, count: usize) -> bool {
     count > 0 && (i128::from(total) - sum).unsigned_abs() <= count as u128 / 2
+}
+
+/// Returns the unit of which all `amounts` are multiples apart from their rounding to hundredths, as round
+/// nominals times one price are.
+fn find_rounded_unit(mut amounts: impl Iterator<Item = i64> + Clone) -> Option<i64> {
+    let smallest = amounts.clone().map(i64::unsigned_abs).min()?.into();
+    let unit_count = amounts.try_fold(1, |unit_count: u128, amount| {
+        let denominator = find_ratio_denominator(amount.unsigned_abs().into(), smallest)?;
+        Some(unit_count.lcm(&denominator)).filter(|&count| count <= smallest)
+    })?;
+    i64::try_from(smallest / unit_count).ok()
+}
+
+/// Returns the denominator of the first convergent of `larger / smaller` that is exact apart from the
+/// rounding of both, unless chance explains that.
+fn find_ratio_denominator(larger: u128, smaller: u128) -> Option<u128> {
+    // Each triple is a numerator, a denominator and |larger * denominator - smaller * numerator|.
+    let (mut previous, mut current) = ((0, 1, larger), (1, 0, smaller));
+    loop {
+        let (quotient, residual) = previous.2.div_rem(&current.2);
+        let numerator = previous.0 + quotient * current.0;
+        let denominator = previous.1 + quotient * current.1;
+        if MIN_RATIO_ODDS * denominator * (numerator + denominator) > 2 * smaller {
+            return None;
+        }
+        if 2 * residual <= numerator + denominator {
+            return Some(denominator);
+        }
+        (previous, current) = (current, (numerator, denominator, residual));
+    }
 }
 
 impl Run {
@@ -226,9 +271,11 @@ impl Run {
     }
 
     /// Returns about how many other values `total` could as well have had. The `closest` summand is no
-    /// evidence, since amounts may be close, and neither are the zeros of a round total.
-    fn estimate_odds(self, total: i64, closest: i64, is_complete: bool) -> f64 {
-        let remainder = (self.sum - i128::from(closest)) / i128::from(self.common_divisor);
+    /// evidence, since amounts may be close, and neither are the zeros of a round total, or the digits of a
+    /// `unit` of which all summands are rounded multiples.
+    fn estimate_odds(self, total: i64, closest: i64, unit: i64, is_complete: bool) -> f64 {
+        let unit = unit.max(self.common_divisor);
+        let remainder = (self.sum - i128::from(closest)) / i128::from(unit);
         // An incomplete run is one of many that were compared with `total`.
         let run_count = if is_complete {
             1
@@ -260,12 +307,34 @@ impl SumRows {
         subtotal.map_or(Ok(()), |row| Err(row.build_error()))
     }
 
+    /// Refuses any of `totals` that includes a row of its counterparty, and keeps the others for
+    /// [`Self::check_listed_rows`].
+    pub(crate) fn check_block_totals(
+        &mut self,
+        amounts: &RowAmounts,
+        totals: &[BlockTotal],
+    ) -> Result<(), LineError> {
+        for total in totals {
+            let line = amounts.lines[total.index] as usize;
+            if total.has_own_summand {
+                return Err(FileErrorKind::UnlabelledTotal(total.summand_count).attach_line(line));
+            }
+            (self.block_totals).push((amounts.id_hashes[total.index], line, total.summand_count));
+        }
+        Ok(())
+    }
+
     /// Refuses a total over several counterparties under an ID of `list`. Any other ID is unknown.
     pub(crate) fn check_listed_rows(&self, list: &CounterpartyList) -> Result<(), LineError> {
-        if self.find_file_total(|_| true).is_none() {
+        if self.block_totals.is_empty() && self.find_file_total(|_| true).is_none() {
             return Ok(());
         }
         let id_hashes = HashSet::from_iter(list.iter_counterparties().map(|row| hash_id(row.id)));
+        if let Some(&(_, line, summand_count)) =
+            (self.block_totals.iter()).find(|(id_hash, ..)| id_hashes.contains(id_hash))
+        {
+            return Err(FileErrorKind::UnlabelledTotal(summand_count).attach_line(line));
+        }
         (self.find_file_total(|row| id_hashes.contains(&row.id_hash)))
             .map_or(Ok(()), |row| Err(row.build_error()))
     }

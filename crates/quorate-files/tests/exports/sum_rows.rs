@@ -1,5 +1,8 @@
 //! Subtotals without a known label, and the ordinary rows that are sums by chance.
 
+use std::collections::BTreeSet;
+
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -198,4 +201,142 @@ fn the_subtotal_of_a_group_is_refused_wherever_it_is() {
             json!({}),
         )
     });
+}
+
+const NOMINALS: [i64; 11] = [10, 20, 25, 30, 50, 75, 100, 150, 200, 250, 500];
+
+#[test]
+fn round_nominals_times_one_rate_are_accepted() {
+    assert_csv_cases(&[(
+        "exposure\nA,922764.60\nA,1845529.21\nA,2768293.81\n",
+        "[A 5536587.62]",
+    )]);
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    for (id_count, file_count) in [(20, 50), (300, 10), (10_000, 1)] {
+        for _ in 0..file_count {
+            let mut loans = generate_amounts(&mut random, id_count, 100_000, 3);
+            for amount in loans.iter_mut().flatten() {
+                *amount = (*amount as f64 / 1.0837).round() as i64;
+            }
+            let mut generate_lots = |nominals: &[i64], row_count| {
+                Vec::from_iter((0..id_count).map(|_| {
+                    let price = random.random_range(1e4..1e6);
+                    Vec::from_iter((0..random.random_range(1..=row_count)).map(|_| {
+                        (*nominals.choose(&mut random).unwrap() as f64 * price).round() as i64
+                    }))
+                }))
+            };
+            let bonds = generate_lots(&NOMINALS, 3);
+            let forwards = generate_lots(&[1, 2, 3, 5, -1, -2, -3, -5], 8);
+            for mut amounts in [loans, bonds, forwards] {
+                assert!(is_accepted(&amounts), "{amounts:?}");
+                for rows in amounts.iter_mut().filter(|rows| rows.len() > 1) {
+                    rows.push(rows.iter().sum());
+                }
+                assert!(!is_accepted(&amounts), "{amounts:?}");
+            }
+        }
+    }
+}
+
+/// Reads `rows` of an ID, a product, a trade ID and an amount against a list of the IDs that start with `C`.
+fn check_trade_rows(rows: &[String]) -> Result<(), String> {
+    let ids = rows.iter().filter_map(|row| row.split(',').next());
+    let ids = BTreeSet::from_iter(ids.filter(|id| id.starts_with('C')));
+    let list = format!("counterparty_id\n{}\n", Vec::from_iter(ids).join("\n"));
+    let list = CounterpartyList::parse_bytes("list", list.as_bytes()).unwrap();
+    let text = format!(
+        "counterparty_id,product,trade_id,exposure\n{}\n",
+        rows.join("\n")
+    );
+    Exposures::parse_bytes("bank", text.as_bytes())
+        .and_then(|exposures| exposures.compute_net_amounts(&list))
+        .map(drop)
+        .map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_refused_in_both_orders(mut rows: Vec<String>) {
+    for _ in 0..2 {
+        let outcome = check_trade_rows(&rows);
+        assert!(
+            outcome.as_ref().is_err_and(|error| error.contains(REFUSAL)),
+            "the subtotals count: {outcome:?}"
+        );
+        rows.reverse();
+    }
+}
+
+#[test]
+fn a_rollup_of_round_amounts_is_refused() {
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    for id_count in [5, 20, 200, 5_000] {
+        for (marker, has_id_totals) in [("", true), ("All", true), ("", false)] {
+            let mut rows = Vec::new();
+            for id in 0..id_count {
+                let mut total = 0;
+                for product in &["loan", "bond", "swap"][..random.random_range(1..=3)] {
+                    let mut subtotal = 0;
+                    for _ in 0..random.random_range(1..=3) {
+                        let amount = NOMINALS.choose(&mut random).unwrap() * 10_000;
+                        rows.push(format!("C{id},{product},T{},{amount}", rows.len()));
+                        subtotal += amount;
+                    }
+                    rows.push(format!("C{id},{product},{marker},{subtotal}"));
+                    total += subtotal;
+                }
+                rows.extend(has_id_totals.then(|| format!("C{id},{marker},{marker},{total}")));
+            }
+            assert_refused_in_both_orders(rows);
+        }
+    }
+}
+
+/// Returns the round loans of each group's subsidiaries, each time followed by their sum.
+fn generate_group_rows(group_count: usize, parent_prefix: &str, parent_cells: &str) -> Vec<String> {
+    let mut random = ChaCha8Rng::seed_from_u64(4);
+    let mut rows = Vec::new();
+    for group in 0..group_count {
+        let mut total = 0;
+        for member in 0..random.random_range(2..=4) {
+            let amount = NOMINALS.choose(&mut random).unwrap() * 10_000;
+            rows.push(format!("C{group}-{member},loan,T1,{amount}"));
+            total += amount;
+        }
+        rows.push(format!("{parent_prefix}{group},{parent_cells},{total}"));
+    }
+    rows
+}
+
+#[test]
+fn round_group_subtotals_under_the_ids_of_parents_are_refused() {
+    for group_count in [3, 5, 500, 2_000] {
+        assert_refused_in_both_orders(generate_group_rows(group_count, "C", ","));
+    }
+    let error = check_trade_rows(&generate_group_rows(5, "P", ",")).unwrap_err();
+    assert!(error.contains("unknown counterparty_id"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "the subtotals count")]
+fn round_group_subtotals_without_any_mark_are_refused() {
+    assert_refused_in_both_orders(generate_group_rows(500, "C", "loan,T1"));
+}
+
+#[test]
+fn round_amounts_with_random_empty_cells_are_accepted() {
+    let mut random = ChaCha8Rng::seed_from_u64(5);
+    let standard_amounts = [[1; 30].as_slice(), &[2, 3]].concat();
+    for (row_count, file_count) in [(10, 50), (100, 20), (5_000, 1)] {
+        for amounts in [&NOMINALS[..], &[1, 2, 3, 4, 5], &standard_amounts] {
+            for empty_share in [0.05, 0.3, 0.8].repeat(file_count) {
+                let rows = Vec::from_iter((0..row_count).map(|id| {
+                    let trade_id = ["T1", ""][usize::from(random.random_bool(empty_share))];
+                    let amount = amounts.choose(&mut random).unwrap() * 10_000;
+                    format!("C{id},loan,{trade_id},{amount}")
+                }));
+                assert_eq!(check_trade_rows(&rows), Ok(()), "{rows:?}");
+            }
+        }
+    }
 }
