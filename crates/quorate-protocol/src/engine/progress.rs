@@ -54,6 +54,8 @@ pub struct Progress {
     pub certified: Option<Position>,
     /// The snapshot on the party's disk.
     pub stored: Option<Position>,
+    /// Whether a read has failed, so that the party's disk may have a snapshot that it does not report.
+    pub has_read_error: bool,
     /// Whether `stored` is a result that the party knows to be durable at 2t+1 parties.
     pub is_result_committed: bool,
     /// Whether a recipient waits for the party's share of the result.
@@ -89,6 +91,13 @@ impl Progress {
     /// Returns the position of the party's result, if it has one.
     pub(crate) fn get_result(&self) -> Option<Position> {
         self.certified.filter(|position| position.is_result)
+    }
+
+    /// Returns whether the party has a result, or cannot exclude that its disk has one.
+    pub(crate) fn may_have_result(&self) -> bool {
+        self.has_read_error
+            || self.readiness == Readiness::Loading
+            || self.list_positions().any(|position| position.is_result)
     }
 
     /// Returns whether the party is too far behind to take part in `layer`.

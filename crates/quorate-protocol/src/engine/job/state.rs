@@ -231,6 +231,7 @@ impl JobState {
             },
             certified,
             stored: self.commit.get_stored(),
+            has_read_error: self.commit.has_read_error(),
             is_result_committed: self.commit.is_result_committed(),
             is_awaited: self.commit.is_awaited(),
             is_member: self.committee.is_member(),

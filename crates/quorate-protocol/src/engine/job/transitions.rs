@@ -12,7 +12,7 @@ use crate::engine::attempt::{Attempt, MAX_RETRY_COUNT};
 use crate::engine::error::AttemptError;
 use crate::engine::mode::{ModeEvent, Transition};
 use crate::engine::outcome::Outcome;
-use crate::engine::progress::{Progress, Readiness};
+use crate::engine::progress::Progress;
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
@@ -67,14 +67,15 @@ impl Job {
     /// Fails if the job waits for an input of `banks`, and can get no later snapshot from its peers.
     pub(crate) fn handle_lost_inputs(&mut self, context: &mut JobContext, banks: PartySet) {
         let (reports, certified) = (&self.state.reports, self.state.commit.get_certified());
-        let is_ahead = |peer: &Progress| peer.certified > certified;
+        let is_ahead = |peer: &Progress| peer.certified > certified || peer.may_have_result();
         let non_holders = reports.find_peers(context.peers, |peer| {
-            !is_ahead(peer) && peer.stored <= certified && peer.readiness != Readiness::Loading
+            !is_ahead(peer) && peer.stored <= certified
         });
+        let own_count = usize::from(self.get_progress().may_have_result());
         // A dealt snapshot needs the shares of t+1 holders.
-        let is_unrecoverable = reports.find_peers(context.peers, is_ahead).is_empty()
+        let is_unrecoverable = reports.find_peers(context.peers, is_ahead).len() + own_count == 0
             || (context.parameters.is_dealt
-                && (context.peers - non_holders).len() <= context.parameters.threshold);
+                && (context.peers - non_holders).len() + own_count <= context.parameters.threshold);
         let is_lost = |input: &InputId| {
             (banks.iter()).any(|bank| *input == InputId::from_bank(bank.to_index(), input.part))
         };
@@ -120,9 +121,8 @@ impl Job {
         if !parameters.is_dealt || !matches!(state.phase, RunPhase::Finished) || state.is_archived {
             return;
         }
-        let has_failed = |peer: &Progress| {
-            state.reports.is_exhausted(peer) && !peer.stored.is_some_and(|own| own.is_result)
-        };
+        let has_failed =
+            |peer: &Progress| state.reports.is_exhausted(peer) && !peer.may_have_result();
         let failed_count = state.reports.find_peers(context.peers, has_failed).len();
         if parameters.party_count - failed_count <= parameters.threshold {
             self.state.attempt = state.attempt.max(state.numbering.get_last_retry());

@@ -72,3 +72,27 @@ async fn a_dealt_job_with_a_lost_input_waits_for_a_stopped_holder_of_its_result(
         .await;
     assert_eq!(get_total(&result.unwrap()), 7);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dealt_job_with_a_lost_input_waits_for_holders_with_read_errors() {
+    for (party_count, threshold, failing_parties) in
+        [(4, 1, 1..2), (3, 1, 1..2), (7, 2, 2..3), (4, 1, 0..2)]
+    {
+        let parameters = SharingParameters::new(party_count, threshold).unwrap();
+        let cluster = &lose_inputs(parameters, threshold + 1).await;
+        let set_read_errors = |has_error| {
+            (cluster.lock_world().nodes[failing_parties.clone()].iter_mut())
+                .for_each(|node| node.has_checkpoint_read_error = has_error)
+        };
+        set_read_errors(true);
+        cluster.start_parties(0..party_count);
+        let (state, failure) = get_state(cluster).await;
+        assert_ne!(state, JobState::Failed, "{party_count}: {failure}");
+        set_read_errors(false);
+        sleep_seconds(30).await;
+        let id = "job".parse().unwrap();
+        let result = (cluster.desk).get_result_by_id(&id, true, cluster.get_deadline());
+        assert_eq!(get_total(&result.await.unwrap()) as usize, party_count);
+        cluster.stop_parties(0..party_count);
+    }
+}

@@ -39,6 +39,8 @@ pub(crate) struct Commit {
     is_reading: bool,
     /// For each slot, how often its current read has failed. The party repeats it.
     failed_read_counts: [u32; 2],
+    /// For each slot, whether a read has failed and the content of no later one has been verified.
+    read_errors: [bool; 2],
     /// The greatest position that 2t+1 parties have reported as stored.
     committed: Option<Position>,
     finished_at: Option<Timestamp>,
@@ -61,6 +63,7 @@ impl Commit {
             summary_write: None,
             is_reading: false,
             failed_read_counts: [0; 2],
+            read_errors: [false; 2],
             committed: None,
             finished_at: None,
             waiting_peers: BTreeMap::new(),
@@ -124,6 +127,11 @@ impl Commit {
         self.is_reading
     }
 
+    /// Returns whether the content of a slot is unknown because of a failed read.
+    pub(crate) fn has_read_error(&self) -> bool {
+        self.read_errors.contains(&true)
+    }
+
     /// Returns whether the disk may hold an intact snapshot that cannot be read now.
     fn has_unreadable_snapshot(&self) -> bool {
         (self.failed_read_counts.iter()).any(|&count| count >= MAX_FAILED_READ_COUNT)
@@ -139,7 +147,7 @@ impl Commit {
     pub(crate) fn has_result(&self) -> Option<bool> {
         let mut positions = [self.get_certified(), self.stored, self.get_retained()].into_iter();
         let has_result = positions.any(|own| own.is_some_and(|position| position.is_result));
-        let is_known = !(self.is_reading || self.has_unreadable_snapshot() || self.write.is_some());
+        let is_known = !(self.is_reading || self.has_read_error() || self.write.is_some());
         (has_result || is_known).then_some(has_result)
     }
 

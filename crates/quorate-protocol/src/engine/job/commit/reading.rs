@@ -50,6 +50,7 @@ impl Commit {
             Err(ReadError::Failed(_)) => failure_count.saturating_add(1),
             _ => 0,
         };
+        self.read_errors[slot] |= *failure_count > 0;
         matches!(*failure_count, 0 | MAX_FAILED_READ_COUNT)
     }
 
@@ -61,6 +62,7 @@ impl Commit {
         (slot, certified): (usize, Option<&CertifiedSnapshot>),
         is_running: bool,
     ) -> DiskContent {
+        self.read_errors[slot] = self.failed_read_counts[slot] > 0;
         let (content, is_writing) = ((slot, certified), self.write.is_some());
         let Some(content) = (self.slots).finish_read(content, self.stored, is_writing, is_running)
         else {
