@@ -11,11 +11,12 @@ use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
-use quorate_api::specification::JobInstance;
+use quorate_api::specification::{Definition, JobInstance};
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_files::CounterpartyList;
 use quorate_types::ids::{Digest, PartyId};
+use quorate_types::signed::Signed;
 use quorate_types::time::{Timestamp, scale_timeout};
 
 use self::download::download_blob;
@@ -310,7 +311,12 @@ pub(crate) async fn read_schedule<E: Environment>(
     };
     let (party, definition) = match id.get_occurrence() {
         Some(_) => read_definition.await?,
-        None => client.read_with_clock(read_definition, deadline).await?,
+        None => {
+            let is_series = |(_, definition): &(PartyId, Signed<Definition>)| {
+                definition.value.specification.series.is_some()
+            };
+            (client.read_with_required_clock(read_definition, is_series, deadline)).await?
+        }
     };
     let mut time = client.to_wall_time(started_at);
     if allows_early_timer {

@@ -74,6 +74,29 @@ impl<E: Environment> Client<E> {
         Ok(value)
     }
 
+    /// Compares the host's clock with the parties' during `read`. The comparison must end if `needs_time`
+    /// holds for the value, and is dropped otherwise.
+    pub(crate) async fn read_with_required_clock<T>(
+        &self,
+        read: impl Future<Output = Result<T, ClientError>>,
+        needs_time: impl FnOnce(&T) -> bool,
+        deadline: Timestamp,
+    ) -> Result<T, ClientError> {
+        let (mut read, mut comparison) = (pin!(read), pin!(self.compare_clocks(deadline)));
+        let (value, outcome) = tokio::select! {
+            biased;
+            outcome = &mut comparison => (read.await?, Some(outcome)),
+            value = &mut read => (value?, None),
+        };
+        if needs_time(&value) {
+            match outcome {
+                Some(outcome) => outcome?,
+                None => comparison.await?,
+            }
+        }
+        Ok(value)
+    }
+
     /// Sets the offset, once one party agrees with the host's clock or t+1 do not.
     pub(crate) async fn compare_clocks(&self, deadline: Timestamp) -> Result<(), ClientError> {
         self.update_clock_offset(&AtomicBool::new(false), deadline)

@@ -249,3 +249,32 @@ async fn the_plain_id_is_not_resolved_by_a_clock_that_the_only_reachable_party_c
 fn is_relay(message: &Message) -> bool {
     matches!(message, Message::Directory(DirectoryMessage::Relay(_)))
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_plain_id_is_not_resolved_while_the_only_reachable_party_lacks_the_time() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, PERIOD).await;
+    let id = series.get_id().with_occurrence(None);
+    sleep_seconds(PERIOD.as_secs() + 1).await;
+    cluster.stop_parties(0..4);
+    cluster.start_parties([0]);
+    let start_peers = async {
+        sleep_seconds(4).await;
+        cluster.start_parties(1..4);
+    };
+    let client = build_client(cluster, 0, -60);
+    let (job, ()) = tokio::join!(client.get_job(&id, cluster.get_deadline()), start_peers);
+    assert_eq!(job.unwrap().instance.occurrence, Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_job_is_read_from_one_party_that_contradicts_the_clock() {
+    let cluster = &Cluster::start_default().await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    sleep_seconds(1).await;
+    cluster.stop_parties(1..4);
+    let (client, started_at) = (build_client(cluster, 0, 3), cluster.lock_world().now);
+    let id = job.get_id();
+    client.get_job(&id, cluster.get_deadline()).await.unwrap();
+    assert!(cluster.lock_world().now - started_at < Duration::from_secs(1));
+}
