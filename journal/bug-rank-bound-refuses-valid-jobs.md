@@ -14,3 +14,4 @@ and the report has k rows with or without it.
 `a_carried_input_allows_an_amendment_to_max_top_count_rows`.
 
 **Cost.** As in release 0.2.0, the same export, submitted again after a removal, can show up to 1% of its rows beyond the report's.
+`skipped_ids_show_no_rank_of_a_file_beyond_max_top_count` shows that, as an expected failure.

@@ -16,5 +16,6 @@ lack what was saved after the start. The load that showed the stall has enough f
 
 **Tests.** `a_waiting_check_covers_the_inputs_that_were_saved_after_its_start` and `a_waiting_check_covers_a_recovering_holder_that_is_wiped_between_two_polls`.
 The two tests of steady submissions expected a pass with two other holders at 4 parties. They now expect a slack of 1 at 7 parties, from the party that lags.
+The case of 4 parties remains as the expected failure `a_waiting_check_passes_under_steady_submissions_if_the_quorum_needs_the_slow_party`.
 
 **Cost.** The check waits for as long as a party that the quorum needs is behind.

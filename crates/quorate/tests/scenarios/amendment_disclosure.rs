@@ -122,3 +122,19 @@ async fn banks_that_filter_their_exports_by_the_list_disclose_only_max_top_count
         ids.len()
     );
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "rank 4 is released")]
+async fn skipped_ids_show_no_rank_of_a_file_beyond_max_top_count() {
+    let rows = String::from_iter((0..=100).map(|number| format!("C{number},{number}\n")));
+    let text = "counterparty_id,exposure\n".to_owned() + &rows;
+    let options = InputOptions {
+        skip_unknown: true,
+        ..InputOptions::default()
+    };
+    let exposures =
+        Exposures::parse_table("input", TableSource::Bytes(text.as_bytes()), &options).unwrap();
+    let (cluster, series) = start_series(3).await;
+    let outcome = cluster.banks[0].compute_report_values(&series, &exposures);
+    assert!(outcome.is_err(), "rank 4 is released");
+}

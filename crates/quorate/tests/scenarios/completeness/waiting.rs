@@ -92,18 +92,24 @@ async fn create_job_with_deferred_program(cluster: &Cluster) {
 
 #[tokio::test(start_paused = true)]
 async fn a_waiting_check_passes_under_steady_submissions_once_the_earlier_inputs_are_repaired() {
-    run_waiting_check(&start_seven_parties().await).await;
+    run_waiting_check(&start_seven_parties().await, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the check has not passed")]
+async fn a_waiting_check_passes_under_steady_submissions_if_the_quorum_needs_the_slow_party() {
+    run_waiting_check(&start_archiving_cluster(false, 60).await, 0).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_waiting_check_passes_while_the_program_of_an_open_job_is_deferred() {
     let cluster = &start_seven_parties().await;
     create_job_with_deferred_program(cluster).await;
-    run_waiting_check(cluster).await;
+    run_waiting_check(cluster, 1).await;
 }
 
-/// Asserts that a waiting check reaches a slack of 1, although party 3 always lacks the newest input.
-async fn run_waiting_check(cluster: &Cluster) {
+/// Asserts that a waiting check reaches `expected_slack`, although party 3 always lacks the newest input.
+async fn run_waiting_check(cluster: &Cluster, expected_slack: isize) {
     let mut jobs = Vec::new();
     for index in 0..30 {
         jobs.push(create_open_job(cluster, &format!("job-{index}")).await);
@@ -119,7 +125,7 @@ async fn run_waiting_check(cluster: &Cluster) {
             let status = (cluster.desk).recheck_cluster_status(started_at, cluster.get_deadline());
             let parties = status.await.unwrap().parties;
             assert!(parties[3].missing_blob_count > Some(0));
-            if parties[0].slack_after_stop == 1 {
+            if parties[0].is_safe_to_stop && parties[0].slack_after_stop == expected_slack {
                 return assert!(cluster.count_blobs()[3] >= initial_count);
             }
         }
