@@ -13,6 +13,8 @@ every list and status. The page reads the newest jobs, the open ones and one sli
 The first version counted a page without a quorum as fast. A second model found that a link which became slow then kept pages of 1,000 jobs for good.
 Every slow or failed page now shrinks the next (`test_a_slow_page_without_a_quorum_does_not_enlarge_the_next_one`).
 
+It also selected the default job from the first page alone, which the dashboard's tests showed behind many future occurrences. It now waits for a finished job or the whole list.
+
 **Tests.** `a_page_has_a_quorum_although_the_answers_take_seconds_on_a_slow_link`, and `test_slow_pages_stay_small_and_still_list_every_job`.
 
 **Cost.** A long list takes longer to report a missing quorum if the silent parties are still connected. The page needs a few polls to show

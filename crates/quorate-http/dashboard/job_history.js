@@ -27,6 +27,8 @@ export class JobHistory {
   #pageSize = MIN_PAGE_SIZE;
   /** The index in `#jobs` at which the next slice starts. */
   #sliceIndex = 0;
+  /** Whether the polls have reached the oldest job that the list has room for. */
+  isComplete = false;
 
   /** Returns the newest jobs that are known so far, followed by the older ones that still collect inputs. */
   async fetchJobs() {
@@ -40,6 +42,7 @@ export class JobHistory {
     this.#updatePageSize(performance.now() - startedAt);
     if (newestJobs.length < limit) {
       this.#jobs = newestJobs;
+      this.isComplete = true;
       return newestJobs;
     }
     // Below quorum an empty page is a timeout, so the older jobs get little time and may be unknown.
@@ -58,6 +61,7 @@ export class JobHistory {
       return collectingById.get(job.id) ?? fetchJson(buildJobPath(job.id), timeoutSeconds).catch(() => null);
     };
     this.#jobs = (await Promise.all(jobs.slice(0, MAX_JOB_COUNT).map(refreshJob))).filter(Boolean);
+    this.isComplete ||= jobs.length >= MAX_JOB_COUNT;
     for (const job of this.#jobs) collectingById.delete(job.id);
     return [...this.#jobs, ...collectingById.values()];
   }
@@ -79,6 +83,7 @@ export class JobHistory {
     // The request fails if the job at which it starts has been deleted. The next pass then removes that job.
     const slice = await fetchPage({ limit, after: jobs[index - 1].id }, timeoutSeconds).catch(() => null);
     if (!slice) return jobs;
+    this.isComplete ||= slice.length < limit;
     if (slice.length < limit) return jobs.slice(0, index).concat(slice);
     this.#sliceIndex = (index + limit) % MAX_JOB_COUNT;
     return jobs.slice(0, index).concat(slice, selectOlderJobs(jobs.slice(index), slice));

@@ -52,13 +52,14 @@ function pollCluster(organization) {
 }
 
 function pollJobs(organization) {
+  const jobHistory = new JobHistory();
   let jobs = null;
   let selection = new JobSelection();
   let shouldScroll = Boolean(selection.id);
   const showSelection = async (current, knownJobs) => {
     try {
       if (!knownJobs) throw new Error("its status is unknown");
-      const job = await current.findJob(knownJobs);
+      const job = await current.findJob(knownJobs, jobHistory.isComplete);
       if (!job || current !== selection) return;
       renderJobs(jobs, job.id, organization);
       await renderSelectedJob(job, current.findNewerJob(knownJobs, job), organization);
@@ -85,7 +86,6 @@ function pollJobs(organization) {
     showJobs();
   });
   document.getElementById("job-search").addEventListener("input", () => renderJobs(jobs, selection.id, organization));
-  const jobHistory = new JobHistory();
   pollResource(() => jobHistory.fetchJobs(), "jobs-error", (statuses) => {
     jobs = statuses;
     showJobs();

@@ -17,9 +17,10 @@ export class JobSelection {
   /** The name of a series, or no ID at all, is replaced with the first job that it resolves to. */
   id = this.requestedId;
 
-  /** Returns the status of the selected job, or null if there is no job. `jobs` has only the newest ones. */
-  async findJob(jobs) {
-    this.id ||= (jobs.find((job) => job.state === "finished") ?? jobs[0])?.id ?? "";
+  /** Returns the status of the selected job, or null if there is no job. `jobs` has only the newest ones.
+   * Until `isListComplete`, a later poll may still bring a finished job to select. */
+  async findJob(jobs, isListComplete) {
+    this.id ||= (jobs.find((job) => job.state === "finished") ?? (isListComplete ? jobs[0] : null))?.id ?? "";
     if (!this.id) return null;
     const job = jobs.find(({ id }) => id === this.id) ?? (await fetchJson(buildJobPath(this.id)));
     this.id = job.id;
