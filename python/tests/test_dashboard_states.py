@@ -43,13 +43,19 @@ def create_series(desk, series, **options):
 
 
 def override_status(page, job_id, fields):
-    """Replaces the job's fields in every list with the content that `fields` then has."""
+    """Replaces the job's fields in every status with the content that `fields` then has."""
+
+    def change_status(job):
+        return job | fields if job["id"] == job_id else job
 
     def change_response(route):
-        statuses = route.fetch().json()
-        route.fulfill(json=[job | fields if job["id"] == job_id else job for job in statuses])
+        response = route.fetch()
+        body = response.json()
+        if response.ok:
+            body = list(map(change_status, body)) if isinstance(body, list) else change_status(body)
+        route.fulfill(status=response.status, json=body)
 
-    page.route(JOB_LIST_URL, change_response)
+    page.route(re.compile(r"/v1/jobs(/[^/?]+)?\?"), change_response)
 
 
 @pytest.mark.parametrize("width", [700, 1024, 1100, 1152])
