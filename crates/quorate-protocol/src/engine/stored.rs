@@ -76,8 +76,7 @@ impl StoredJobs {
                 return None;
             };
             let record = find_summary_record(stored, plan);
-            let summary: Option<Summary> =
-                record.and_then(|record| postcard::from_bytes(record).ok());
+            let summary: Option<Summary> = record.and_then(|record| Summary::decode_record(record));
             let has_result = summary.is_some().then_some(true);
             Some((
                 plan,

@@ -9,15 +9,19 @@ use quorate_types::time::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The first byte of an entry and of a record.
-const FORMAT_VERSION: u8 = 1;
+/// The first byte of an entry and of a record. Version 2 adds a missed range to the tombstone of an entry,
+/// and expired inputs, maximum ranks and kept options to a record. Version 1 decodes as version 2.
+const FORMAT_VERSION: u8 = 2;
 
 pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
     Bytes::copy_from_slice(&encode_value(&(FORMAT_VERSION, value)))
 }
 
 pub(crate) fn decode_versioned<T: DeserializeOwned>(data: &[u8]) -> Option<T> {
-    postcard::from_bytes(data.strip_prefix(&[FORMAT_VERSION])?).ok()
+    match data.split_first()? {
+        (1..=FORMAT_VERSION, content) => postcard::from_bytes(content).ok(),
+        _ => None,
+    }
 }
 
 /// The decisions that the plan and the receipts of a job derive from. It is a blob, equal at all parties.
@@ -145,9 +149,12 @@ pub(super) mod tests {
     fn a_stored_entry_keeps_its_encoding() {
         let entry = build_entry(3, vec![None]);
         let tail = [0, 7, 0, 0, 0, 2, 1, 5, 0, 0, 0, 6, 0, 1, 0, 2, 0, 7];
-        let expected = [&[1][..], &[3; 32], &[9, 0], &[3; 32], &tail].concat();
+        let mut expected = [&[2][..], &[3; 32], &[9, 0], &[3; 32], &tail].concat();
         assert_eq!(encode_versioned(&entry), expected);
-        assert_eq!(decode_versioned(&expected), Some(entry));
+        for (version, is_known) in [(0, false), (1, true), (2, true), (3, false)] {
+            expected[0] = version;
+            assert_eq!(decode_versioned(&expected), is_known.then(|| entry.clone()));
+        }
     }
 
     #[test]

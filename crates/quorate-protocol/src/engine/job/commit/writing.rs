@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::ids::PartyId;
 use quorate_types::time::Timestamp;
 
 use super::{Commit, Summary, SummaryWrite, get_summary_key};
@@ -188,7 +188,7 @@ impl Commit {
         if let Some((position, finished_at)) = self.stored.zip(self.finished_at)
             && self.is_result_committed()
         {
-            let record = encode_value(&Summary {
+            let record = Summary::encode_record(&Summary {
                 position,
                 finished_at,
                 committee: members.get_serving_members(),
