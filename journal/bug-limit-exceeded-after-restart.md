@@ -15,5 +15,5 @@ reservation that is not provisional. A party without a reservation for a proposa
 **Tests.** `scenarios/creation/active_jobs.rs`.
 
 **Cost.** One more answer on the wire. A creation is retried until one member is certain. Within 64 jobs of the limit, one whose reservations were all forgotten times out, and
-can be repeated. The count is still not exact: due jobs are left out while a restarted party asks its peers whether they have finished, and different parties can each admit another
-forgotten proposal. Neither has a test.
+can be repeated. [Due jobs](bug-due-jobs-uncounted-after-restart.md) needed another fix. The count is still not exact: different parties can each admit another
+forgotten proposal. That has no test.

@@ -10,6 +10,8 @@ use quorate_api::job_id::JobId;
 use quorate_types::ids::PlanDigest;
 use quorate_types::time::Timestamp;
 
+use super::Runs;
+use crate::directory::{Directory, Job};
 use crate::engine::ReportedState;
 use crate::peers::timeouts::{BACKLOG_FETCH_TIMEOUT, BACKLOG_QUERY_TIMEOUT};
 
@@ -153,6 +155,26 @@ impl Backlog {
         self.window.insert(plan, timeout_at);
         entry.state = state;
         Some(&entry.id)
+    }
+}
+
+impl Runs {
+    /// Yields the due jobs that do not count as active, because they may have finished: those of the
+    /// backlog, and those that the engine does not have yet. A set stands for its reports until those exist.
+    pub(crate) fn iter_uncounted_jobs<'a>(
+        &'a self,
+        directory: &'a Directory,
+    ) -> impl Iterator<Item = &'a Job> {
+        let is_unstarted = |id: &&JobId| {
+            self.get_started_decision(id).is_none()
+                && (directory.get_job(id).and_then(Job::get_plan))
+                    .is_some_and(|plan| !self.backlog.contains_job(plan.digest))
+        };
+        (self.backlog.entries.values().map(|entry| &entry.id))
+            .chain(self.active_jobs.iter().filter(is_unstarted))
+            .filter(|id| !directory.get_archive().contains_job(id))
+            .filter(|id| directory.iter_reports(id).next().is_none())
+            .filter_map(|id| directory.get_job(id))
     }
 }
 

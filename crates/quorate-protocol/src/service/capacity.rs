@@ -67,7 +67,10 @@ impl Reservations {
         self.0.insert(id.clone(), reservation);
         let is_uncertain = || {
             runs.may_lack_decisions(now, directory)
-                || reserved_count + added_count + count_unknown_reports(directory, runs)
+                || reserved_count
+                    + added_count
+                    + count_unknown_reports(directory, runs)
+                    + runs.iter_uncounted_jobs(directory).count()
                     > free_count
         };
         match state {
@@ -130,7 +133,7 @@ fn count_jobs(directory: &Directory, id: &JobId) -> usize {
     count_opened_jobs(directory, id).max(directory.count_amended_reports(id))
 }
 
-/// Returns how many more jobs the active ones can count as, once this party knows their programs.
+/// Returns how many more jobs the unended ones can count as, once this party knows their programs.
 fn count_unknown_reports(directory: &Directory, runs: &Runs) -> usize {
     let jobs = (runs.iter_active_jobs()).filter_map(|id| directory.get_job(id));
     let may_be_set = |job: &&Job| {
@@ -138,7 +141,11 @@ fn count_unknown_reports(directory: &Directory, runs: &Runs) -> usize {
             && !job.is_program_known()
             && job.instance.get_specification().counterparties.is_some()
     };
-    jobs.filter(may_be_set).count() * (MAX_REPORT_COUNT - 1)
+    let jobs = jobs.chain(runs.iter_uncounted_jobs(directory));
+    jobs.filter(may_be_set)
+        .unique_by(|job| job.get_id())
+        .count()
+        * (MAX_REPORT_COUNT - 1)
 }
 
 /// A series counts as its largest occurrence that is active or that an amendment has defined.

@@ -92,3 +92,22 @@ async fn a_lost_input_counts_as_missing_as_soon_as_a_backup_returns() {
         cluster.stop_parties(0..4);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_result_counts_once_after_restarts_until_every_possible_holder_has_denied_it() {
+    let cluster = &start_archiving_cluster(false, 1).await;
+    run_job(cluster, "old").await;
+    sleep_seconds(8).await;
+    cluster.stop_parties(0..4);
+    (0..4).for_each(|index| delete_snapshots(cluster, index));
+    cluster.start_parties(0..4);
+    wait_until_complete(cluster).await;
+    cluster.stop_parties([3]);
+    for _ in 0..2 {
+        cluster.start_parties([2]);
+        sleep_seconds(20).await;
+        assert_eq!(get_missing_count(cluster, 0).await, 1);
+    }
+    cluster.start_parties([3]);
+    wait_until_complete(cluster).await;
+}

@@ -214,3 +214,30 @@ async fn a_series_counts_once_while_an_occurrence_runs() {
     };
     cluster.run_with_drops(is_dropped, fill_limit).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn due_jobs_count_while_restarted_parties_ask_whether_they_have_finished() {
+    let cluster = &Cluster::start_default().await;
+    let is_dropped = |_, _, message: &Message| matches!(message, Message::Engine(_));
+    let exceed_limit = async {
+        let job = cluster.create_job(&build_set(0)).await.unwrap();
+        for bank in &cluster.banks {
+            let submission = bank.submit_input(&job, vec![1], false, cluster.get_deadline());
+            submission.await.unwrap();
+        }
+        for index in 1..MAX_SET_COUNT {
+            let mut parameters = build_set(index);
+            parameters.deadline = Duration::from_secs(600);
+            cluster.create_job(&parameters).await.unwrap();
+        }
+        cluster.stop_parties(0..4);
+        sleep_seconds(20).await;
+        cluster.start_parties(0..4);
+        let deadline = cluster.desk.compute_deadline(Duration::from_secs(10));
+        let outcome = (cluster.desk.create_job(&build_parameters("x"), deadline)).await;
+        assert!(outcome.is_err(), "the limit is exceeded");
+    };
+    cluster.run_with_drops(is_dropped, exceed_limit).await;
+    sleep_seconds(10).await;
+    cluster.create_job(&build_parameters("x")).await.unwrap();
+}
