@@ -134,6 +134,8 @@ pub enum RequestBody {
         /// The definition of a creation.
         definition: Option<Box<Signed<Definition>>>,
     },
+    /// Checks up to [`crate::limits::MAX_LISTED_JOB_COUNT`] jobs. Answered with `DeletedJobs`, also below quorum.
+    FindDeletedJobs(Vec<JobId>),
 }
 
 impl RequestBody {
@@ -214,6 +216,8 @@ pub enum ResponseBody {
     WrongTime,
     /// Whether the party has capacity for the jobs.
     Reservation(ReservationState),
+    /// The requested jobs of which the party has a tombstone.
+    DeletedJobs(Vec<JobId>),
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].

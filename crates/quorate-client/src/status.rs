@@ -1,6 +1,7 @@
 //! Merges the parties' views of jobs.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use quorate_api::job_filter::{JobFilter, StateFilter};
@@ -184,7 +185,13 @@ async fn read_page<E: Environment>(
         let mut page = Vec::from_iter(ids.filter_map(|id| merge_views(client, &views, id)));
         page.sort_by_key(|status| Reverse(status.opened_at));
         // Beyond `max_count`, a job can be missing from the page of every party that knows it.
-        page.truncate(filter.max_count.unwrap_or(MAX_LISTED_JOB_COUNT));
+        let max_count = filter.max_count.unwrap_or(MAX_LISTED_JOB_COUNT);
+        let (mut candidates, mut page) = (page.into_iter(), Vec::new());
+        while page.len() < max_count && candidates.len() > 0 {
+            let mut jobs = Vec::from_iter(candidates.by_ref().take(max_count - page.len()));
+            remove_deleted_jobs(client, &views, &mut jobs, activity, deadline).await?;
+            page.extend(jobs);
+        }
         let is_confirmed = views.has_quorum() && page.iter().all(|status| status.has_quorum);
         if is_confirmed || is_sufficient(&page) {
             return Ok(page);
@@ -193,6 +200,40 @@ async fn read_page<E: Environment>(
             exchange.repeat_request(party, PAGE_RETRY_DELAY);
         }
     }
+}
+
+/// Removes the `jobs` that a party has omitted because it has deleted them. A party that lags omits
+/// new jobs too, so only a tombstone tells the two apart. One is final.
+async fn remove_deleted_jobs<E: Environment>(
+    client: &Client<E>,
+    views: &JobViews,
+    jobs: &mut Vec<JobStatus>,
+    activity: &'static str,
+    deadline: Timestamp,
+) -> Result<(), ClientError> {
+    let is_omitted = |id: &JobId| views.list_views(id).len() < views.count_answers();
+    let ids = Vec::from_iter(jobs.iter().map(|job| job.id.clone()).filter(is_omitted));
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let request = RequestBody::FindDeletedJobs(ids);
+    let mut exchange = Exchange::start_request(client, activity, request, deadline);
+    let timeout_at = client.compute_deadline(RUNNING_GRACE_PERIOD);
+    let required_count = views.count_answers().min(client.get_quorum_size());
+    let (mut parties, mut deleted_ids) = (BTreeSet::new(), BTreeSet::new());
+    while parties.len() < required_count
+        && let Some((party, answer)) = exchange.receive_answer_before(timeout_at).await?
+    {
+        if let ResponseBody::DeletedJobs(ids) = answer {
+            parties.insert(party);
+            deleted_ids.extend(ids);
+        }
+    }
+    jobs.retain_mut(|job| {
+        job.has_quorum &= parties.len() == required_count || !is_omitted(&job.id);
+        !deleted_ids.contains(&job.id)
+    });
+    Ok(())
 }
 
 /// Returns the newest occurrence that `filter` selects at any party of a quorum.

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::transfer::Strategy;
@@ -175,7 +176,9 @@ impl Service {
                 send_outcome(context, requester, outcome);
                 return;
             }
-            RequestBody::ListJobs(_) | RequestBody::GetStatus(_)
+            RequestBody::ListJobs(_)
+            | RequestBody::GetStatus(_)
+            | RequestBody::FindDeletedJobs(_)
                 if !resources.directory.get_registers().has_intact_state() =>
             {
                 return requester.send_response(context, ResponseBody::Busy);
@@ -183,6 +186,12 @@ impl Service {
             RequestBody::ListJobs(filter) => {
                 let jobs = list_jobs(context, resources, runs, filter);
                 return requester.send_response(context, jobs);
+            }
+            RequestBody::FindDeletedJobs(ids) => {
+                let is_deleted = |id: &&JobId| resources.directory.check_not_deleted(id).is_err();
+                let ids = ids.iter().take(MAX_LISTED_JOB_COUNT).filter(is_deleted);
+                let body = ResponseBody::DeletedJobs(ids.cloned().collect());
+                return requester.send_response(context, body);
             }
             RequestBody::GetTime => {
                 let time = (!context.wall_clock.is_unconfirmed).then(|| context.get_wall_time());

@@ -240,3 +240,31 @@ async fn the_collecting_jobs_are_listed_without_the_others() {
     assert_eq!(ids, ["second", "first"]);
     assert_eq!(page[1].absent_banks, ["bank-01", "bank-03", "bank-04"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_party_that_has_missed_a_deletion_adds_no_job_to_the_list() {
+    let directory = DirectoryConfig {
+        retention: Duration::from_secs(20),
+        ..DirectoryConfig::default()
+    };
+    let cluster = Cluster::start_with(4, 1, directory).await;
+    let mut parameters = build_parameters("open");
+    parameters.deadline *= 100;
+    cluster.create_job(&parameters).await.unwrap();
+    let job = cluster.create_job(&build_parameters("old")).await.unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    cluster.wait_for_total(&job).await;
+    let steps = async {
+        sleep_seconds(60).await;
+        for limit in [None, Some(1)] {
+            let options = ListOptions {
+                limit,
+                ..ListOptions::default()
+            };
+            let page = cluster.desk.list_job_page(&options, cluster.get_deadline());
+            let jobs = (page.await.unwrap().into_iter()).map(|job| (job.id, job.has_quorum));
+            assert_eq!(Vec::from_iter(jobs), [(parse_id("open"), true)]);
+        }
+    };
+    cluster.run_with_isolated_party(steps).await;
+}
