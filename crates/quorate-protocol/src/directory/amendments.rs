@@ -7,6 +7,7 @@
 
 mod cancellation;
 mod catch_up;
+mod skipped_queue;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::catch_up::MissedRange;
+pub(super) use self::skipped_queue::SkippedQueue;
 use super::{Directory, Job, JobRegister, JobRegisters, ProposalKind};
 use crate::register::{RegisterKey, Registers};
 

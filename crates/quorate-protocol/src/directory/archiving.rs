@@ -91,7 +91,6 @@ impl Directory {
         self.history.insert_job(id, entry.summary.opened_at);
         (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());
         self.history.remove_candidate(id);
-        self.mark_blocked_occurrence(id);
         self.failure_times.remove_job(context, id);
         let is_equal = |job: &Job| {
             job.get_plan().is_some_and(|plan| plan.digest == entry.plan)

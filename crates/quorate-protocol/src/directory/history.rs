@@ -10,6 +10,7 @@ use quorate_api::plan::Closing;
 use quorate_types::ids::PartySet;
 use quorate_types::time::Timestamp;
 
+use super::amendments::SkippedQueue;
 use super::archive::PlanSummary;
 
 /// The outcomes of the retained jobs of one series. Cancelled jobs do not count.
@@ -52,6 +53,8 @@ pub(crate) struct History {
     /// The ended jobs that are not archived, with the earliest time at which they can be.
     candidate_times: BTreeMap<JobId, Timestamp>,
     candidates: BTreeSet<(Timestamp, JobId)>,
+    /// The skipped occurrences that are not in `jobs` yet.
+    pub(super) skipped_queue: SkippedQueue,
 }
 
 fn get_series(id: &JobId) -> Option<JobId> {

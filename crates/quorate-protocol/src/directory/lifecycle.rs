@@ -118,12 +118,12 @@ impl Directory {
             } else if id.get_report().is_none() {
                 self.retained_blobs.release_blobs(context, content, &id);
             }
+            self.history.skipped_queue.remove_job(&job);
             job.release_blobs(context, content);
         }
         self.loads.remove_job(&id);
         self.open_jobs.remove(&id);
         self.list_changes.remove_job(&id);
-        self.mark_blocked_occurrence(&id);
         self.changed_jobs.extend(id.get_successor());
         self.changed_jobs.insert(id);
     }
@@ -177,8 +177,7 @@ impl Directory {
         }
         if is_series != id.get_occurrence().is_some()
             || self.get_tombstone(id).is_some()
-            || !(self.is_chain_continued(id) || self.can_open_early(id))
-            || self.is_range_full(id)
+            || !self.admit_occurrence(context.now, id)
         {
             return;
         }
@@ -209,6 +208,7 @@ impl Directory {
             .get_program()
             .is_none()
             .then(|| job.get_program_blob().digest);
+        self.history.skipped_queue.add_job(&job);
         self.jobs.insert(id.clone(), job);
         self.open_jobs.insert(id.clone());
         let decisions: Vec<_> = (self.registers.iter_group(&id.to_group()))
@@ -242,7 +242,7 @@ impl Directory {
     }
 
     /// Returns whether the predecessor, if any, has closed without ending the series.
-    fn is_chain_continued(&self, id: &JobId) -> bool {
+    pub(super) fn is_chain_continued(&self, id: &JobId) -> bool {
         let Some(predecessor) = id.get_predecessor() else {
             return true;
         };

@@ -191,6 +191,7 @@ impl Components {
         self.runs.advance_repair(context, resources);
         (resources.inputs).handle_tick(context, &mut resources.content, &resources.directory);
         resources.directory.handle_tick(context);
+        resources.directory.advance_skipped_queue(context);
         resources.directory.detect_lost_blobs(&resources.content);
         self.runs.advance_archive(context, resources);
         let engine = &resources.engine;

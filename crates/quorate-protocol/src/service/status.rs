@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use itertools::Itertools;
 use quorate_api::job_filter::{JobFilter, StateFilter};
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
@@ -10,13 +11,14 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{
     JobState, JobView, LinkStatus, PartyStatus, ResponseBody, StoredProgress,
 };
+use quorate_api::specification::JobInstance;
 use quorate_types::ids::{PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
 use crate::decided_plan::Certainty;
-use crate::directory::{ArchiveEntry, Job};
+use crate::directory::{ArchiveEntry, Directory, Job};
 use crate::engine::{RunState, RunStatus};
 use crate::runs::{Resources, Runs};
 use crate::storage::WriteError;
@@ -55,6 +57,15 @@ pub(super) fn read_status(
             job => job,
         },
     };
+    if job.is_none() && id.get_occurrence().is_some() && id.get_report().is_none() {
+        let filter = JobFilter {
+            id: Some(id.clone()),
+            ..JobFilter::default()
+        };
+        let view = (directory.iter_queued_occurrences(&filter).next())
+            .map(|job| build_queued_view(context, directory, &job));
+        return Ok(view.map(|view| ResponseBody::Status(Box::new(view))));
+    }
     if job.is_some_and(|job| is_restoring(resources, job)) {
         return Ok(Some(ResponseBody::Busy));
     }
@@ -147,7 +158,45 @@ pub(super) fn list_jobs(
         )
         .then(|| build_view(context, resources, runs, job))
     });
+    // A skipped occurrence cannot get a result, so the other filters omit it.
+    let queued_jobs =
+        (filter.state == StateFilter::Any).then(|| directory.iter_queued_occurrences(filter));
+    let queued_views =
+        (queued_jobs.into_iter().flatten()).map(|job| build_queued_view(context, directory, &job));
+    let views = views.merge_by(queued_views, |left, right| {
+        (Reverse(left.opened_at), &left.id) < (Reverse(right.opened_at), &right.id)
+    });
     ResponseBody::Jobs(views.take(max_count).collect())
+}
+
+/// Returns the view of a skipped occurrence that has not opened. It is due, and has decided nothing.
+fn build_queued_view(context: &Context, directory: &Directory, job: &JobInstance) -> JobView {
+    let bank_count = directory.get_roster().get_parties().len();
+    JobView {
+        id: job.get_id(),
+        state: match directory.has_quorum(context) {
+            true => JobState::Running,
+            false => JobState::Paused,
+        },
+        failure: None,
+        plan: None,
+        layer: 0,
+        committed_layer: 0,
+        stored_progress: StoredProgress::Layer(0),
+        amendment_number: Some(job.get_specification().get_amendment_number()),
+        is_due_by_clock: false,
+        submitters: job.get_specification().get_submitters(),
+        committee: PartySet::default(),
+        handoff_counts: Vec::new(),
+        participation: vec![Participation::Absent; bank_count],
+        input_times: vec![None; bank_count],
+        lost_banks: PartySet::default(),
+        unavailable_banks: PartySet::default(),
+        opened_at: job.get_opening_time(),
+        deadline_at: job.get_deadline(),
+        due_at: Some(job.get_deadline()),
+        finished_at: None,
+    }
 }
 
 pub(super) fn get_party_status(

@@ -21,8 +21,6 @@ const MAX_WINDOW_COUNT: usize = 32;
 /// No further one opens early while the skipped occurrences of all series have this many undecided
 /// input slots. A report counts like an occurrence.
 const MAX_WINDOW_SLOT_COUNT: usize = 1024;
-/// The most occurrences of one range that are in memory, until they are archived.
-const MAX_UNARCHIVED_COUNT: u32 = 8192;
 
 /// Consecutive occurrences whose periods had elapsed when the chain of the first one ended.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -84,34 +82,15 @@ impl Directory {
             return true;
         }
         let window = id.with_occurrence(Some(range.first))..id.clone();
-        let skipped_jobs = self.iter_open_jobs().filter(|(_, job)| job.is_skipped());
         Some(job.get_id()) == id.get_predecessor()
             && self.open_jobs.range(window).count() < MAX_WINDOW_COUNT
-            && skipped_jobs.count() * self.roster.get_parties().len() < MAX_WINDOW_SLOT_COUNT
+            && self.has_window_capacity()
     }
 
-    /// Returns whether the occurrence `id` is skipped, and waits for earlier ones of its range to leave memory.
-    pub(in crate::directory) fn is_range_full(&self, id: &JobId) -> bool {
-        let find_blocker = || {
-            let range = self.jobs.get(&id.get_predecessor()?)?.missed_range?;
-            let occurrence = id.get_occurrence().filter(|&number| number <= range.last)?;
-            let blocker = occurrence.checked_sub(MAX_UNARCHIVED_COUNT)?;
-            (blocker > range.first).then(|| id.with_occurrence(Some(blocker)))
-        };
-        find_blocker()
-            .is_some_and(|id| self.jobs.contains_key(&id) && !self.archive.contains_job(&id))
-    }
-
-    /// Marks the occurrence that may wait for the archived or deleted job `id`.
-    pub(in crate::directory) fn mark_blocked_occurrence(&mut self, id: &JobId) {
-        let blocked = (id.get_occurrence())
-            .and_then(|occurrence| occurrence.checked_add(MAX_UNARCHIVED_COUNT))
-            .map(|occurrence| id.with_occurrence(Some(occurrence)));
-        let has_predecessor = |id: &JobId| {
-            id.get_predecessor()
-                .is_some_and(|id| self.jobs.contains_key(&id))
-        };
-        self.changed_jobs.extend(blocked.filter(has_predecessor));
+    /// Returns whether the skipped jobs of all series are below [`MAX_WINDOW_SLOT_COUNT`].
+    pub(super) fn has_window_capacity(&self) -> bool {
+        let jobs = self.iter_open_jobs().filter(|(_, job)| job.is_skipped());
+        jobs.count() * self.roster.get_parties().len() < MAX_WINDOW_SLOT_COUNT
     }
 
     /// Proposes to end the series `id` with its first occurrence that is not due at the wall time `now`, if

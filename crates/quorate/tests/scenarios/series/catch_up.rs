@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quorate_client::{AmendmentOptions, Job, JobState, Series};
+use quorate_client::{
+    AmendmentOptions, ClientError, Job, JobId, JobOptions, JobState, ListOptions, Series,
+};
 use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::message::Message;
 use rand::seq::IndexedRandom;
@@ -98,6 +100,12 @@ fn skip_periods(cluster: &Cluster, period_count: u32) {
     cluster.start_parties(0..party_count);
 }
 
+/// Returns whether the job `id` has failed within the timeout of one request.
+async fn wait_for_failure(cluster: &Cluster, id: &JobId) -> bool {
+    let outcome = (cluster.desk).get_named_result(id, None, true, cluster.get_deadline());
+    matches!(outcome.await, Err(ClientError::JobFailed(..)))
+}
+
 /// Submits for three banks to the occurrence that opens next, and returns it with its total.
 async fn run_next_occurrence(cluster: &Cluster, series: &Job) -> (Job, i128) {
     let now = cluster.lock_world().now;
@@ -157,8 +165,7 @@ async fn skipped_occurrences_stay_in_memory_in_bounded_numbers() {
     let series = cluster.create_job(&parameters).await.unwrap();
     skip_periods(cluster, MISSED_COUNT);
     let id = series.with_occurrence(MISSED_COUNT).unwrap().get_id();
-    let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
-    assert_eq!(status.unwrap().id, id);
+    assert!(wait_for_failure(cluster, &id).await);
     assert!(cluster.count_archived_jobs()[0] > 100);
 }
 
@@ -320,7 +327,6 @@ async fn a_series_keeps_its_carried_input_and_every_occurrence_through_random_ou
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the list omits skipped occurrences")]
 async fn the_job_list_includes_skipped_occurrences_that_have_not_failed_yet() {
     let cluster = &Cluster::start_default().await;
     let series = create_amended_series(cluster).await;
@@ -335,7 +341,6 @@ async fn the_job_list_includes_skipped_occurrences_that_have_not_failed_yet() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "too many skipped occurrences are in memory")]
 async fn skipped_occurrences_of_all_series_share_one_memory_limit() {
     // The two ranges together exceed the limit of 8,192 unarchived occurrences.
     const MISSED_COUNT: u32 = 4200;
@@ -355,11 +360,94 @@ async fn skipped_occurrences_of_all_series_share_one_memory_limit() {
     skip_periods(cluster, MISSED_COUNT);
     let mut opened_range_count = 0;
     for id in &last_ids {
-        let status = cluster.desk.get_status(id, cluster.get_deadline()).await;
-        opened_range_count += usize::from(status.is_ok());
+        opened_range_count += usize::from(wait_for_failure(cluster, id).await);
     }
     assert!(
         opened_range_count < last_ids.len() || cluster.count_archived_jobs()[0] > 100,
         "too many skipped occurrences are in memory"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pages_of_several_series_have_each_skipped_occurrence_once_across_a_restart() {
+    const MISSED_COUNT: u32 = 1500;
+    let cluster = &Cluster::start_default().await;
+    for name in ["first", "second"] {
+        let mut parameters = build_parameters(name);
+        parameters.deadline = PERIOD;
+        parameters.series = Some(Series::new(PERIOD, PERIOD));
+        cluster.create_job(&parameters).await.unwrap();
+    }
+    for period_count in [MISSED_COUNT, 0] {
+        skip_periods(cluster, period_count);
+        sleep_seconds(2).await;
+        let (mut options, mut ids) = (ListOptions::default(), Vec::new());
+        loop {
+            let page = cluster.desk.list_job_page(&options, cluster.get_deadline());
+            let page = page.await.unwrap();
+            assert!(page.iter().all(|job| job.has_quorum));
+            let Some(last) = page.last() else { break };
+            options.after = Some(last.id.clone());
+            ids.extend(page.into_iter().map(|job| job.id));
+        }
+        ids.retain(|id| id.get_occurrence() <= Some(MISSED_COUNT));
+        for series in ["first", "second"].map(|name| name.parse::<JobId>().unwrap()) {
+            let listed = ids.iter().filter(|id| id.with_occurrence(None) == series);
+            assert!((listed.filter_map(JobId::get_occurrence)).eq((1..=MISSED_COUNT).rev()));
+            for (number, state) in [(20, JobState::Failed), (MISSED_COUNT, JobState::Running)] {
+                let id = series.with_occurrence(Some(number));
+                let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
+                assert_eq!(status.unwrap().state, state, "{id}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn skipped_sets_fail_at_a_rate_that_counts_their_reports() {
+    let cluster = &Cluster::start_default().await;
+    let reports = (0..64).map(|index| format!("[[report]]\nname = 'r{index}'\n"));
+    let mut options = JobOptions {
+        reports: Some(reports.collect()),
+        ..JobOptions::default()
+    };
+    let list = options.parse_list("list", b"counterparty_id\nA\n").unwrap();
+    let mut parameters = options.build_report("sets".parse().unwrap(), list).unwrap();
+    parameters.deadline = PERIOD;
+    parameters.series = Some(Series::new(PERIOD, PERIOD).with_start_at_creation());
+    cluster.create_job(&parameters).await.unwrap();
+    skip_periods(cluster, 900);
+    sleep_seconds(10).await;
+    let jobs = cluster.desk.list_jobs(cluster.get_deadline()).await;
+    let states = jobs.unwrap().into_iter().map(|job| job.state);
+    let failed_count = states.filter(|&state| state == JobState::Failed).count();
+    // 1,024 slots per second are about 4 sets of 64 reports at 4 parties.
+    assert!((30..60).contains(&failed_count), "{failed_count} sets");
+}
+
+/// A known issue: each deleted occurrence leaves its own tombstone.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the records grow with the deleted occurrences")]
+async fn the_deleted_occurrences_of_a_series_leave_a_bounded_number_of_records() {
+    let config = DirectoryConfig {
+        retention: Duration::from_secs(3),
+        ..DirectoryConfig::default()
+    };
+    let cluster = &Cluster::start_with(3, 1, config).await;
+    let mut parameters = build_parameters("hourly");
+    parameters.deadline = PERIOD;
+    parameters.series = Some(Series::new(PERIOD, PERIOD));
+    cluster.create_job(&parameters).await.unwrap();
+    let mut record_counts = Vec::new();
+    for _ in 0..2 {
+        skip_periods(cluster, 200);
+        sleep_seconds(20).await;
+        let jobs = cluster.desk.list_jobs(cluster.get_deadline()).await;
+        assert!(jobs.unwrap().len() < 10);
+        record_counts.push(cluster.lock_world().nodes[0].stored.records.len());
+    }
+    assert!(
+        record_counts[1] < record_counts[0] + 100,
+        "the records grow with the deleted occurrences: {record_counts:?}"
     );
 }
