@@ -78,6 +78,8 @@ enum Episode {
     DealerFailures,
     /// The disks of more than n-(2t+1) parties are full or fail.
     StorageOutage,
+    /// More than n-(2t+1) parties fail, each by its disk or in another way.
+    MixedStorageOutage,
 }
 
 /// Each episode, and whether it damages disks.
@@ -133,9 +135,13 @@ pub fn run_episodes(run: &Run) -> anyhow::Result<()> {
             damaged_job_count = run.jobs.get_started_count();
         }
         if run.recorder.get_time() >= duration {
-            run.recorder.print_progress("StorageOutage");
-            let mut script = Script::new(run, false, random);
-            return (script.run_episode(Episode::StorageOutage)).context("StorageOutage");
+            for episode in [Episode::StorageOutage, Episode::MixedStorageOutage] {
+                let name = format!("{episode:?}");
+                run.recorder.print_progress(&name);
+                let mut script = Script::new(run, false, random);
+                script.run_episode(episode).context(name)?;
+            }
+            return Ok(());
         }
         sleep(draw_duration(RECOVERY_TIME * 2, random));
     }
@@ -258,18 +264,24 @@ impl<'a> Script<'a> {
             Episode::SlowSubmissions => self.fail_before_submissions(&[SlowLink], 0)?,
             Episode::TotalRestart => self.restart_cluster()?,
             Episode::DealerFailures => self.fail_dealers()?,
-            Episode::StorageOutage => {
-                run.storage_outage.record_start(run.recorder.get_time());
-                let fault_count = self.random.random_range(self.slack + 1..=party_count);
-                let faults = self.start_faults(fault_count, STORAGE_KINDS)?;
-                sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
-                faults
+            Episode::StorageOutage => self.start_storage_outage(STORAGE_KINDS)?,
+            Episode::MixedStorageOutage => {
+                self.start_storage_outage(&[OUTAGE_KINDS, STORAGE_KINDS].concat())?
             }
         };
         run.end_faults(faults)?;
         run.wait_until_ready(self.select_parties(0..party_count))?;
         run.storage_outage.record_end(run.recorder.get_time());
         Ok(())
+    }
+
+    /// Starts faults of `kinds` at more than n-(2t+1) parties, during which a write may be refused.
+    fn start_storage_outage(&mut self, kinds: &[FaultKind]) -> anyhow::Result<Vec<ActiveFault>> {
+        (self.run.storage_outage).record_start(self.run.recorder.get_time());
+        let fault_count = (self.random).random_range(self.slack + 1..=self.parties.len());
+        let faults = self.start_faults(fault_count, kinds)?;
+        sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
+        Ok(faults)
     }
 
     /// Starts faults between the creation and the submissions of new jobs, and ends the first

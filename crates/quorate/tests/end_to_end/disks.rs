@@ -145,6 +145,8 @@ fn every_party_in_turn_loses_its_disk_during_one_job_of_direct_layers() {
         result.expect_success().stdout,
         format!("output,index,value\ntotal,0,{}\n", 11 + COMPARISON_COUNT)
     );
+    let status = cluster.run_as(RISK_DESK, "job status chain --json");
+    assert!(status.parse_json()["handoff_count"].as_u64() > Some(0));
 }
 
 #[test]
