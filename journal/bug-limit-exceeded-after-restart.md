@@ -16,4 +16,5 @@ reservation that is not provisional. A party without a reservation for a proposa
 
 **Cost.** One more answer on the wire. A creation is retried until one member is certain. Within 64 jobs of the limit, one whose reservations were all forgotten times out, and
 can be repeated. [Due jobs](bug-due-jobs-uncounted-after-restart.md) needed another fix. The count is still not exact: different parties can each admit another
-forgotten proposal. That has no test.
+forgotten proposal. That is open, and `forgotten_proposals_at_different_parties_fit_the_limit_together` is its expected failure.
+Left to try: a party refuses a proposal without a reservation, and the client reserves again.

@@ -18,4 +18,5 @@ Four real parties, whose clocks were advanced, ran small jobs for 80 s. There wa
 | | after | 0.21 s | 4.1 s | 125 MB |
 
 Repetitions of the last row had a longest time of 13.8 s beside a running test suite, and 0.23 s on a quieter machine, where a cluster without an outage had 0.14 s.
-The shared disk is the likely cause of the outliers, but that was not shown.
+The shared disk is the likely cause of the outliers, but that was not shown. Up to 512 records of ended jobs could also be queued before an upload.
+They are now written last; the figures precede that change.

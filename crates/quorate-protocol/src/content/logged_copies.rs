@@ -40,7 +40,8 @@ impl Content {
             return true;
         }
         if !(self.entries.get(&digest)).is_some_and(|entry| entry.has_failed_write) {
-            self.store_blob(context, digest, data, pinned_until);
+            // Hundreds can be queued at once, and no client waits for them.
+            self.store_blob_with_priority(context, digest, data, pinned_until, u8::MAX);
         } else if let btree_map::Entry::Vacant(entry) = self.logged_copies.entry(digest) {
             let record = (encode_key(digest), Some(data.clone()));
             let pending_write = Some(context.outbox.write_records(vec![record]));

@@ -200,9 +200,10 @@ mod tests {
                 is_met(Condition::ResultStored).then_some(ended_at)
             });
             while let Some(action) = context.outbox.poll_action() {
-                if let Action::WriteBlob { id, .. } = action
+                if let Action::WriteBlob { id, priority, .. } = action
                     && is_met(Condition::RecordStored)
                 {
+                    assert_eq!(priority, u8::MAX, "the record is written before uploads");
                     content.handle_written(context, id, &Ok(()));
                 }
             }

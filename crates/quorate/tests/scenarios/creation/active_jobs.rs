@@ -241,3 +241,34 @@ async fn due_jobs_count_while_restarted_parties_ask_whether_they_have_finished()
     sleep_seconds(10).await;
     cluster.create_job(&build_parameters("x")).await.unwrap();
 }
+
+/// A known issue: each party admits a proposal without a reservation by its own count.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the limit is exceeded")]
+async fn forgotten_proposals_at_different_parties_fit_the_limit_together() {
+    let cluster = &Cluster::start_default().await;
+    create_sets(cluster, 1..MAX_SET_COUNT).await;
+    let mut delayed_packets = Vec::new();
+    for index in 0..2 {
+        let (desk, deadline) = (cluster.desk.clone(), cluster.get_deadline());
+        let creation =
+            tokio::spawn(async move { desk.create_job(&build_set(100 + index), deadline).await });
+        let is_proposal = |packet: &Packet| match packet {
+            Packet::Request(_, party, request) => {
+                party.to_index() == index && matches!(request.body, RequestBody::CreateJob(_))
+            }
+            _ => false,
+        };
+        while !cluster.lock_world().packets.iter().any(is_proposal) {
+            tokio::time::sleep(LATENCY / 4).await;
+        }
+        creation.abort();
+        _ = creation.await;
+        delayed_packets.extend(cluster.lock_world().packets.drain(..).filter(is_proposal));
+        cluster.start_parties(0..4);
+        sleep_seconds(1).await;
+    }
+    cluster.lock_world().packets.extend(delayed_packets);
+    let job_count = count_jobs(cluster).await;
+    assert!(job_count <= MAX_SET_COUNT, "the limit is exceeded");
+}
