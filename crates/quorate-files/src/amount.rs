@@ -109,7 +109,7 @@ impl DecimalParser {
         };
         let (number, evidence) = match scan_plain_decimal(cell.text, place_count) {
             Some(scanned) => scanned,
-            None => scan_decimal(cell.text, place_count, known_mark, self.rounding)?,
+            None => scan_decimal(cell, place_count, known_mark, self.rounding)?,
         };
         match evidence {
             // A workbook's numbers say nothing about how its text cells were typed.
@@ -121,6 +121,51 @@ impl DecimalParser {
             },
             MarkEvidence::Requires(_) | MarkEvidence::Neutral => Ok(number),
         }
+    }
+}
+
+/// A number of any size and precision, whatever its spelling.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct ExactNumber {
+    is_negative: bool,
+    /// Without leading and trailing zeros.
+    digits: String,
+    exponent: isize,
+}
+
+impl DecimalParser {
+    /// Returns the possible values of `cell`: none for other text, and two for `1,234` unless the decimal
+    /// mark is proven. `50%` is 0.5.
+    pub(crate) fn list_readings(&self, cell: Cell<'_>) -> Vec<ExactNumber> {
+        let (text, scale) = cell
+            .text
+            .strip_suffix('%')
+            .map_or((cell.text, 0), |text| (text.trim_end(), 2));
+        let (sign, magnitude) = split_sign(text);
+        let Some(Ok(magnitude)) = is_numeric(text).then(|| expand_exponent(magnitude.trim(), None))
+        else {
+            return Vec::new();
+        };
+        let marks = match self.proven_mark {
+            _ if cell.is_number => [DecimalMark::Point; 2],
+            Some((mark, _)) => [mark; 2],
+            None => [DecimalMark::Point, DecimalMark::Comma],
+        };
+        let mut readings = Vec::from(marks.map(|mark| {
+            let (integer, fraction, _) = split_fraction(&magnitude, Some(mark));
+            let digits = String::from_iter(integer.chars().filter(char::is_ascii_digit)) + fraction;
+            let zero_count = digits.len() - digits.trim_end_matches('0').len();
+            match digits.trim_matches('0') {
+                "" => ExactNumber::default(),
+                digits => ExactNumber {
+                    is_negative: sign < 0,
+                    digits: digits.to_owned(),
+                    exponent: zero_count as isize - fraction.len() as isize - scale,
+                },
+            }
+        }));
+        readings.dedup();
+        readings
     }
 }
 
@@ -144,7 +189,15 @@ pub(crate) fn parse_total(text: &str) -> Result<i128, AmountError> {
 pub(crate) fn is_numeric(text: &str) -> bool {
     !text.is_empty()
         && !text.starts_with(char::is_alphabetic)
-        && scan_decimal(text, 2, None, Rounding::Exact) != Err(AmountError::Malformed)
+        && scan_decimal(
+            Cell {
+                text,
+                is_number: false,
+            },
+            2,
+            None,
+            Rounding::Exact,
+        ) != Err(AmountError::Malformed)
 }
 
 /// Formats `hundredths` with exactly two decimal places.
@@ -197,7 +250,7 @@ fn scan_plain_decimal(text: &str, place_count: u8) -> Option<(i64, MarkEvidence)
 /// Parses `text` into units of `10^-place_count`. `1,234` is read as thousands unless its mark is
 /// the `known_mark` of its file.
 fn scan_decimal(
-    text: &str,
+    Cell { text, is_number }: Cell<'_>,
     place_count: u8,
     known_mark: Option<DecimalMark>,
     rounding: Rounding,
@@ -207,7 +260,7 @@ fn scan_decimal(
     }
     let place_count = usize::from(place_count);
     let (sign, magnitude) = split_sign(text.trim());
-    let magnitude = expand_exponent(magnitude.trim(), place_count)?;
+    let magnitude = expand_exponent(magnitude.trim(), (!is_number).then_some(place_count))?;
     let (integer, fraction, mut evidence) = split_fraction(&magnitude, known_mark);
     // The expansion of `5E-2` has a mark that the file does not have.
     if !text.contains(['.', ',']) {
@@ -297,8 +350,12 @@ fn split_sign(text: &str) -> (i64, &str) {
     }
 }
 
-/// Rewrites `1.23456E+03` as `1234.56`, if the mantissa has all of `place_count` decimal places.
-fn expand_exponent(text: &str, place_count: usize) -> Result<Cow<'_, str>, AmountError> {
+/// Rewrites `1.23456E+03` as `1234.56`, if the mantissa has all of `min_place_count` decimal places.
+/// A typed number needs none, since it is no rounded display.
+fn expand_exponent(
+    text: &str,
+    min_place_count: Option<usize>,
+) -> Result<Cow<'_, str>, AmountError> {
     let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else {
         return Ok(Cow::Borrowed(text));
     };
@@ -313,9 +370,15 @@ fn expand_exponent(text: &str, place_count: usize) -> Result<Cow<'_, str>, Amoun
     if digits.is_empty() || !is_digits(&digits) {
         return Err(AmountError::Malformed);
     }
-    let decimal_count = (fraction.len().checked_add_signed(-isize::from(exponent)))
-        .filter(|&count| count >= place_count)
-        .ok_or(AmountError::RoundedExponent)?;
+    let decimal_count = fraction.len() as isize - isize::from(exponent);
+    if min_place_count.is_some_and(|count| decimal_count < count as isize) {
+        return Err(AmountError::RoundedExponent);
+    }
+    let Ok(decimal_count) = usize::try_from(decimal_count) else {
+        return Ok(Cow::Owned(
+            digits + &"0".repeat(decimal_count.unsigned_abs()),
+        ));
+    };
     let mark = if mantissa.contains(',') { ',' } else { '.' };
     // The leading zero keeps the mark from being read as a thousands separator.
     let mut expanded = "0".repeat(decimal_count.saturating_sub(digits.len()) + 1) + &digits;
@@ -456,7 +519,7 @@ mod tests {
                 let text = String::from_iter((0..length).map(get_character));
                 if let Some(scanned) = scan_plain_decimal(&text, 2) {
                     assert_eq!(
-                        scan_decimal(&text, 2, None, Rounding::Exact),
+                        scan_decimal(Cell::new(&text, false), 2, None, Rounding::Exact),
                         Ok(scanned),
                         "{text}"
                     );

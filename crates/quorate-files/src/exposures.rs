@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use foldhash::{HashMap, HashSet};
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding};
 use crate::counterparties::{
@@ -20,7 +20,7 @@ use crate::sum_row_markers::MarkerCheck;
 use crate::sum_rows::{RowAmounts, SumRows};
 use crate::table::cell::has_total_word;
 use crate::table::{
-    Cell, Column, ColumnType, MAX_ROW_COUNT, OutsideRow, Row, TableLayout, TableSource,
+    Cell, Column, ColumnType, MAX_ROW_COUNT, MemoryCell, OutsideRow, Row, TableLayout, TableSource,
     TableSummary, parse_file, read_table,
 };
 
@@ -128,33 +128,41 @@ impl Exposures {
         rows: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<str>, bool)>,
         options: &InputOptions,
     ) -> Result<Self, FileError> {
-        let mut builder = ExposuresBuilder::new(options, 0);
-        let add_rows = || {
+        let check_options = || {
             options.refuse_sheet()?;
-            if options.column.is_some() {
-                return Err(FileErrorKind::InvalidOption(
+            match options.column {
+                Some(_) => Err(FileErrorKind::InvalidOption(
                     "column",
                     "the input has no header".to_owned(),
                 )
-                .into());
+                .into()),
+                None => Ok(()),
             }
-            (rows.into_iter().zip(1..)).try_for_each(|((id, amount, is_number), line)| {
-                let mut cells = [Cell::default(); COLUMNS.len()];
-                cells[0] = Cell::new(id.as_ref(), false);
-                cells[1] = Cell::new(amount.as_ref(), is_number);
-                builder
-                    .add_row(&Row {
-                        line,
-                        cells,
-                        visit_ignored_cells: &|_| {},
-                    })
-                    .map_err(|kind| kind.attach_line(line))
-            })
         };
-        add_rows()
-            .and_then(|()| builder.add_ambiguous_rows())
-            .and_then(|()| builder.finish_rows(file_name))
-            .map_err(|error| error.attach_file(file_name))
+        check_options().map_err(|error: LineError| error.attach_file(file_name))?;
+        // One further row shows that the limit is exceeded.
+        let cells = rows
+            .into_iter()
+            .take(MAX_ROW_COUNT + 1)
+            .map(|(id, amount, is_number)| {
+                let build_cell = if is_number {
+                    MemoryCell::Number
+                } else {
+                    MemoryCell::Text
+                };
+                (
+                    MemoryCell::Text(id.as_ref().to_owned()),
+                    build_cell(amount.as_ref().to_owned()),
+                )
+            });
+        let (ids, amounts) = cells.unzip();
+        let mut columns = [
+            (ID_COLUMN.name.to_owned(), ids),
+            (AMOUNT_COLUMN.name.to_owned(), amounts),
+        ];
+        let exposures = Self::parse_table(file_name, TableSource::Columns(&columns), options);
+        columns[1].1.iter_mut().for_each(MemoryCell::zeroize);
+        exposures
     }
 
     /// Returns the number of data rows.

@@ -4,6 +4,7 @@
 //! with the file, the line and the cause. `docs/files.md` lists the accepted forms and the limits.
 
 mod amount;
+mod categories;
 mod changes;
 mod counterparties;
 mod csv_columns;

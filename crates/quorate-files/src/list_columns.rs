@@ -95,8 +95,10 @@ impl<'a> ListColumns<'a> {
         let position = COLUMNS
             .iter()
             .position(|column| matches_column(name, column.name));
+        // An empty heading makes the list ignore its column, but a report still names it.
         let heading = position
             .and_then(|position| headings[position].clone())
+            .filter(|heading| !heading.is_empty())
             .unwrap_or_else(|| name.to_owned());
         let [id_heading, ..] = headings;
         let is_id = matches_column(&heading, id_heading.as_deref().unwrap_or(ID_COLUMN.name));

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use quorate_circuit::report::{MAX_REPORT_COUNT, RowMap};
 use serde::Deserialize;
 
+use crate::categories::CategoryColumn;
 use crate::counterparties::{CounterpartyList, check_id, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::group_ids::check_group_ids;
@@ -13,7 +14,6 @@ use crate::list_columns::{ListCell, ListColumns};
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
 use crate::output::escape_terminal_text;
-use crate::table::cell::trim_decimal_zeros;
 use crate::table::{ColumnType, TableSource};
 
 const MAX_DEFINITION_BYTES: usize = 64 << 10;
@@ -143,27 +143,14 @@ impl ReportDefinition {
         }
         let mut sources = Vec::from_iter(0..list.len());
         for (column, value) in &self.filter {
-            let (cells, value) = (
-                columns.read_text(column, ColumnType::Category)?,
-                normalize_id(value),
-            );
-            let number = trim_decimal_zeros(&value);
-            let is_match = |cell: &ListCell| match cell.is_number {
-                true => trim_decimal_zeros(&cell.text) == number,
-                false => normalize_id(&cell.text) == value,
-            };
-            // `1.1` and `1.10` can be two codes, but `2` and `2.00` are hardly ever.
-            let near_miss = sources.iter().map(|&source| &cells[source]).find(|cell| {
-                !is_match(cell) && !number.contains('.') && trim_decimal_zeros(&cell.text) == number
-            });
-            if let Some(cell) = near_miss {
-                let cause = format!(
-                    "{column:?} has {:?}, which may or may not be {value:?}; write them alike",
-                    truncate_cell(&cell.text)
-                );
-                return Err(self.build_error(&cause).attach_line(cell.line));
+            let cells = columns.read_text(column, ColumnType::Category)?;
+            let categories = CategoryColumn::new(column, &cells);
+            let filter = categories.parse_filter(value);
+            for source in std::mem::take(&mut sources) {
+                let is_match = (filter.matches_cell(&cells[source]))
+                    .ok_or_else(|| self.build_spelling_error(column, &cells[source], value))?;
+                sources.extend(is_match.then_some(source));
             }
-            sources.retain(|&source| is_match(&cells[source]));
         }
         if sources.is_empty() {
             return Err(self
@@ -179,6 +166,14 @@ impl ReportDefinition {
                 .map(|&source| (source, cells[source].text.as_str()));
             check_group_ids("group_by", list, texts)
                 .map_err(|(source, kind)| kind.attach_line(cells[source].line))?;
+            let listed_ids = HashSet::from_iter(list.iter_counterparties().map(|row| row.id));
+            let unlisted_cells = (sources.iter().map(|&source| &cells[source]))
+                .filter(|cell| !listed_ids.contains(cell.text.as_str()));
+            if let Some([first, second]) =
+                CategoryColumn::new(column, &cells).find_split_group(unlisted_cells)
+            {
+                return Err(self.build_spelling_error(column, second, &first.text));
+            }
             let (mut groups, mut group_ids) = (HashMap::new(), Vec::new());
             for source in sources {
                 let id = match cells[source].text.as_str() {
@@ -237,6 +232,14 @@ impl ReportDefinition {
         (limits.into_iter())
             .map(|(line, limit)| limit.ok_or_else(|| build_error(line)))
             .collect()
+    }
+
+    fn build_spelling_error(&self, column: &str, cell: &ListCell, value: &str) -> LineError {
+        let [column, text, value] = [column, &cell.text, value].map(truncate_cell);
+        let cause = format!(
+            "{column:?} has {text:?}, which may or may not be {value:?}; write them alike, or add the word \"code\" to the heading if they differ"
+        );
+        self.build_error(&cause).attach_line(cell.line)
     }
 
     fn build_error(&self, cause: &str) -> FileErrorKind {

@@ -1,5 +1,7 @@
 //! Rows of a data frame.
 
+use zeroize::Zeroize;
+
 use super::cell::trim_padding;
 use super::header::Schema;
 use super::{Cell, Column, ColumnType, Row, TableSummary};
@@ -17,6 +19,13 @@ pub enum MemoryCell {
     Number(String),
     /// The name of any other type. Only a column that is ignored may have such a cell.
     Unsupported(String),
+}
+
+impl Zeroize for MemoryCell {
+    fn zeroize(&mut self) {
+        let (Self::Text(text) | Self::Number(text) | Self::Unsupported(text)) = self;
+        text.zeroize();
+    }
 }
 
 impl MemoryCell {

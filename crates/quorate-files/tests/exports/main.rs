@@ -5,12 +5,14 @@
 #![allow(clippy::unwrap_used)]
 
 mod amounts;
+mod filters;
 mod formulas;
 mod ids;
 mod lines;
 mod list_shapes;
 mod lookups;
 mod open_misreads;
+mod pairs;
 mod qualifiers;
 mod sum_rows;
 mod totals;

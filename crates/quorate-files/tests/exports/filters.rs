@@ -1,0 +1,87 @@
+//! The rows that `where` and `group_by` select, under every spelling of a value.
+
+use quorate_files::{ListFile, ReportDefinition};
+
+use super::*;
+
+const AMBIGUITY_REFUSAL: &str = "may or may not be";
+
+/// Returns the row count of the report `definition`, or its refusal. `column` is a heading and
+/// its cells, separated by `|`.
+fn count_rows(column: &str, definition: &str, options: Value) -> String {
+    let (heading, cells) = column.split_once('|').unwrap();
+    let mut text = format!("counterparty_id;{heading}\n");
+    text.extend((cells.split('|').zip(0..)).map(|(cell, index)| format!("C{index};{cell}\n")));
+    let definition = format!("[[report]]\nname = 'r'\n{definition}");
+    let definitions = ReportDefinition::parse_file("set", definition.as_bytes()).unwrap();
+    let (source, options) = (
+        TableSource::Bytes(text.as_bytes()),
+        serde_json::from_value(options),
+    );
+    match ListFile::parse_table("list", source, &options.unwrap(), definitions) {
+        Ok(file) => format!("{} rows", file.reports[0].rows.get_output_row_count()),
+        Err(error) => error.to_string(),
+    }
+}
+
+#[test]
+fn a_filter_drops_no_row_for_the_spelling_of_its_value() {
+    let cases = [
+        ("2.5 in weight|2.5|2.50|0.75", "2 rows"),
+        ("2.5 in weight|2,50|2,50|1,00", "2 rows"),
+        ("2.5 in weight|2.5|2,5|25", "2 rows"),
+        ("2.5 in weight|2.5|2.50|3", AMBIGUITY_REFUSAL),
+        ("2 in stage|2|2,00|+2|2.0|20|-2|0.2", "4 rows"),
+        ("2 in stage|2|02", AMBIGUITY_REFUSAL),
+        ("0 in weight|0|0,00|-0.0|1", "3 rows"),
+        ("0.5 in weight|0.5|.5|5e-1|50%|50,0 %|5%", "5 rows"),
+        ("-1 in notch|-1|(1)|\u{2212}1|1", "3 rows"),
+        ("1000 in band|1000|1 000|1,000.00|1E3|1", "4 rows"),
+        ("1000 in band|1000|1,000", AMBIGUITY_REFUSAL),
+        ("1 in band|1|1.000", AMBIGUITY_REFUSAL),
+        ("1 in weight|1|1.000|0.125", "2 rows"),
+        ("1.1 in section|1.1|1.10|1.2.3", "1 rows"),
+        ("1 in Branch Code|1|01|1E0", "1 rows"),
+        ("true in flag|True|TRUE|False", "2 rows"),
+        ("true in flag|True|1|0", AMBIGUITY_REFUSAL),
+        ("0 in flag|False|1|0", AMBIGUITY_REFUSAL),
+    ];
+    assert_cases(&cases, |case| {
+        let (value, column) = case.split_once(" in ").unwrap();
+        let (heading, _) = column.split_once('|').unwrap();
+        count_rows(
+            column,
+            &format!("where = {{ '{heading}' = '{value}' }}"),
+            json!({}),
+        )
+    });
+}
+
+#[test]
+fn the_spelling_of_a_number_splits_no_group() {
+    let cases = [
+        ("weight|2.5|2.50|3", AMBIGUITY_REFUSAL),
+        ("weight|0.5|0,5|3", AMBIGUITY_REFUSAL),
+        ("weight|0|0.5|0.5|1.5", "3 rows"),
+        ("code|1.1|1.10|1.1", "2 rows"),
+    ];
+    assert_cases(&cases, |column| {
+        let (heading, _) = column.split_once('|').unwrap();
+        count_rows(column, &format!("group_by = '{heading}'"), json!({}))
+    });
+}
+
+#[test]
+fn a_report_reads_a_column_that_the_list_ignores() {
+    let cases = [
+        ("group_by = 'group_id'", "2 rows"),
+        ("where = { group_id = 'G2' }", "1 rows"),
+    ];
+    assert_cases(&cases, |definition| {
+        count_rows(
+            "group_id|G1|G1|G2",
+            definition,
+            json!({"column": "group_id="}),
+        )
+    });
+}
