@@ -7,8 +7,8 @@
 **Cause.** The evaluator took an empty literal and `-` for text that might be a number, and ignored the default of `IFNA`. An uncertain formula keeps its saved value.
 
 **Fix.** It evaluates these three. Refusing every uncertain formula in a workbook that asks to be recalculated was tried, and refused correct
-workbooks with `SUBTOTAL`, wildcards or padded numbers. So a date as text among the keys still hides an outdated value.
+workbooks with `SUBTOTAL`, wildcards or padded numbers. [A later fix](bug-usual-formulas-refused.md) covers a date as text among the keys.
 
-**Tests.** `an_outdated_value_is_refused_behind_a_test_for_a_missing_value`. `an_outdated_lookup_is_refused_although_a_key_is_a_date_as_text` is expected to fail.
+**Tests.** `an_outdated_value_is_refused_behind_a_test_for_a_missing_value`.
 
 **Cost.** None.

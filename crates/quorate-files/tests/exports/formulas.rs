@@ -269,10 +269,50 @@ fn an_outdated_value_is_refused_behind_a_test_for_a_missing_value() {
     ]);
 }
 
-/// A known issue: a spreadsheet may read such a key as a date.
 #[test]
-#[should_panic(expected = "input, expected, actual")]
 fn an_outdated_lookup_is_refused_although_a_key_is_a_date_as_text() {
     let cells = "exposure|a|b\nA|=VLOOKUP(A2,C2:D3,2,FALSE)->7|A|5\nB|0|1/2/2027|1";
     assert_sheet_cases(&[(cells, OUTDATED_REFUSAL)]);
+}
+
+/// A known issue: whether padded text matches a key depends on the spreadsheet and its settings.
+#[test]
+#[should_panic(expected = "input, expected, actual")]
+fn an_outdated_lookup_is_refused_although_a_key_may_or_may_not_match() {
+    let cells = "exposure|a|b\nA|=SUMIF(C2:C3,A2,D2:D3)->7|A|5\nB|0|A |1";
+    assert_sheet_cases(&[(cells, OUTDATED_REFUSAL)]);
+}
+
+#[test]
+fn the_usual_spellings_of_a_formula_are_evaluated() {
+    for (formula, value) in [
+        ("C2*D2%", "100"),
+        ("C2*1E-2+1e+1", "12"),
+        ("IF(C2>0,D2)+IF(C2<0,D2)", "50"),
+        ("SUMIF(C2:F2,\">0\")", "250"),
+        ("SUMIF(C2:F2,\"<=50\")", "47"),
+        ("VLOOKUP(200,C2:D2,2,)", "50"),
+        ("(C2>0)*C2+(E2>0)*E2+(F2=\"EUR\")*D2", "250"),
+    ] {
+        let cases = [
+            (value, &*format!("[A {value}.00]")),
+            ("9", OUTDATED_REFUSAL),
+        ];
+        assert_cases(&cases, |value| {
+            let sheet =
+                format!("counterparty_id|exposure|a|b|c|d\nA|={formula}->{value}|200|50|-3|EUR");
+            read_amounts(build_workbook(&[&sheet]), json!({}))
+        });
+    }
+}
+
+#[test]
+fn a_saved_zero_is_accepted_only_if_its_operands_give_it() {
+    let refusal = "may not have been calculated";
+    assert_sheet_cases(&[
+        ("exposure|a|b\nA|=C2*D2->0|5|0\nB|=C3*D3->5|5|1", "[B 5.00]"),
+        ("exposure|a|b\nA|=C2*D2->0|5|2\nB|=C3*D3->5|5|1", refusal),
+        ("exposure|a|b\nA|=C2*D2->0|5|=C2->0", refusal),
+        ("exposure|a|b\nA|=X(C2)->0|5|0", refusal),
+    ]);
 }

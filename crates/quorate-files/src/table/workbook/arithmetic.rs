@@ -8,6 +8,7 @@ use super::functions::{
 };
 use super::operand::CellValue;
 use super::tokens::{iter_tokens, unquote_sheet_name};
+use crate::table::cell::is_any_of;
 
 /// Spreadsheets allow 64 levels of functions.
 const MAX_DEPTH: usize = 64;
@@ -95,34 +96,63 @@ impl Parser<'_, '_> {
             self.tokens = rest;
             let cell = Argument::Range(Some(range).filter(|range| range.first == range.last)?);
             let value = cell.read_number(self.read_range);
-            return self.require_determinate(value);
+            let value = self.require_determinate(value)?;
+            return Some(self.apply_percent_sign(value));
         }
         let value = match *self.tokens.split_off_first()? {
             "+" => self.evaluate_factor(depth)?,
             "-" => -self.evaluate_factor(depth)?,
-            "(" => self.evaluate_sum(depth).filter(|_| self.take_token(")"))?,
+            "(" => match self.take_text_comparison() {
+                Some(is_true) => self.require_determinate(is_true).map(f64::from),
+                None => self.evaluate_comparison(depth),
+            }
+            .filter(|_| self.take_token(")"))?,
             function if self.take_token("(") => {
-                let arguments = self.evaluate_arguments(depth)?;
+                let is_omission_zero = is_any_of(
+                    &["if", "iferror", "vlookup", "match", "round", "sum"],
+                    function,
+                );
+                let arguments = self.evaluate_arguments(depth, is_omission_zero)?;
                 let value = apply_function(function, &arguments, self.read_range);
                 self.error = value.err().unwrap_or(self.error);
                 value.ok()?
             }
             number if number.starts_with(char::is_alphabetic) => return None,
+            // The sign of an exponent is a token of its own.
+            mantissa if mantissa.ends_with(['E', 'e']) => {
+                let exponent = self.tokens.split_off(..2)?.concat();
+                format!("{mantissa}{exponent}").parse().ok()?
+            }
             number => number.parse().ok()?,
         };
-        Some(if self.take_token("%") {
+        Some(self.apply_percent_sign(value))
+    }
+
+    fn apply_percent_sign(&mut self, value: f64) -> f64 {
+        if self.take_token("%") {
             value / 100.0
         } else {
             value
-        })
+        }
     }
 
-    fn evaluate_arguments(&mut self, depth: usize) -> Option<Vec<Argument>> {
+    fn evaluate_arguments(
+        &mut self,
+        depth: usize,
+        is_omission_zero: bool,
+    ) -> Option<Vec<Argument>> {
         let mut arguments = Vec::new();
         loop {
             let argument = match self.take_text_comparison() {
                 Some(is_true) => {
                     Argument::Value(CellValue::Number(self.require_determinate(is_true)?.into()))
+                }
+                // An omitted argument, as in `VLOOKUP(A2,C:D,2,)`, is 0.
+                None if !arguments.is_empty()
+                    && matches!(self.tokens, ["," | ")", ..])
+                    && is_omission_zero =>
+                {
+                    Argument::Value(CellValue::Number(0.0))
                 }
                 None => match parse_operand(self.tokens) {
                     Some((argument, rest @ ["," | ")", ..])) => {
@@ -202,7 +232,11 @@ fn parse_operand<'a>(tokens: &'a [&'a str]) -> Option<(Argument, &'a [&'a str])>
         [name @ ("FALSE" | "TRUE"), "(", ")", rest @ ..]
         | [name @ ("FALSE" | "TRUE"), rest @ ..] => (CellValue::Boolean(*name == "TRUE"), rest),
         [text, rest @ ..] if text.starts_with('"') => {
-            (CellValue::from_text(text.trim_matches('"'), false), rest)
+            let text = text.trim_matches('"');
+            if let Some(criterion) = Argument::parse_criterion(text) {
+                return Some((criterion, rest));
+            }
+            (CellValue::from_text(text, false), rest)
         }
         _ => return None,
     };

@@ -66,9 +66,23 @@ pub(super) type RangeReader<'a> =
 pub(super) enum Argument {
     Range(CellRange),
     Value(CellValue),
+    /// Text such as `">=5"`: a bound, and whether smaller, equal and greater numbers match.
+    Criterion(f64, [bool; 3]),
 }
 
 impl Argument {
+    pub(super) fn parse_criterion(text: &str) -> Option<Self> {
+        let operator = ["<=", ">=", "<", ">"]
+            .into_iter()
+            .find(|operator| text.starts_with(operator))?;
+        // A decimal mark within text depends on the locale.
+        let bound: i64 = text[operator.len()..].parse().ok()?;
+        Some(Self::Criterion(
+            bound as f64,
+            ['<', '=', '>'].map(|sign| operator.contains(sign)),
+        ))
+    }
+
     /// Returns the value of a scalar, which is `None` inside for an empty cell.
     pub(super) fn read_value(&self, read_range: RangeReader<'_>) -> Option<Option<CellValue>> {
         match self {
@@ -76,6 +90,7 @@ impl Argument {
             Self::Range(range) if range.first == range.last => {
                 Some(read_range(range)?.first().map(|cell| cell.1))
             }
+            Self::Criterion(..) => Some(Some(CellValue::Unknown)),
             Self::Range(_) => None,
         }
     }
@@ -127,6 +142,10 @@ pub(super) fn apply_function(
             let condition = read_finite(condition, read_range)?;
             if condition == 0.0 { if_false } else { if_true }.read_number(read_range)
         }
+        ("IF", [condition, if_true]) => match read_finite(condition, read_range)? {
+            0.0 => Some(0.0),
+            _ => if_true.read_number(read_range),
+        },
         (name @ ("AND" | "OR"), _) => {
             let conditions = read_numbers(arguments, read_range)?.into_iter();
             let combine = |left, right| {
@@ -146,9 +165,10 @@ pub(super) fn apply_function(
             let scaled = number.read_number(read_range)? * factor;
             ((scaled.fract().abs() - 0.5).abs() > ROUNDING_MARGIN).then(|| scaled.round() / factor)
         }
-        ("SUMIF", [keys, key, Argument::Range(amounts)]) => {
-            sum_matches(amounts, [[keys, key]].into_iter(), read_range)
-        }
+        (
+            "SUMIF",
+            [keys, key, Argument::Range(amounts)] | [keys @ Argument::Range(amounts), key],
+        ) => sum_matches(amounts, [[keys, key]].into_iter(), read_range),
         ("SUMIFS", [Argument::Range(amounts), conditions @ ..]) if conditions.len() % 2 == 0 => {
             sum_matches(
                 amounts,
@@ -311,6 +331,30 @@ fn find_matches(
     key: &Argument,
     read_range: RangeReader<'_>,
 ) -> Option<Vec<Position>> {
+    if let Argument::Criterion(bound, accepted_orders) = *key {
+        let matches = read_range(keys)?
+            .into_iter()
+            .map(|(offset, value)| match value {
+                CellValue::Number(number)
+                    if number == bound
+                        || (number - bound).abs() > COMPARISON_MARGIN * bound.abs().max(1.0) =>
+                {
+                    Some(
+                        accepted_orders[usize::from(number >= bound) + usize::from(number > bound)]
+                            .then_some(offset),
+                    )
+                }
+                CellValue::Label(_) | CellValue::EmptyText => Some(None),
+                _ => None,
+            });
+        return Some(
+            matches
+                .collect::<Option<Vec<_>>>()?
+                .into_iter()
+                .flatten()
+                .collect(),
+        );
+    }
     let (key, mut offsets) = (key.read_value(read_range)??, Vec::new());
     CellValue::EmptyText.matches_key(key)?;
     for (offset, value) in read_range(keys)? {

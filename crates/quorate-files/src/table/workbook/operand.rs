@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 
-use crate::table::cell::{MAX_EXAMINED_BYTES, is_any_of};
+use crate::table::cell::{MAX_EXAMINED_BYTES, is_any_of, iter_words};
 
 /// Numbers whose relative difference is below this may have the same 15 digits.
 const DIGIT_MARGIN: f64 = 1e-14;
@@ -21,7 +21,9 @@ pub(super) enum CellValue {
     Digits(f64, TextKey),
     /// Text without visible characters. Unlike an empty cell, it is not 0 in arithmetic.
     EmptyText,
-    /// An error, a missing value, or text that a spreadsheet may read as a number or a date.
+    /// Text without letters that a spreadsheet may read as a number or a date, such as `1/2/2027`.
+    Numeral,
+    /// An error, a missing value, or other text that a spreadsheet may convert.
     Unknown,
 }
 
@@ -34,6 +36,8 @@ pub(super) struct TextKey {
     folded_hash: u64,
     /// Whether the text has a wildcard or an operator, and so matches others.
     is_pattern: bool,
+    /// Whether the text may be a date or an amount in some locale, as `2-Jan` and `EUR 5` are.
+    may_be_value: bool,
 }
 
 impl TextKey {
@@ -52,6 +56,8 @@ impl TextKey {
         Self {
             exact_hash: (!is_trimmed && !is_long).then(|| hash_text(text.to_ascii_lowercase())),
             folded_hash: hash_text(folded.replace('Æ', "AE").replace('Œ', "OE")),
+            may_be_value: iter_words(&text[..text.floor_char_boundary(MAX_EXAMINED_BYTES)])
+                .any(|word| word.chars().all(char::is_numeric)),
             is_pattern: is_long || text.contains(['*', '?', '~', '<', '>', '=', '"']),
         }
     }
@@ -81,16 +87,21 @@ impl CellValue {
             Err(_) if !text.trim().is_empty() && !text.contains(char::is_alphanumeric) => {
                 Self::Label(key)
             }
+            _ if text.contains(char::is_numeric) && !text.contains(char::is_alphabetic) => {
+                Self::Numeral
+            }
             _ => Self::Unknown,
         }
     }
 
     /// Returns whether this cell has the `key` of a lookup, if all spreadsheets agree on that.
     pub(super) fn matches_key(self, key: Self) -> Option<bool> {
-        use CellValue::{Boolean, Digits, EmptyText, Label, Number, Unknown};
+        use CellValue::{Boolean, Digits, EmptyText, Label, Number, Numeral, Unknown};
         match (self, key) {
             (Unknown, _) | (_, Unknown | EmptyText) => None,
             (_, Label(key)) if key.is_pattern => None,
+            (Numeral, Label(key)) if !key.may_be_value => Some(false),
+            (Numeral, _) | (_, Numeral) => None,
             (_, Number(key)) if key.is_nan() => None,
             (Label(text) | Digits(_, text), Label(key) | Digits(_, key))
                 if text.is_identical(key) =>

@@ -12,7 +12,7 @@ use super::functions::{CellRange, EvaluationError};
 use super::operand::CellValue;
 use super::package::{Calculation, Package, SheetEntry, Workbook};
 use super::references::{Formula, FormulaResolver, Position, format_position};
-use super::sheet::SheetReader;
+use super::sheet::{Origin, SheetReader};
 use super::xml::XmlReader;
 use crate::error::{FileErrorKind, LineError};
 
@@ -25,6 +25,7 @@ const RELATIVE_TOLERANCE: f64 = 1e-11;
 struct SavedCell {
     value: CellValue,
     formula: Option<Formula>,
+    is_uncalculated: bool,
 }
 
 /// The cells of the sheets that formulas have read.
@@ -45,6 +46,7 @@ pub(super) fn check_saved_values(
     package: &mut Package<'_>,
     workbook: &Workbook,
     sheet: &SheetEntry,
+    column_name: &'static str,
     positions: Vec<Position>,
 ) -> Result<(), LineError> {
     let sheet_index = workbook
@@ -68,16 +70,22 @@ pub(super) fn check_saved_values(
         let mut pending = vec![(sheet_index, root)];
         while let Some((index, position)) = pending.pop() {
             let Some(SavedCell {
-                value: CellValue::Number(saved),
+                value: saved,
                 formula: Some(formula),
-                ..
+                is_uncalculated,
             }) = cells
                 .load_sheet(index)
                 .and_then(|sheet| sheet.get(&position))
             else {
                 continue;
             };
-            let (saved, sheet) = (*saved, &workbook.sheets[index]);
+            // An amount without a trusted value is a 0 that a library may have saved instead of calculating.
+            let (saved, needs_proof) = match *saved {
+                CellValue::Number(saved) => (saved, false),
+                _ if *is_uncalculated && (index, position) == (sheet_index, root) => (0.0, true),
+                _ => continue,
+            };
+            let sheet = &workbook.sheets[index];
             let text = resolver.resolve_formula(formula, sheet, position)?;
             let mut magnitude = saved.abs();
             let value = evaluate_formula(&text, &mut |range| {
@@ -89,6 +97,9 @@ pub(super) fn check_saved_values(
                 }
                 Some(operands)
             });
+            if needs_proof && (value != Ok(0.0) || workbook.calculation == Calculation::Outdated) {
+                return Err(FileErrorKind::UncalculatedFormula(column_name).attach_line(root.1));
+            }
             let build_error = match value {
                 Ok(value)
                     if (value.is_nan()
@@ -142,6 +153,7 @@ impl SavedCells<'_, '_> {
                 cells.extend(row.drain(..).map(|cell| {
                     let saved_cell = SavedCell {
                         value: cell.get_operand(),
+                        is_uncalculated: cell.origin == Origin::UncalculatedFormula,
                         formula: cell.formula,
                     };
                     ((cell.column_index, line), saved_cell)

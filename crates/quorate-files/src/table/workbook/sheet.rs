@@ -86,13 +86,21 @@ impl<'a> SheetCell<'a> {
         }
     }
 
+    /// Returns whether this is an amount of 0 that [`super::saved_values`] must confirm.
+    fn is_checkable_zero(&self, column: &Column) -> bool {
+        column.column_type == ColumnType::Summand
+            && self.formula.is_some()
+            && self.is_typed_number()
+            && self.text.parse() == Ok(0.0)
+    }
+
     /// Returns the text of the cell as a value of `column`, and whether it is a number.
     pub(super) fn format_value(
         &self,
         column: &Column,
         workbook: &Workbook,
     ) -> Result<(Cow<'a, str>, bool), FileErrorKind> {
-        if self.origin == Origin::UncalculatedFormula {
+        if self.origin == Origin::UncalculatedFormula && !self.is_checkable_zero(column) {
             return Err(FileErrorKind::UncalculatedFormula(column.name));
         }
         let is_id = matches!(column.column_type, ColumnType::Id | ColumnType::Category);
