@@ -18,4 +18,7 @@ Matching the earlier values with any tag takes a new input of 50 for a repetitio
 
 **Tests.** `a_saved_input_with_floored_groups_can_be_repeated` and `..._can_be_replaced` in `scenarios/upgrade.rs`, on the data of both releases.
 
-**Cost.** The salt of a tag has 80 bits instead of 128. CSV over HTTP and the dashboard do not show the banks.
+**Cost.** The salt of a tag has 80 bits instead of 128.
+
+**Omissions.** The CSV over HTTP and the JSON of changes at first lacked the banks. Tests: `the_default_csv_names_the_banks_with_floored_groups` and
+`the_json_form_names_the_banks_with_floored_groups`.

@@ -43,7 +43,8 @@ def require_positional_rows(frame: Any, other_columns: list[Any]) -> None:
     if get_axes(frame):
         require_positional("the data frame", frame.index.to_series())
     for heading in other_columns:
-        if _may_label_rows(str(heading), frame[heading]):
+        is_group_key = heading == frame.columns[0] and _has_distinct_keys(frame[heading])
+        if is_group_key or _may_label_rows(str(heading), frame[heading]):
             raise InvalidInputError(
                 f"the column {heading!r} has labels, but the rows would be taken by position; put "
                 "them in the order of the program and drop that column"
@@ -56,6 +57,13 @@ def _may_label_rows(heading: str, column: Any) -> bool:
     if _KEY_HEADING.fullmatch(heading):
         return True
     return not _NOTE_HEADING.fullmatch(heading) and not _is_attribute(np.asarray(column))
+
+
+def _has_distinct_keys(column: Any) -> bool:
+    """Returns whether `column` has distinct flags or decimals, as the key of a `GROUP BY` has."""
+    elements = np.asarray(column).ravel().tolist()
+    has_key_type = all(isinstance(element, bool | Decimal) for element in elements)
+    return has_key_type and len(set(elements)) == len(elements) > 1
 
 
 def _is_attribute(values: npt.NDArray[Any]) -> bool:

@@ -269,8 +269,14 @@ class Client:
         `report` selects one report of a set. `timeout` applies to each request to the parties.
         """
         cursor = _native.Client.create_cursor(job_id, report)
-        timeout = self._format_timeout(timeout)
-        while step := self._get_client().wait_for_next_result(cursor, timeout):
+        return self._iter_reports(cursor, monotonic(), self._format_timeout(timeout))
+
+    def _iter_reports(
+        self, cursor: str, called_at: float, timeout: str
+    ) -> Iterator[Report | FailedJob]:
+        while step := self._get_client().wait_for_next_result(
+            cursor, timedelta(seconds=monotonic() - called_at), timeout
+        ):
             cursor, fields = step[0], json.loads(step[1])
             yield (
                 FailedJob(**fields)

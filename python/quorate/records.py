@@ -200,6 +200,8 @@ class ReportChanges:
     previous_absent_banks: list[str]
     previous_stale_banks: list[str]
     rows: list[RowChange] = field(repr=False)
+    group_floor_banks: list[str] = field(default_factory=list, repr=False)
+    previous_group_floor_banks: list[str] = field(default_factory=list, repr=False)
 
 
 @dataclass(frozen=True)

@@ -347,11 +347,13 @@ impl Client {
         &self,
         python: Python<'_>,
         cursor: &str,
+        elapsed: std::time::Duration,
         timeout: &str,
     ) -> PyResult<Option<(String, String, Option<EncodedReport>)>> {
         let mut cursor: ResultCursor = decode_options(cursor)?;
         let next = self.run_operation(python, timeout, async move |client, deadline| {
             let timeout = deadline - client.compute_deadline(Default::default());
+            let client = client.with_elapsed_time(elapsed);
             let outcome = client.wait_for_next_result(&mut cursor, timeout).await?;
             Ok(outcome.map(|outcome| (cursor, outcome)))
         })?;

@@ -77,3 +77,9 @@ def test_a_further_column_of_a_program_is_refused_only_if_it_may_label_the_rows(
     for values in (pd.to_datetime(["2027-01-07", "2027-01-06"]), [Decimal(1002), Decimal(1001)]):
         with pytest.raises(InvalidInputError, match="has labels"):
             evaluate_frame(values)
+
+
+@pytest.mark.parametrize("labels", [[True, False], [Decimal("2.50"), Decimal("0.25")]])
+def test_a_first_column_of_distinct_flags_or_decimals_labels_the_rows(labels):
+    with pytest.raises(InvalidInputError, match="has labels"):
+        evaluate_expression(lambda x: x, pd.DataFrame({"bucket": labels, "x": [1, 2]}), 2)

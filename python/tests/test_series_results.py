@@ -1,5 +1,6 @@
 """Changes, CSV columns, following and pages against real parties."""
 
+import time
 from datetime import datetime
 
 import pytest
@@ -43,3 +44,19 @@ def test_jobs_are_listed_by_series_and_time(clients, ended_series):
     assert job_id not in ids
     until = desk.get_status(job_id)["opened_at"]
     assert [job["id"] for job in desk.list_jobs(series, until=until, limit=1)] == ids[:1]
+
+
+def test_following_starts_at_the_occurrence_of_the_call(clients):
+    desk = clients[0]
+    desk.create_report("late-iteration", ["A"], every="1s")
+    outcomes = desk.follow_reports("late-iteration")
+    number = get_open_occurrence(desk, "late-iteration")
+    while get_open_occurrence(desk, "late-iteration") < number + 2:
+        time.sleep(0.1)
+    desk.cancel_job("late-iteration")
+    # A call just before a boundary selects the next occurrence.
+    assert int(next(outcomes).job_id.partition("@")[2]) <= number + 1
+
+
+def get_open_occurrence(client, series):
+    return int(client.get_status(series)["id"].partition("@")[2])

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use crate::amount::{DecimalParser, ExactNumber, Rounding, is_numeric};
 use crate::counterparties::normalize_id;
+use crate::group_ids::is_error_value;
 use crate::list_columns::ListCell;
 use crate::table::Cell;
 use crate::table::cell::{is_any_of, iter_words};
@@ -93,7 +94,7 @@ impl FilterValue<'_> {
         let is_one_flag = [["true", "1"], ["false", "0"]]
             .iter()
             .any(|spellings| texts.iter().all(|text| is_any_of(spellings, text)));
-        if is_one_flag {
+        if is_one_flag || is_error_value(&cell.text) {
             return None;
         }
         if self.readings.is_empty() {

@@ -81,6 +81,12 @@ pub struct ReportChanges {
     pub previous_absent_banks: Vec<String>,
     /// The stale banks of the previous report.
     pub previous_stale_banks: Vec<String>,
+    /// The banks whose inputs an earlier release floored per group, beside others.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub group_floor_banks: Vec<String>,
+    /// The same for the previous report.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub previous_group_floor_banks: Vec<String>,
     /// The entries and moves by rank, then the exits by previous rank.
     pub rows: Vec<RowChange>,
 }
@@ -109,6 +115,9 @@ impl ReportComparison {
             previous_absent_banks: previous
                 .map_or(Vec::new(), |report| report.absent_banks.clone()),
             previous_stale_banks: previous.map_or(Vec::new(), |report| report.stale_banks.clone()),
+            group_floor_banks: current.group_floor_banks.clone(),
+            previous_group_floor_banks: previous
+                .map_or(Vec::new(), |report| report.group_floor_banks.clone()),
             rows: Vec::from_iter(self.compare_rows().into_iter().map(|(_, change)| change)),
         }
     }
@@ -228,6 +237,19 @@ mod tests {
             rows: rows.collect(),
             ..Report::default()
         }
+    }
+
+    #[test]
+    fn the_json_form_names_the_banks_with_floored_groups() {
+        let mut report = build_report("s@1", &[]);
+        report.group_floor_banks = vec!["bank-02".to_owned()];
+        let comparison = ReportComparison {
+            current: report.clone(),
+            previous: Some(report),
+        };
+        let changes = serde_json::to_value(comparison.compute_changes()).unwrap();
+        assert_eq!(changes["group_floor_banks"][0], "bank-02");
+        assert_eq!(changes["previous_group_floor_banks"][0], "bank-02");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use crate::amount::format_amount;
 use crate::output::{escape_formula, write_csv};
 use crate::report::{Report, ReportRow};
 
-const NAMED_COLUMNS: [(&str, CsvColumn); 9] = [
+const NAMED_COLUMNS: [(&str, CsvColumn); 10] = [
     ("name", CsvColumn::Name),
     ("limit", CsvColumn::Limit),
     ("job_id", CsvColumn::JobId),
@@ -19,6 +19,7 @@ const NAMED_COLUMNS: [(&str, CsvColumn); 9] = [
     ("absent_banks", CsvColumn::AbsentBanks),
     ("stale_banks", CsvColumn::StaleBanks),
     ("missing_banks", CsvColumn::MissingBanks),
+    ("group_floor_banks", CsvColumn::GroupFloorBanks),
 ];
 
 /// An optional column.
@@ -42,6 +43,8 @@ pub enum CsvColumn {
     StaleBanks,
     /// The stale banks whose inputs lack the row. A report with such a row always has this column.
     MissingBanks,
+    /// [`Report::group_floor_banks`], separated by spaces.
+    GroupFloorBanks,
 }
 
 impl CsvColumn {
@@ -54,6 +57,7 @@ impl CsvColumn {
             Self::Limit => return row.limit.map(format_amount).unwrap_or_default(),
             Self::Name => &row.name,
             Self::MissingBanks => &row.missing_banks.join(" "),
+            Self::GroupFloorBanks => &report.group_floor_banks.join(" "),
             Self::JobId => &report.job_id,
             Self::Report => report.report.as_deref().unwrap_or_default(),
             Self::AsOf => report.as_of.as_deref().unwrap_or_default(),

@@ -61,11 +61,15 @@ const ERROR_VALUES: &[&str] = &[
     "#n/a", "#na", "#nv", "#n/b", "#n/d", "#n/v", "#н/д", "#n/a n/a",
 ];
 
+/// Returns whether `text` is like `#N/A`.
+pub(crate) fn is_error_value(text: &str) -> bool {
+    text.starts_with('#') && (text.ends_with(['!', '?', '#']) || is_any_of(ERROR_VALUES, text))
+        || text.starts_with("Err:")
+}
+
 /// Refuses an `id` that is a spreadsheet's error value, or its rounded display of a long number.
 pub(crate) fn check_exported_id(column: &'static str, id: &str) -> Result<(), FileErrorKind> {
-    if id.starts_with('#') && (id.ends_with(['!', '?', '#']) || is_any_of(ERROR_VALUES, id))
-        || id.starts_with("Err:")
-    {
+    if is_error_value(id) {
         return Err(build_missing_value_error(column, id));
     }
     if let [
@@ -120,7 +124,7 @@ pub(crate) fn check_group_ids<'a>(
     let odd_group = (column == "group_id" && !*has_empty_cell)
         .then(|| find_odd_group(texts.clone(), is_listed))
         .flatten();
-    // A lookup of an empty cell gives 0. Groups that are numbered from 0 also have 1.
+    // A lookup of an empty cell gives 0, and other defaults are -1 and `FALSE`. Groups that are numbered from 0 also have 1.
     let is_zero_missing = LazyCell::new(|| {
         let is_id = |text: &str| {
             is_listed(text) || column == "group_id" && text.contains(char::is_alphabetic)
@@ -128,7 +132,7 @@ pub(crate) fn check_group_ids<'a>(
         texts.clone().any(is_id)
             && !texts
                 .clone()
-                .any(|text| text.trim_start_matches('0') == "1")
+                .any(|text| is_any_of(&["1", "1.0", "true"], text.trim_start_matches('0')))
     });
     // For each integer that is written like `1001.0` anywhere, whether it is also written without that.
     let float_spellings = LazyCell::new(|| {
@@ -154,7 +158,9 @@ pub(crate) fn check_group_ids<'a>(
             })
             || is_spelling_of(AMBIGUOUS_VALUES, text) && !is_category(text)
             || odd_group == Some(text) && !is_category(text) && !is_region(text)
-            || text.bytes().all(|byte| byte == b'0') && !*has_empty_cell && *is_zero_missing;
+            || (text.bytes().all(|byte| byte == b'0') || is_any_of(&["0.0", "-1", "false"], text))
+                && !*has_empty_cell
+                && *is_zero_missing;
         if is_missing && !is_listed(text) {
             return Err((index, build_missing_value_error(column, text)));
         }

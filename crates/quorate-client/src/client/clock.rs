@@ -2,9 +2,10 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_types::time::Timestamp;
 
@@ -20,16 +21,22 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A party that has just started does not know the time yet, and is asked again after this delay.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// The parties' time minus the host's, in microseconds. The clones of a client share it.
+/// The parties' time minus the monotonic time in microseconds, if they contradict the host's clock. A step
+/// of that clock does not affect it. The clones of a client share it.
 #[derive(Clone, Default)]
-pub(crate) struct ClockOffset(Arc<AtomicI64>);
+pub(crate) struct ClockOffset(Arc<Mutex<Option<i64>>>);
 
 impl<E: Environment> Client<E> {
     /// Returns the time since the Unix epoch, which the schedules of jobs use. It includes the
     /// correction that the last comparison with the parties' clocks has found.
     pub fn get_wall_time(&self) -> Timestamp {
-        let offset_us = self.clock_offset.0.load(Ordering::Relaxed);
-        Timestamp((self.environment.get_wall_time().0).saturating_add_signed(offset_us))
+        let offset_us = *self.clock_offset.0.lock();
+        match offset_us {
+            Some(offset_us) => {
+                Timestamp((self.environment.get_time().0).saturating_add_signed(offset_us))
+            }
+            None => self.environment.get_wall_time(),
+        }
     }
 
     /// Returns the client of a command that started `elapsed` ago. It resolves the ID of a series by
@@ -120,19 +127,19 @@ impl<E: Environment> Client<E> {
                 ResponseBody::Time(Some(time))
                     if (sent_at - time).max(time - received_at) <= AGREEMENT_TOLERANCE =>
                 {
-                    offsets_us = vec![0];
-                    break;
+                    *self.clock_offset.0.lock() = None;
+                    return Ok(());
                 }
                 ResponseBody::Time(Some(time)) => {
                     is_contradicted.store(true, Ordering::Relaxed);
-                    offsets_us.push(time.0.wrapping_sub(received_at.0) as i64);
+                    offsets_us.push(time.0.wrapping_sub(self.environment.get_time().0) as i64);
                 }
                 _ => exchange.repeat_request(party, RETRY_DELAY),
             }
             exchange.relay_to_undialed_parties();
         }
         offsets_us.sort_unstable();
-        (self.clock_offset.0).store(offsets_us[offsets_us.len() / 2], Ordering::Relaxed);
+        *self.clock_offset.0.lock() = Some(offsets_us[offsets_us.len() / 2]);
         Ok(())
     }
 }

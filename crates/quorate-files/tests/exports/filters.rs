@@ -44,6 +44,7 @@ fn a_filter_drops_no_row_for_the_spelling_of_its_value() {
         ("1 in Branch Code|1|01|1E0", "1 rows"),
         ("true in flag|True|TRUE|False", "2 rows"),
         ("true in flag|True|1|0", AMBIGUITY_REFUSAL),
+        ("energy in sector|Energy|#N/A", AMBIGUITY_REFUSAL),
         ("0 in flag|False|1|0", AMBIGUITY_REFUSAL),
     ];
     assert_cases(&cases, |case| {
@@ -84,4 +85,17 @@ fn a_report_reads_a_column_that_the_list_ignores() {
             json!({"column": "group_id="}),
         )
     });
+}
+
+#[test]
+fn a_default_beside_listed_ids_is_no_group() {
+    for default in ["FALSE", "-1", "0.0"] {
+        let column = format!("parent|C1|C1|{default}|{default}");
+        let outcome = count_rows(&column, "group_by = 'parent'", json!({}));
+        assert!(outcome.starts_with("list, line 4"), "{outcome}");
+    }
+    assert_eq!(
+        count_rows("flag|TRUE|FALSE|FALSE", "group_by = 'flag'", json!({})),
+        "2 rows"
+    );
 }

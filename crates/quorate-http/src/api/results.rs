@@ -60,6 +60,9 @@ impl ResultQuery {
             columns.add_column(CsvColumn::AbsentBanks);
             columns.add_column(CsvColumn::StaleBanks);
         }
+        if self.columns.is_none() && !report.group_floor_banks.is_empty() {
+            columns.add_column(CsvColumn::GroupFloorBanks);
+        }
         columns
     }
 }
@@ -304,4 +307,23 @@ pub(super) async fn fetch_result(
     }
     let certificate = AuditDocument::from_certificate(client.get_roster(), &result.certificate);
     Ok((result, certificate))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_csv_names_the_banks_with_floored_groups() {
+        let report = Report {
+            rows: vec![quorate_files::ReportRow::default()],
+            group_floor_banks: vec!["bank-02".to_owned()],
+            ..Report::default()
+        };
+        let text = report.render_csv(&ResultQuery::default().select_columns(&report));
+        assert!(
+            text.ends_with(",group_floor_banks\n0,,,bank-02\n"),
+            "{text}"
+        );
+    }
 }

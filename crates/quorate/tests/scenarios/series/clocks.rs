@@ -15,9 +15,9 @@ use crate::world::{TestChannel, TestEnvironment};
 
 const WINDOW_SECONDS: u32 = 20;
 
-/// An environment whose wall clock is ahead by the given number of seconds.
+/// An environment whose wall clock is ahead by the given number of seconds, until the given time.
 #[derive(Clone)]
-struct SkewedEnvironment(TestEnvironment, i64);
+struct SkewedEnvironment(TestEnvironment, i64, Timestamp);
 
 impl Environment for SkewedEnvironment {
     type Channel = TestChannel;
@@ -35,7 +35,12 @@ impl Environment for SkewedEnvironment {
     }
 
     fn get_wall_time(&self) -> Timestamp {
-        Timestamp(self.get_time().0.saturating_add_signed(self.1 * 1_000_000))
+        let skew_seconds = if self.get_time() < self.2 { self.1 } else { 0 };
+        Timestamp(
+            self.get_time()
+                .0
+                .saturating_add_signed(skew_seconds * 1_000_000),
+        )
     }
 
     fn generate_seed(&self) -> [u8; 32] {
@@ -58,7 +63,20 @@ fn build_policy() -> Policy {
 }
 
 fn build_client(cluster: &Cluster, member: usize, skew_seconds: i64) -> Client<SkewedEnvironment> {
-    let environment = SkewedEnvironment(cluster.build_environment(member), skew_seconds);
+    build_corrected_client(cluster, member, skew_seconds, Timestamp(u64::MAX))
+}
+
+fn build_corrected_client(
+    cluster: &Cluster,
+    member: usize,
+    skew_seconds: i64,
+    corrected_at: Timestamp,
+) -> Client<SkewedEnvironment> {
+    let environment = SkewedEnvironment(
+        cluster.build_environment(member),
+        skew_seconds,
+        corrected_at,
+    );
     let identity = cluster.identities[member].clone();
     Client::new(
         environment,
@@ -277,4 +295,20 @@ async fn a_single_job_is_read_from_one_party_that_contradicts_the_clock() {
     let id = job.get_id();
     client.get_job(&id, cluster.get_deadline()).await.unwrap();
     assert!(cluster.lock_world().now - started_at < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_keeps_the_time_of_the_parties_after_its_clock_is_corrected() {
+    let cluster = &Cluster::start_default().await;
+    let id = create_series(cluster, PERIOD)
+        .await
+        .get_id()
+        .with_occurrence(None);
+    let corrected_at = cluster.lock_world().now + Duration::from_secs(5);
+    let client = build_corrected_client(cluster, 0, -60, corrected_at);
+    client.get_job(&id, cluster.get_deadline()).await.unwrap();
+    sleep_seconds(6).await;
+    let actual = client.get_wall_time();
+    let expected = cluster.lock_world().now;
+    assert!((actual - expected).max(expected - actual) < Duration::from_secs(1));
 }
