@@ -97,7 +97,7 @@ pub(super) fn check_saved_values(
                 }
                 Some(operands)
             });
-            if needs_proof && (value != Ok(0.0) || workbook.calculation == Calculation::Outdated) {
+            if needs_proof && value != Ok(0.0) {
                 return Err(FileErrorKind::UncalculatedFormula(column_name).attach_line(root.1));
             }
             let build_error = match value {

@@ -87,8 +87,9 @@ impl<'a> SheetCell<'a> {
     }
 
     /// Returns whether this is an amount of 0 that [`super::saved_values`] must confirm.
-    fn is_checkable_zero(&self, column: &Column) -> bool {
-        column.column_type == ColumnType::Summand
+    fn is_checkable_zero(&self, column: &Column, workbook: &Workbook) -> bool {
+        workbook.calculation == Calculation::Deferred
+            && column.column_type == ColumnType::Summand
             && self.formula.is_some()
             && self.is_typed_number()
             && self.text.parse() == Ok(0.0)
@@ -100,7 +101,7 @@ impl<'a> SheetCell<'a> {
         column: &Column,
         workbook: &Workbook,
     ) -> Result<(Cow<'a, str>, bool), FileErrorKind> {
-        if self.origin == Origin::UncalculatedFormula && !self.is_checkable_zero(column) {
+        if self.origin == Origin::UncalculatedFormula && !self.is_checkable_zero(column, workbook) {
             return Err(FileErrorKind::UncalculatedFormula(column.name));
         }
         let is_id = matches!(column.column_type, ColumnType::Id | ColumnType::Category);
