@@ -12,3 +12,5 @@ empty lock files, so concurrent requests download a list once.
 **Test.** `the_server_caches_no_list_and_no_seed_on_disk`.
 
 **Cost.** A restarted server downloads its lists again, and repeats an unfinished upload from the start.
+That breaks the promise that an interrupted upload resumes, and **is open**. A seed that is derived from the slot's position would need no disk; it is not attempted.
+`a_restarted_server_keeps_the_seed_of_an_unfinished_upload` is expected to fail.

@@ -65,3 +65,22 @@ impl UploadSeeds {
 fn format_name(job: JobDigest, bank: PartyId) -> String {
     format!("{job}-{}", bank.0)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue: each run of `quorate serve` has seeds without a cache directory.
+    #[test]
+    #[should_panic(expected = "the upload restarts")]
+    fn a_restarted_server_keeps_the_seed_of_an_unfinished_upload() {
+        let [first, second] = [1, 2].map(|byte| {
+            UploadSeeds::default().get_or_insert(
+                JobDigest::default(),
+                PartyId(0),
+                [byte; 32].into(),
+            )
+        });
+        assert_eq!(first, second, "the upload restarts");
+    }
+}
