@@ -17,12 +17,24 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(4);
 /// How long the second copy of a bundle at a silent forwarder yields to the first copies of others.
 const DEFERRAL_DURATION: Duration = Duration::from_secs(3);
 
+/// Whether a receiver has memory for its copy.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Admission {
+    /// Data is sent without a round trip for the answer.
+    #[default]
+    Assumed,
+    /// Only queries are sent.
+    Awaited,
+    Granted,
+}
+
 /// The state of the copy for one receiver.
 #[derive(Clone, Default)]
 struct CopyState {
     sent_bytes: u64,
     confirmed_bytes: u64,
     generation: u32,
+    admission: Admission,
     targets: PartySet,
     /// When the copy was last confirmed to grow, or got its targets.
     changed_at: Timestamp,
@@ -229,6 +241,19 @@ impl Outgoing {
         }
     }
 
+    /// Returns whether the receiver `party` has no memory for its copy yet.
+    pub(super) fn awaits_admission(&self, party: PartyId) -> bool {
+        self.copies[party.to_index()].admission == Admission::Awaited
+    }
+
+    /// Makes the copy for the receiver `party` wait for admission, unless it has started.
+    pub(super) fn require_admission(&mut self, party: PartyId) {
+        let copy = &mut self.copies[party.to_index()];
+        if copy.admission == Admission::Assumed && copy.sent_bytes == 0 {
+            copy.admission = Admission::Awaited;
+        }
+    }
+
     /// Treats the unconfirmed ranges for `party` as unsent, and returns whether there were any.
     pub(super) fn rewind_copy(&mut self, party: PartyId) -> bool {
         self.copies.get_mut(party.to_index()).is_some_and(|copy| {
@@ -258,6 +283,11 @@ impl Outgoing {
         if is_misaligned {
             (copy.sent_bytes, copy.confirmed_bytes) = (received_bytes, received_bytes);
             copy.generation += 1;
+        }
+        if status.is_admitted {
+            copy.admission = Admission::Granted;
+        } else if is_misaligned {
+            (copy.admission, copy.query_at) = (Admission::Awaited, now);
         }
         is_misaligned
     }
@@ -293,6 +323,18 @@ impl Outgoing {
         let size_bytes = self.get_payload(party).len() as u64;
         let copy = &mut self.copies[party.to_index()];
         let offset = copy.sent_bytes;
+        if copy.admission == Admission::Awaited {
+            return (now >= copy.query_at).then(|| {
+                copy.query_at = now + MIN_QUERY_INTERVAL;
+                TransferRange {
+                    offset,
+                    generation: copy.generation,
+                    targets: copy.targets,
+                    awaits_admission: true,
+                    ..TransferRange::new_query(self.id.clone(), size_bytes)
+                }
+            });
+        }
         copy.sent_bytes = size_bytes.min(offset + get_limit_bytes(offset));
         if copy.sent_bytes == offset {
             if offset == 0 || now < copy.query_at {

@@ -28,7 +28,7 @@ const SHARE_RANGE_BYTES_PER_PARTY: u64 = 4 << 10;
 const TOTAL_SHARE_WINDOW_BYTES: u64 = 128 << 20;
 /// Explicit shares saturate a link once together they fall this far behind [`SATURATION_MBIT`].
 const SHARE_RATE_TOLERANCE: Duration = Duration::from_millis(500);
-/// Above this size of the finished transfers, the oldest one ends.
+/// The largest limit of [`Sender::set_lingering_limit`].
 const MAX_LINGERING_BYTES: u64 = 512 << 20;
 /// Explicit shares are expensive to repair, so they are sent until no copy has grown for this long.
 const SHARE_LINGER_DURATION: Duration = Duration::from_secs(10);
@@ -51,6 +51,7 @@ pub struct Sender {
     route: Route,
     share_order: ShareOrder,
     transfers: Vec<Outgoing>,
+    lingering_limit_bytes: u64,
     started_count: u64,
     confirmed_bytes: u64,
     /// While explicit shares lack receipts, when their confirmed bytes no longer prove a fast link.
@@ -70,6 +71,7 @@ impl Sender {
             route: Route::Probe(PartySet::default()),
             share_order: ShareOrder::default(),
             transfers: Vec::new(),
+            lingering_limit_bytes: MAX_LINGERING_BYTES,
             started_count: 0,
             confirmed_bytes: 0,
             saturated_at: None,
@@ -94,6 +96,11 @@ impl Sender {
         self.started_count += 1;
     }
 
+    /// Ends the oldest finished transfer of explicit shares while all of them exceed `limit_bytes`.
+    pub fn set_lingering_limit(&mut self, limit_bytes: u64) {
+        self.lingering_limit_bytes = limit_bytes.min(MAX_LINGERING_BYTES);
+    }
+
     /// Ends a transfer and cancels its queued ranges.
     pub fn remove_transfer(&mut self, id: &TransferId) {
         self.remove_transfers(|transfer| transfer.get_id() == id);
@@ -108,6 +115,11 @@ impl Sender {
     pub fn get_progress(&self, id: &TransferId) -> Option<f64> {
         let transfer = self.transfers.iter().find(|entry| entry.get_id() == id);
         transfer.map(Outgoing::get_progress)
+    }
+
+    /// Returns whether the transfer still waits for its required receipts.
+    pub fn lacks_receipts(&self, id: &TransferId) -> bool {
+        (self.transfers.iter()).any(|entry| entry.get_id() == id && !entry.is_finished())
     }
 
     /// Returns the bytes that must cross a slow link before the transfer starts.
@@ -236,6 +248,8 @@ impl Sender {
         let first_receivers = (has_shares && self.is_link_saturated(now)).then(|| {
             (self.share_order).select_receivers(now, &mut self.transfers, reachable_parties)
         });
+        // A party that has no memory for one copy would drop the later ones too.
+        let mut full_parties = PartySet::default();
         let mut window_usage = [0; u8::MAX as usize + 1];
         for (index, transfer) in self.transfers.iter_mut().enumerate() {
             let selected = first_receivers.as_ref().map(|receivers| receivers[index]);
@@ -281,6 +295,11 @@ impl Sender {
             let mut ranges = Vec::new();
             for party in ((parties | sampled_parties) & reachable & transfer.get_receivers()).iter()
             {
+                if full_parties.contains(party) {
+                    transfer.require_admission(party);
+                } else if transfer.awaits_admission(party) {
+                    full_parties.insert(party);
+                }
                 let used_bytes = &mut window_usage[party.to_index()];
                 let end = if parties.contains(party) {
                     u64::MAX
@@ -376,7 +395,7 @@ impl Sender {
             .clone()
             .map(Outgoing::get_total_bytes)
             .sum::<u64>()
-            > MAX_LINGERING_BYTES
+            > self.lingering_limit_bytes
             && let (Some(oldest), Some(_)) = (lingering.next(), lingering.next())
         {
             self.remove_transfer(&oldest.get_id().clone());

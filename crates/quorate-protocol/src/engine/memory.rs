@@ -45,8 +45,8 @@ pub(crate) struct MemoryBudget {
     /// Finished preparations and their due jobs own these.
     prepared_masks: Vec<Weak<PreparedMasks>>,
     admission: Admission,
-    /// By how much the process's buffers exceed the budget. It is zero unless uploads arrive.
-    excess_bytes: usize,
+    /// The size of the process's buffers. It is zero unless uploads arrive.
+    heap_bytes: usize,
     /// The size of the preparations that uploads leave room for, and the time of the latest excess.
     upload_limit: Option<(usize, Timestamp)>,
 }
@@ -83,13 +83,24 @@ impl MemoryBudget {
     /// Records the measured size of all buffers of the process while uploads arrive, and otherwise zero.
     /// Uploads also occupy the transport's queues, which no estimate covers.
     pub(crate) fn set_upload_heap_bytes(&mut self, heap_bytes: usize) {
-        self.excess_bytes = heap_bytes.saturating_sub(self.budget_bytes);
+        self.heap_bytes = heap_bytes;
+    }
+
+    /// Returns the part of the budget in which no work starts, and what everything except
+    /// `upload_bytes` leaves of the rest.
+    pub(crate) fn compute_upload_limits(&self, upload_bytes: usize) -> (usize, usize) {
+        let other_bytes = (self.heap_bytes.saturating_sub(upload_bytes)).max(self.get_used_bytes());
+        (
+            self.get_share_bytes(100 - START_PERCENT),
+            (self.get_share_bytes(START_PERCENT)).saturating_sub(other_bytes),
+        )
     }
 
     /// Returns the size of the preparations above which open jobs lose theirs to uploads.
     fn update_upload_limit(&mut self, now: Timestamp, started_bytes: usize) -> usize {
-        if self.excess_bytes > 0 {
-            self.upload_limit = Some((started_bytes.saturating_sub(self.excess_bytes), now));
+        let excess_bytes = self.heap_bytes.saturating_sub(self.budget_bytes);
+        if excess_bytes > 0 {
+            self.upload_limit = Some((started_bytes.saturating_sub(excess_bytes), now));
         }
         (self.upload_limit).take_if(|(_, time)| now - *time >= RESTART_DELAY);
         self.upload_limit.map_or(usize::MAX, |(bytes, _)| bytes)

@@ -89,6 +89,11 @@ impl Engine {
         self.resources.memory.set_upload_heap_bytes(heap_bytes);
     }
 
+    /// Returns the memory that uploads always get, and the memory that is free for them. They hold `upload_bytes`.
+    pub(crate) fn compute_upload_limits(&self, upload_bytes: usize) -> (usize, usize) {
+        self.resources.memory.compute_upload_limits(upload_bytes)
+    }
+
     /// Returns [`super::EngineConfig::memory_budget_bytes`].
     pub(crate) fn get_memory_budget_bytes(&self) -> usize {
         self.resources.config.memory_budget_bytes

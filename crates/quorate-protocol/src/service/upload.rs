@@ -39,7 +39,7 @@ use crate::directory::{Directory, Job};
 use crate::inputs::BundleOpener;
 use crate::runs::Resources;
 use crate::storage::WriteError;
-use crate::transfer::{Receiver, Upstream};
+use crate::transfer::{Receiver, TransferLimits, Upstream};
 
 /// Uploads wait while this many bytes wait for verification or for the disk.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
@@ -119,6 +119,10 @@ impl Uploads {
 
     pub(crate) fn get_received_bytes(&self) -> u64 {
         self.transfers.get_uploaded_bytes()
+    }
+
+    pub(crate) fn get_buffered_bytes(&self) -> u64 {
+        self.transfers.get_buffered_bytes()
     }
 
     pub(super) fn remove_quotas(&mut self, id: &JobId) {
@@ -202,6 +206,12 @@ impl Uploads {
 
     /// Runs the timers of the transfers, and leaves a slow link to what this party's bank submits.
     pub(super) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
+        let (guaranteed_bytes, available_bytes) =
+            (resources.engine).compute_upload_limits(self.get_buffered_bytes() as usize);
+        self.transfers.set_limits(TransferLimits {
+            guaranteed_bytes: guaranteed_bytes as u64,
+            available_bytes: available_bytes as u64,
+        });
         self.transfers
             .handle_tick(context, context.peer_view.round_trip_times);
         self.transfers.refuse_closed_transfers(context, |id| {

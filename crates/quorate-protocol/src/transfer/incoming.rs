@@ -18,6 +18,8 @@ const PARTIAL_LIFETIME: Duration = Duration::from_secs(600);
 const IDLE_LIFETIME: Duration = Duration::from_secs(60);
 /// A sender that is probing names the targets only after the data.
 const PAYLOAD_LIFETIME: Duration = Duration::from_secs(2);
+/// A peer that waits for admission repeats its query every second, until it ends the transfer.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_UPSTREAM_COUNT: usize = 32;
 
 enum State {
@@ -34,6 +36,8 @@ enum State {
 pub(super) struct Incoming {
     size_bytes: u64,
     state: State,
+    /// Since when a stalled transfer has waited for the memory to continue.
+    suspended_at: Option<Timestamp>,
     rate: RateSample,
     upstreams: BTreeSet<Upstream>,
     requested_targets: PartySet,
@@ -49,6 +53,7 @@ impl Incoming {
         Self {
             size_bytes,
             state: State::Announced,
+            suspended_at: None,
             rate: RateSample::default(),
             upstreams: BTreeSet::new(),
             requested_targets: PartySet::default(),
@@ -67,15 +72,35 @@ impl Incoming {
     }
 
     pub(super) fn is_admitted(&self) -> bool {
-        !matches!(self.state, State::Announced | State::Queued(_))
+        !matches!(self.state, State::Announced | State::Queued(_)) && self.suspended_at.is_none()
     }
 
-    /// Returns since when a connected client has waited for admission.
-    pub(super) fn get_queue_time(&self) -> Option<Timestamp> {
+    /// Returns whether the whole size is reserved. A stalled transfer keeps only what has arrived.
+    pub(super) fn is_active(&self, now: Timestamp) -> bool {
         match self.state {
-            State::Queued(time) if self.has_client() => Some(time),
-            _ => None,
+            State::Receiving(_) => now - self.progressed_at < TRANSFER_TURN_TIMEOUT,
+            State::Complete(_) => true,
+            _ => false,
         }
+    }
+
+    /// Returns whether further data needs a reservation.
+    pub(super) fn needs_admission(&self, now: Timestamp) -> bool {
+        !self.is_active(now) && !matches!(self.state, State::Released)
+    }
+
+    /// Returns whether the transfer has targets, or a client that may name some.
+    pub(super) fn may_forward(&self) -> bool {
+        self.has_client() || !self.requested_targets.is_empty()
+    }
+
+    /// Returns since when a sender that is still present has waited for admission.
+    pub(super) fn get_queue_time(&self, now: Timestamp) -> Option<Timestamp> {
+        let time = match self.state {
+            State::Queued(time) => Some(time),
+            _ => self.suspended_at,
+        };
+        time.filter(|_| self.has_client() || now - self.contacted_at < QUEUE_TIMEOUT)
     }
 
     pub(super) fn get_contact_time(&self) -> Timestamp {
@@ -90,10 +115,22 @@ impl Incoming {
         }
     }
 
-    pub(super) fn get_reserved_bytes(&self) -> u64 {
+    pub(super) fn get_missing_bytes(&self) -> u64 {
+        self.size_bytes - self.get_received_bytes()
+    }
+
+    /// Returns the size of the payload that is in memory.
+    pub(super) fn get_buffered_bytes(&self) -> u64 {
         match self.state {
-            State::Receiving(_) | State::Complete(_) => self.size_bytes,
-            _ => 0,
+            State::Released => 0,
+            _ => self.get_received_bytes(),
+        }
+    }
+
+    pub(super) fn get_reserved_bytes(&self, now: Timestamp) -> u64 {
+        match self.is_active(now) {
+            true => self.size_bytes,
+            false => self.get_buffered_bytes(),
         }
     }
 
@@ -102,7 +139,7 @@ impl Incoming {
         let is_active = self.is_admitted()
             && self.has_client()
             && now - self.progressed_at < TRANSFER_TURN_TIMEOUT;
-        u64::from(is_active) * (self.size_bytes - self.get_received_bytes())
+        u64::from(is_active) * self.get_missing_bytes()
     }
 
     /// Returns whether a client may be waiting for the transfer.
@@ -158,12 +195,24 @@ impl Incoming {
     }
 
     pub(super) fn admit_transfer(&mut self, now: Timestamp) {
-        (self.state, self.progressed_at) = (State::Receiving(Assembly::new(self.size_bytes)), now);
+        if !matches!(self.state, State::Receiving(_)) {
+            self.state = State::Receiving(Assembly::new(self.size_bytes));
+        }
+        (self.suspended_at, self.progressed_at) = (None, now);
+    }
+
+    /// Makes the transfer wait for admission, with what has arrived.
+    pub(super) fn queue_transfer(&mut self, now: Timestamp) {
+        match self.state {
+            State::Announced => self.state = State::Queued(now),
+            State::Receiving(_) => self.suspended_at = self.suspended_at.or(Some(now)),
+            _ => {}
+        }
     }
 
     /// Adds the data of a range, if the transfer is admitted and incomplete.
     pub(super) fn insert_range(&mut self, now: Timestamp, offset: u64, data: Bytes) {
-        let State::Receiving(assembly) = &mut self.state else {
+        let (State::Receiving(assembly), None) = (&mut self.state, self.suspended_at) else {
             return;
         };
         let previous_bytes = assembly.get_received_bytes();
@@ -216,9 +265,15 @@ impl Incoming {
         }
     }
 
+    /// Returns whether the payload is in memory, although `party` has its outcome.
+    pub(super) fn is_lingering(&self, party: PartyId) -> bool {
+        matches!(self.state, State::Complete(_)) && self.outcomes.contains_key(&party)
+    }
+
     /// Drops what has arrived. Later ranges are answered as if the bundle were complete.
     pub(super) fn discard_payload(&mut self) {
         (self.state, self.started_targets) = (State::Released, self.requested_targets);
+        self.suspended_at = None;
     }
 
     /// Returns the status, without outcomes and without what depends on other transfers.
@@ -241,7 +296,7 @@ impl Incoming {
         self.requested_targets != self.started_targets
     }
 
-    fn has_client(&self) -> bool {
+    pub(super) fn has_client(&self) -> bool {
         self.upstreams.iter().any(Upstream::is_client)
     }
 }

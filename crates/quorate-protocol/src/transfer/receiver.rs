@@ -1,6 +1,6 @@
 //! A party's side of the transfers: it admits, assembles and forwards bundles, and reports on them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use quorate_api::limits::MAX_TRANSFER_BYTES;
@@ -15,15 +15,13 @@ use quorate_types::delivery::RANGE_PRIORITY;
 use quorate_types::ids::{ClientId, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
+use super::admission::{BankTransfers, COPY_COUNT, TransferLimits};
 use super::incoming::Incoming;
 use crate::action::{Action, Delivery, SendTag, TrafficClass};
 use crate::context::Context;
 
 /// The period of the timers, and of the statuses that waiting clients get.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// No transfer is admitted while this much memory is reserved, in all or for its bank.
-const MAX_RESERVED_BYTES: u64 = 256 << 20;
-const MAX_RESERVED_BYTES_PER_BANK: u64 = 64 << 20;
 const MAX_TRANSFER_COUNT_PER_BANK: usize = 2048;
 /// A bank's clients are admitted while they have less to send than this, or than in the last second.
 const MIN_ALLOWANCE_BYTES: u64 = 512 << 10;
@@ -43,28 +41,12 @@ impl Upstream {
     }
 }
 
-#[derive(Default)]
-struct BankTransfers {
-    transfers: BTreeMap<TransferId, Incoming>,
-    received_bytes: u64,
-    /// Decays so that it is about what arrived in the last second.
-    recent_bytes: u64,
-}
-
-impl BankTransfers {
-    fn get_reserved_bytes(&self) -> u64 {
-        self.transfers
-            .values()
-            .map(Incoming::get_reserved_bytes)
-            .sum()
-    }
-}
-
 /// The bundles that are arriving at a party or passing through it.
 pub(crate) struct Receiver {
     party: PartyId,
     quorum_size: usize,
     banks: Vec<BankTransfers>,
+    limits: TransferLimits,
     /// Carries the bundles of this party's bank, whose clients share its link.
     own_sender: Sender,
     /// Carries the bundles of banks that chose this party for its fast link.
@@ -85,6 +67,7 @@ impl Receiver {
             party,
             quorum_size: parameters.get_quorum_size(),
             banks: parties.iter().map(|_| BankTransfers::default()).collect(),
+            limits: TransferLimits::default(),
             own_sender: Sender::new(strategy),
             foreign_sender: Sender::new(Strategy::Direct),
             peer_order: parties.without_party(party).iter().collect(),
@@ -103,6 +86,19 @@ impl Receiver {
     /// Returns the size of the ranges that have come straight over another bank's link.
     pub(crate) fn get_uploaded_bytes(&self) -> u64 {
         self.uploaded_bytes
+    }
+
+    /// Returns the memory of the bundles in transit, each with its unpacked copy.
+    pub(crate) fn get_buffered_bytes(&self) -> u64 {
+        let transfers = self.banks.iter().flat_map(|bank| bank.transfers.values());
+        COPY_COUNT * transfers.map(Incoming::get_buffered_bytes).sum::<u64>()
+    }
+
+    pub(crate) fn set_limits(&mut self, limits: TransferLimits) {
+        self.limits = limits;
+        for sender in [&mut self.own_sender, &mut self.foreign_sender] {
+            sender.set_lingering_limit(limits.get_lingering_bytes(self.banks.len()));
+        }
     }
 
     /// Returns whether a range has arrived in the last seconds.
@@ -130,6 +126,7 @@ impl Receiver {
                 self.send_receipt_to_bank(context, id, &outcome);
                 self.publish_outcomes(context, id, vec![(party, outcome)]);
                 self.advance_transfer(context, id);
+                self.admit_queued_transfers(context, id.bank);
             }
             (None, Some(transfer)) => transfer.postpone_verification(),
             (None, None) => {}
@@ -180,16 +177,20 @@ impl Receiver {
         range.targets = range.targets & context.peers;
         let transfer = self.open_transfer(now, &range).ok_or(Refusal::NotBank)?;
         transfer.record_request(now, upstream, &range);
-        if !transfer.is_admitted() && !range.data.is_empty() {
-            self.admit_transfer(now, id);
-        }
+        let is_dropped = transfer.needs_admission(now)
+            && !range.data.is_empty()
+            && !self.admit_transfer(context, id);
         let bank = &mut self.banks[id.bank.to_index()];
         let Some(transfer) = bank.transfers.get_mut(id) else {
             return Ok(());
         };
         let (previous_bytes, is_query) = (transfer.get_received_bytes(), range.data.is_empty());
-        let is_misaligned =
-            range.get_end() < previous_bytes || (is_query && range.offset > previous_bytes);
+        if is_dropped {
+            transfer.queue_transfer(now);
+        }
+        let is_misaligned = is_dropped
+            || range.get_end() < previous_bytes
+            || (is_query && range.offset > previous_bytes);
         transfer.insert_range(now, range.offset, range.data);
         let added_bytes = transfer.get_received_bytes() - previous_bytes;
         bank.received_bytes += added_bytes;
@@ -200,14 +201,17 @@ impl Receiver {
         } else {
             Vec::new()
         };
-        if upstream.is_client() && (is_last || range.awaits_admission) {
+        if range.awaits_admission || (upstream.is_client() && is_last) {
             self.admit_queued_transfers(context, id.bank);
         }
-        let status = TransferStatus {
+        let mut status = TransferStatus {
             misaligned_generation: is_misaligned.then_some(range.generation),
             outcomes,
             ..self.build_status(context, id)
         };
+        // The sender selects another forwarder, and does not wait for the memory of this one.
+        status.can_forward &=
+            status.is_admitted || range.targets.is_empty() || id.bank == self.party;
         send_status(context, upstream, id, status);
         self.advance_transfer(context, id);
         self.flush_senders(context);
@@ -235,7 +239,11 @@ impl Receiver {
                     context.peers.contains(*party)
                         && !matches!(outcome, Err(Refusal::InvalidRequest(_)))
                 });
+                let has_outcomes = !status.outcomes.is_empty();
                 self.publish_outcomes(context, &id, status.outcomes);
+                if has_outcomes && self.get_transfer(&id).is_some() {
+                    self.admit_queued_transfers(context, id.bank);
+                }
                 self.flush_senders(context);
             }
         }
@@ -324,21 +332,11 @@ impl Receiver {
     }
 
     /// Reserves the memory of a transfer, and returns whether there was any.
-    fn admit_transfer(&mut self, now: Timestamp, id: &TransferId) -> bool {
-        let has_memory = |banks: &[BankTransfers]| {
-            banks[id.bank.to_index()].get_reserved_bytes() < MAX_RESERVED_BYTES_PER_BANK
-                && banks
-                    .iter()
-                    .map(BankTransfers::get_reserved_bytes)
-                    .sum::<u64>()
-                    < MAX_RESERVED_BYTES
-        };
-        if !has_memory(&self.banks) {
-            for bank in &mut self.banks {
-                bank.transfers
-                    .retain(|_, transfer| !transfer.is_evictable(now));
-            }
-            if !has_memory(&self.banks) {
+    fn admit_transfer(&mut self, context: &Context, id: &TransferId) -> bool {
+        let now = context.now;
+        if !self.limits.has_memory(now, &self.banks, id) {
+            self.reclaim_memory(context, id);
+            if !self.limits.has_memory(now, &self.banks, id) {
                 return false;
             }
         }
@@ -348,26 +346,56 @@ impl Receiver {
         .is_some()
     }
 
-    /// Lets a few of the bank's clients send at a time, so that on a slow link they finish in turn.
-    fn admit_queued_transfers(&mut self, context: &mut Context, bank: PartyId) {
-        loop {
-            let state = &self.banks[bank.to_index()];
-            let queue = (state.transfers.iter())
-                .filter_map(|(id, transfer)| Some((transfer.get_queue_time()?, id)));
-            let Some(id) = queue.min().map(|(_, id)| id.clone()) else {
-                return;
-            };
-            let sizes = state
-                .transfers
-                .values()
-                .map(|transfer| transfer.get_expected_bytes(context.now));
-            if sizes.sum::<u64>() >= state.recent_bytes.max(MIN_ALLOWANCE_BYTES)
-                || !self.admit_transfer(context.now, &id)
-            {
-                return;
-            }
-            self.report_status(context, &id, Vec::new());
+    /// Drops the evictable transfers except `waiting_id`, and leaves the bundles that have their
+    /// receipts to the senders, which have a limit of their own.
+    fn reclaim_memory(&mut self, context: &Context, waiting_id: &TransferId) {
+        let mut lingering_ids = Vec::new();
+        for bank in &mut self.banks {
+            bank.transfers.retain(|id, transfer| {
+                if transfer.is_lingering(context.party) {
+                    lingering_ids.push(id.clone());
+                }
+                !transfer.is_evictable(context.now) || id == waiting_id
+            });
         }
+        for id in lingering_ids {
+            if !self.get_sender(&id).lacks_receipts(&id)
+                && let Some(transfer) = self.get_transfer(&id)
+            {
+                transfer.discard_payload();
+            }
+        }
+    }
+
+    /// Admits the bank's waiting transfers in their order. Only a few of its clients send at a time,
+    /// so that on a slow link they finish in turn.
+    fn admit_queued_transfers(&mut self, context: &mut Context, bank: PartyId) {
+        for may_forward in [false, true] {
+            while let Some(id) = self.find_queued_transfer(context.now, bank, may_forward)
+                && self.admit_transfer(context, &id)
+            {
+                let status = self.build_status(context, &id);
+                for upstream in self.banks[bank.to_index()].transfers[&id].iter_upstreams() {
+                    send_status(context, upstream, &id, status.clone());
+                }
+            }
+        }
+    }
+
+    fn find_queued_transfer(
+        &self,
+        now: Timestamp,
+        bank: PartyId,
+        may_forward: bool,
+    ) -> Option<TransferId> {
+        let state = &self.banks[bank.to_index()];
+        let queue = (state.transfers.iter())
+            .filter_map(|(id, transfer)| Some((transfer.get_queue_time(now)?, id, transfer)))
+            .filter(|(.., transfer)| transfer.may_forward() == may_forward);
+        let (_, id, transfer) = queue.min_by_key(|&(time, ..)| time)?;
+        let sizes = (state.transfers.values()).map(|transfer| transfer.get_expected_bytes(now));
+        (!transfer.has_client() || sizes.sum::<u64>() < state.recent_bytes.max(MIN_ALLOWANCE_BYTES))
+            .then(|| id.clone())
     }
 
     /// Takes the steps that a complete bundle allows: forwarding, verification and release.

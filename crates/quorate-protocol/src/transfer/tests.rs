@@ -36,6 +36,8 @@ struct Node {
     /// The messages that have arrived during a freeze.
     unread_messages: Vec<(PartyId, Message)>,
     drops_ranges: bool,
+    is_disk_blocked: bool,
+    peak_buffered_bytes: u64,
 }
 
 struct Network {
@@ -80,6 +82,8 @@ impl Network {
             is_frozen: false,
             unread_messages: Vec::new(),
             drops_ranges: false,
+            is_disk_blocked: false,
+            peak_buffered_bytes: 0,
         };
         Self {
             now_us: 1_000_000,
@@ -225,7 +229,11 @@ impl Network {
             outbox: &mut node.outbox,
         };
         handle(&mut node.receiver, context);
-        while let Some((id, bundle)) = node.receiver.poll_bundle() {
+        node.peak_buffered_bytes =
+            (node.peak_buffered_bytes).max(node.receiver.get_buffered_bytes());
+        while !node.is_disk_blocked
+            && let Some((id, bundle)) = node.receiver.poll_bundle()
+        {
             let index = str::from_utf8(&bundle.header).unwrap().parse().unwrap();
             assert!(bundle.into_payloads() == [build_range(index).data]);
             let receipt = Signature::from_bytes(&[party.0; 64]);
@@ -457,4 +465,77 @@ fn bundles_at_a_forwarder_that_never_returns_do_not_wait_for_all_others() {
     network.run_for(Duration::from_millis(5500));
     let stored = network.list_stored_transfers(QUORUM_SIZE);
     assert!((0..15).all(|index| stored.contains(&index)), "{stored:?}");
+}
+
+const NO_MEMORY: TransferLimits = TransferLimits {
+    guaranteed_bytes: 0,
+    available_bytes: 0,
+};
+
+#[test]
+fn receivers_without_memory_hold_back_a_sender_until_they_have_stored_its_bundles() {
+    const LIMIT_BYTES: u64 = 3 << 20;
+    let mut network = Network::new(FAST_MBIT);
+    for node in &mut network.nodes[1..] {
+        node.is_disk_blocked = true;
+        node.receiver.set_limits(TransferLimits {
+            available_bytes: LIMIT_BYTES,
+            ..NO_MEMORY
+        });
+    }
+    network.start_transfers(30);
+    network.run_for(Duration::from_secs(3));
+    let sent_bytes = network.nodes[0].sent_bytes;
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(network.nodes[0].sent_bytes, sent_bytes);
+    (network.nodes.iter_mut()).for_each(|node| node.is_disk_blocked = false);
+    network.run_for(Duration::from_secs(3));
+    assert_eq!(network.list_stored_transfers(QUORUM_SIZE).len(), 30);
+    for node in &network.nodes[1..] {
+        assert!((LIMIT_BYTES / 2..=LIMIT_BYTES).contains(&node.peak_buffered_bytes));
+    }
+}
+
+#[test]
+fn neighbours_without_memory_do_not_hold_up_a_bank() {
+    for bandwidth_mbit in [FAST_MBIT, 10] {
+        let mut network = Network::new(bandwidth_mbit);
+        for node in &mut network.nodes[1..=4] {
+            node.is_disk_blocked = true;
+            node.receiver.set_limits(NO_MEMORY);
+        }
+        network.start_transfers(10);
+        network.run_for(Duration::from_secs(8));
+        let stored_count = network.list_stored_transfers(QUORUM_SIZE).len();
+        assert_eq!(stored_count, 10, "{bandwidth_mbit} Mbit/s");
+    }
+}
+
+#[test]
+fn a_frozen_sender_blocks_no_other_bank_and_its_own_only_until_the_turn_timeout() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    // Sends `bytes` of the transfer `index`, and returns the size of the prefix that the party holds.
+    let send_range = |network: &mut Network, bank: u8, index, bytes: std::ops::Range<usize>| {
+        let mut range = build_range(index);
+        (range.id.bank, range.offset) = (PartyId(bank), bytes.start as u64);
+        range.data = range.data.slice(bytes);
+        let client = ClientId {
+            member: MemberId(bank.into()),
+            connection: index,
+        };
+        network.run_party(PartyId(5), |receiver, context| {
+            (receiver.handle_range(context, Upstream::Client(client, index), range)).unwrap()
+        });
+        network.statuses.last().unwrap().1.received_bytes
+    };
+    assert_eq!(send_range(&mut network, 0, 0, 0..100), 100);
+    assert_eq!(send_range(&mut network, 0, 1, 0..100), 0);
+    assert_eq!(send_range(&mut network, 1, 2, 0..100), 100);
+    network.run_for(crate::peers::timeouts::TRANSFER_TURN_TIMEOUT);
+    assert_eq!(send_range(&mut network, 0, 1, 0..100), 100);
+    // The first transfer keeps its prefix, and now waits for the second.
+    assert_eq!(send_range(&mut network, 0, 0, 100..200), 100);
+    network.run_for(crate::peers::timeouts::TRANSFER_TURN_TIMEOUT);
+    assert_eq!(send_range(&mut network, 0, 0, 100..200), 200);
 }
