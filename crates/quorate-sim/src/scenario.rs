@@ -162,11 +162,7 @@ impl Scenario {
             }
         }
         if seed % SET_SEED_INTERVAL == SET_SEED_INTERVAL - 1 && jobs[0].program.is_none() {
-            // A small budget runs one report at a time, and P4 is checked by when the job ends.
-            let is_serial = config.engine.memory_budget_bytes < 1 << 20;
-            let report_count = if is_serial { 3 / job_count } else { 4 };
-            jobs.iter_mut()
-                .for_each(|job| job.report_count = Some(report_count));
+            jobs.iter_mut().for_each(|job| job.report_count = Some(4));
         }
         if focus == Focus::Mixed {
             add_corrections(&mut jobs, seed);
