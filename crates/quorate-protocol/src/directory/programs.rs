@@ -211,6 +211,15 @@ impl SharedPrograms {
 }
 
 impl Directory {
+    /// Returns the memory of the decoded programs, without the small ones that are always kept.
+    pub(crate) fn get_budgeted_program_bytes(&self) -> usize {
+        (self.shared_programs.0.values())
+            .filter(|program| program.decoded.strong_count() > 0)
+            .map(|program| program.decoded_bytes)
+            .filter(|&size_bytes| size_bytes >= MIN_DEFERRED_BYTES)
+            .sum()
+    }
+
     /// Lets the first of the due jobs `ids` in the job order load their queued programs. The programs
     /// of later jobs are not counted, so parties that have kept different ones still share a prefix of the order.
     pub(crate) fn admit_due_programs(&mut self, ids: &[&JobId], budget_bytes: usize) {

@@ -24,6 +24,9 @@ const BACKGROUND_PERCENT: usize = 20;
 const PREPARED_MASK_PERCENT: usize = 17;
 /// The limit for the segments of open jobs.
 const OPEN_POOL_PERCENT: usize = 25;
+/// The limit for a job's uncertified stages before its last one. Small stages always run ahead.
+const BACKLOG_PERCENT: usize = 2;
+const MIN_BACKLOG_BYTES: usize = 1 << 20;
 
 /// The preparations that uploads have displaced restart after the heap has fitted the budget for this long.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
@@ -42,6 +45,8 @@ pub(crate) struct MemoryBudget {
     prepared_bytes: usize,
     /// The size of the segments of open jobs.
     open_pool_bytes: usize,
+    /// The size of the decoded programs.
+    program_bytes: usize,
     /// Finished preparations and their due jobs own these.
     prepared_masks: Vec<Weak<PreparedMasks>>,
     admission: Admission,
@@ -202,7 +207,20 @@ impl MemoryBudget {
     /// Returns everything that counts toward the budget.
     pub(crate) fn get_used_bytes(&self) -> usize {
         let admission = &self.admission;
-        self.prepared_bytes + self.open_pool_bytes + admission.held_bytes + admission.admitted_bytes
+        self.program_bytes
+            + self.prepared_bytes
+            + self.open_pool_bytes
+            + admission.held_bytes
+            + admission.admitted_bytes
+    }
+
+    pub(crate) fn set_program_bytes(&mut self, program_bytes: usize) {
+        self.program_bytes = program_bytes;
+    }
+
+    /// Returns the size of a job's uncertified stages above which it starts no further one.
+    pub(crate) fn get_backlog_limit_bytes(&self) -> usize {
+        self.get_share_bytes(BACKLOG_PERCENT).max(MIN_BACKLOG_BYTES)
     }
 
     /// Records the size of the segments of all open jobs, and returns their limit.

@@ -89,6 +89,11 @@ impl Engine {
         self.resources.memory.set_upload_heap_bytes(heap_bytes);
     }
 
+    /// Counts decoded programs of `program_bytes` toward the budget.
+    pub(crate) fn set_program_bytes(&mut self, program_bytes: usize) {
+        self.resources.memory.set_program_bytes(program_bytes);
+    }
+
     /// Returns the memory that uploads always get, and the memory that is free for them. They hold `upload_bytes`.
     pub(crate) fn compute_upload_limits(&self, upload_bytes: usize) -> (usize, usize) {
         self.resources.memory.compute_upload_limits(upload_bytes)

@@ -242,6 +242,7 @@ impl Runs {
             resources.directory.restore_program(&id);
         }
         let (directory, engine) = (&mut resources.directory, &mut resources.engine);
+        engine.set_program_bytes(directory.get_budgeted_program_bytes());
         if !directory.check_program_excess(engine.get_memory_budget_bytes()) {
             return;
         }

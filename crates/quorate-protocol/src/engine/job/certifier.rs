@@ -1,7 +1,7 @@
 //! The integrity checks of a job's stages, which overlap the layers after them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use quorate_types::ids::{PartyId, PartySet};
 
@@ -25,6 +25,8 @@ pub(crate) struct Certifier {
     tallies: BTreeMap<u32, BTreeMap<PartyId, (CheckClaim, CheckVote)>>,
     /// The stages that this party has run, and whose snapshots lack a certificate.
     own_stages: BTreeMap<u32, OwnStage>,
+    /// The size of each completed stage, oldest first. Its [`OwnStage`] and its tasks own the value.
+    stage_sizes: Vec<Weak<usize>>,
 }
 
 struct OwnStage {
@@ -32,6 +34,7 @@ struct OwnStage {
     snapshot: Arc<Snapshot>,
     claim: CheckClaim,
     unsent_vote: Option<Withheld<CheckVote>>,
+    size_bytes: Arc<usize>,
 }
 
 impl Certifier {
@@ -43,6 +46,21 @@ impl Certifier {
     pub(crate) fn get_pending_layer(&self) -> Option<u32> {
         let mut stages = self.own_stages.range(self.get_certified_layer() + 1..);
         stages.next().map(|(&layer, _)| layer)
+    }
+
+    /// Returns the memory of the stages before the last completed one that still wait for their
+    /// check, their certificate or their encoding.
+    pub(crate) fn get_backlog_bytes(&self) -> usize {
+        let sizes = self.stage_sizes.iter().rev().skip(1);
+        sizes.filter_map(Weak::upgrade).map(|size| *size).sum()
+    }
+
+    /// Counts a completed stage of `size_bytes` until all clones of the result are dropped.
+    pub(super) fn track_stage(&mut self, size_bytes: usize) -> Arc<usize> {
+        let size = Arc::new(size_bytes);
+        self.stage_sizes.retain(|size| size.strong_count() > 0);
+        self.stage_sizes.push(Arc::downgrade(&size));
+        size
     }
 
     /// Takes a `certificate` that is known to be valid.
@@ -86,17 +104,23 @@ impl Certifier {
             context.engine.identity.clone(),
             stage.snapshot.masks.clone(),
         );
+        if claim.layer < self.get_certified_layer() {
+            return;
+        }
+        let size_bytes = self.track_stage(stage.size_bytes);
         let own_stage = OwnStage {
             first_layer: stage.first_layer,
             snapshot: stage.snapshot,
             claim,
             unsent_vote: None,
+            size_bytes: size_bytes.clone(),
         };
         self.own_stages.insert(claim.layer, own_stage);
         if claim.layer > self.get_certified_layer() {
             job.channel.spawn_task(context, move || {
                 let state_share = masks.compute_state_share(claim.field, claim.digest);
                 let share = stage.evaluator.finish_check();
+                drop(size_bytes);
                 let vote =
                     CheckVote::sign_share(&identity, plan, attempt, claim, share, state_share);
                 JobOutput::Vote(claim.layer, vote)
@@ -188,6 +212,7 @@ impl Certifier {
             let randomness = job.assignment.randomness.clone();
             job.channel.spawn_task(context, move || {
                 let certified = CertifiedSnapshot::new(stage.snapshot, certificate, &*randomness);
+                drop(stage.size_bytes);
                 JobOutput::Snapshot(SnapshotSource::OwnExecution, certified.map(Box::new))
             });
         }

@@ -53,6 +53,8 @@ pub(crate) struct CompletedStage {
     pub field: Field,
     pub snapshot: Arc<Snapshot>,
     pub evaluator: Box<StageEvaluator>,
+    /// The memory of `snapshot` and `evaluator`.
+    pub size_bytes: usize,
 }
 
 impl Executor {
@@ -75,6 +77,13 @@ impl Executor {
     /// Replaces the state before the first layer, which must not have been evaluated.
     pub(crate) fn set_base(&mut self, base: Snapshot) {
         self.base = Arc::new(base);
+    }
+
+    /// Returns the size of the base's checkpoint and dealt masks. A mask takes a byte for each bit of
+    /// a packed variable. The size of the job's preparation covers a checkpoint that has prepared variables.
+    pub(crate) fn get_base_bytes(&self) -> usize {
+        let mask_bytes: usize = self.base.masks.0.values().map(|share| share.len()).sum();
+        usize::from(!self.base.needs_dealers) * self.base.checkpoint.get_size_bytes() + mask_bytes
     }
 
     pub(crate) fn get_base_layer(&self) -> u32 {
@@ -224,6 +233,7 @@ impl Executor {
             }
             Evaluated::Snapshot(evaluator, snapshot, next_stage) => {
                 let field = self.get_stage().map(|stage| stage.field);
+                let evaluator_bytes = self.get_memory_bytes().unwrap_or(0);
                 *self = Self::new(context, snapshot.clone());
                 self.compiled = next_stage;
                 return Ok(field.map(|field| CompletedStage {
@@ -231,6 +241,7 @@ impl Executor {
                     field,
                     snapshot,
                     evaluator,
+                    size_bytes: evaluator_bytes + self.get_base_bytes(),
                 }));
             }
         }
@@ -357,6 +368,7 @@ mod tests {
     use crate::engine::task::Output;
     use crate::engine::tests::components::run_test;
     use crate::engine::tests::tentative_plan::Mode;
+    use crate::evaluation::MaskShares;
     use crate::message::TaskOutput;
 
     type Evaluation = (ExecutionId, Result<Evaluated, AttemptError>);
@@ -411,6 +423,38 @@ mod tests {
             }
             executor.preempt_stage(context);
             assert!(!executor.is_loading() && executor.get_stage().is_some());
+        });
+    }
+
+    #[test]
+    fn dealt_masks_of_a_checkpoint_count_toward_the_budget() {
+        run_test(Mode::Dealt, |job, _| {
+            let mut base = Snapshot::with_no_layers(Default::default());
+            let labels = MaskShares::list_masks(&base.checkpoint, Default::default()).into_keys();
+            base.masks
+                .0
+                .extend(labels.map(|label| (label, vec![0; 8000].into())));
+            (job.state.phase.get_run_mut().unwrap().executor).set_base(base);
+            assert_eq!(job.get_held_bytes(), 8000);
+        });
+    }
+
+    #[test]
+    fn a_stage_does_not_start_while_large_earlier_ones_wait_for_their_checks() {
+        run_test(Mode::Prss, |job, context| {
+            let mut executor = create_executor(context);
+            let (id, output) = advance_executor(&mut executor, job, context).remove(0);
+            assert!(executor.handle_output(context, id, output).is_ok());
+            job.state.is_admitted = true;
+            let (view, run, ..) = job.state.borrow_components(context);
+            let run = run.unwrap();
+            run.executor = executor;
+            let [first, _second] = [0, 1].map(|_| run.certifier.track_stage(416 << 20));
+            run.advance_execution(context, &view).unwrap();
+            assert!(!run.executor.is_loading());
+            drop(first);
+            run.advance_execution(context, &view).unwrap();
+            assert!(run.executor.is_loading());
         });
     }
 

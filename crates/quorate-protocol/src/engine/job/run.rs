@@ -122,7 +122,10 @@ impl Run {
     ) -> Result<(), AttemptError> {
         let (layers, source) = (self.openings.get_layers(), &self.source);
         let certified_layer = self.certifier.get_certified_layer();
-        if !self.executor.get_base().position.is_result
+        let is_blocked = !self.executor.is_evaluating()
+            && self.certifier.get_backlog_bytes() > context.engine.memory.get_backlog_limit_bytes();
+        if !is_blocked
+            && !self.executor.get_base().position.is_result
             && let Some((header, shares, check)) =
                 (self.executor).advance_state(context, job, source, layers, certified_layer)
         {

@@ -113,6 +113,16 @@ async fn programs_of_open_jobs_are_shared_and_bounded_and_every_job_still_ends()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_decoded_program_counts_toward_the_budget() {
+    let cluster = &start_cluster(false).await;
+    create_job(cluster, "job", 0).await;
+    let size_bytes = get_program_bytes(cluster).await;
+    let world = cluster.lock_world();
+    let statistics = world.nodes[0].party.as_ref().unwrap().get_statistics();
+    assert!((1..=statistics.engine.budgeted_bytes).contains(&size_bytes));
+}
+
+#[tokio::test(start_paused = true)]
 async fn programs_of_jobs_with_inputs_stay_within_the_budget() {
     let cluster = &start_cluster(false).await;
     set_budget(cluster, 0..4, BUDGET_BYTES).await;
