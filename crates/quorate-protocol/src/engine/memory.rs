@@ -204,6 +204,15 @@ impl MemoryBudget {
         self.admission.first_waiting.is_some()
     }
 
+    /// Returns whether a due stage waits for the only admitted one, and the checkpoints leave room for
+    /// that of a further job.
+    pub(crate) fn may_share_stage_memory(&self) -> bool {
+        let admission = &self.admission;
+        admission.job_count == 1
+            && (admission.first_waiting).is_some_and(|position| position.priority.is_due())
+            && admission.held_bytes < self.get_share_bytes(START_PERCENT)
+    }
+
     /// Returns everything that counts toward the budget.
     pub(crate) fn get_used_bytes(&self) -> usize {
         let admission = &self.admission;

@@ -1,6 +1,7 @@
 //! Owns the jobs, and runs and admits them in the order that all parties share.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use quorate_types::ids::PlanDigest;
 use quorate_types::time::Timestamp;
@@ -14,12 +15,19 @@ use crate::context::Context;
 /// own layers and size, so that the jobs with the most layers left go first.
 const RANK_LEAD_LAYER_COUNT: u64 = 10;
 
+/// Due jobs share the memory of one stage once they have competed for it this long.
+const TIME_SHARING_DELAY: Duration = Duration::from_secs(10);
+/// Replaying a larger stage for each of its layers would take longer than the hops that it overlaps.
+const MAX_SHARED_STAGE_BYTES: usize = 8 << 20;
+
 /// The jobs and preparations of one party, by plan.
 #[derive(Default)]
 pub(crate) struct Scheduler {
     jobs: BTreeMap<PlanDigest, Job>,
     /// The jobs that are not idle.
     active_plans: BTreeSet<PlanDigest>,
+    /// The first and the latest time at which a due stage has waited for the only admitted one.
+    contention: Option<(Timestamp, Timestamp)>,
 }
 
 impl Scheduler {
@@ -112,7 +120,35 @@ impl Scheduler {
                 }
             }
         }
+        self.share_memory(context);
         self.update_admission(context);
+    }
+
+    /// Suspends the only admitted stage while it waits for the network and other due jobs wait for memory.
+    fn share_memory(&mut self, context: &mut JobContext) {
+        if !context.engine.memory.may_share_stage_memory() {
+            return;
+        }
+        let now = context.now;
+        let recent = self
+            .contention
+            .filter(|&(_, time)| now - time < TIME_SHARING_DELAY);
+        let started_at = recent.map_or(now, |(time, _)| time);
+        self.contention = Some((started_at, now));
+        if now - started_at < TIME_SHARING_DELAY
+            || (self.iter_active_jobs())
+                .filter_map(|(_, job)| job.get_memory_demand(context))
+                .any(|demand| demand.size_bytes > MAX_SHARED_STAGE_BYTES)
+        {
+            return;
+        }
+        for plan in &self.active_plans {
+            if let Some(run) =
+                (self.jobs.get_mut(plan)).and_then(|job| job.state.phase.get_run_mut())
+            {
+                run.executor.suspend_stage(context);
+            }
+        }
     }
 
     pub(crate) fn deactivate_idle_jobs(&mut self, context: &Context) {

@@ -45,6 +45,8 @@ enum Phase {
     /// A task is running.
     Computing,
     Waiting(WaitingRound),
+    /// The shares of this layer are sent, and the evaluator is freed until its value is known.
+    Suspended(u32),
 }
 
 /// A stage whose layers are all opened, and whose check is still to be computed.
@@ -99,10 +101,11 @@ impl Executor {
         self.compiled.as_ref().map_or(0, |stage| stage.size_bytes)
     }
 
-    /// Returns the peak memory of the remaining rounds, once the stage is built.
+    /// Returns the peak memory of the remaining rounds, once the stage is built and unless it is suspended.
     pub(crate) fn get_memory_bytes(&self) -> Option<usize> {
         self.compiled
-            .as_ref()?
+            .as_ref()
+            .filter(|_| !self.is_suspended())?
             .memory_bytes
             .get(self.round)
             .copied()
@@ -139,9 +142,24 @@ impl Executor {
 
     /// Frees the evaluator. The opened values are replayed when the stage is admitted again.
     pub(crate) fn preempt_stage(&mut self, context: &mut JobContext) {
-        if self.compiled.is_some() {
+        if self.compiled.is_some() && !self.is_suspended() {
             context.engine.statistics.preemption_count += u64::from(self.is_evaluating());
             self.restart_stage(context);
+        }
+    }
+
+    pub(crate) fn is_suspended(&self) -> bool {
+        matches!(self.phase, Phase::Suspended(_))
+    }
+
+    /// Frees the evaluator if it only waits for a value. The stage is replayed once that is known.
+    pub(crate) fn suspend_stage(&mut self, context: &mut JobContext) {
+        if let Phase::Waiting(round) = &self.phase
+            && round.unsent_shares.is_none()
+        {
+            let layer = round.header.layer;
+            self.preempt_stage(context);
+            self.phase = Phase::Suspended(layer);
         }
     }
 
@@ -171,6 +189,9 @@ impl Executor {
             self.build_stage(context, job);
             return None;
         };
+        if matches!(self.phase, Phase::Suspended(layer) if layers.get_value(layer).is_some()) {
+            self.phase = Phase::Idle;
+        }
         self.load_inputs(context, job, &stage);
         match std::mem::replace(&mut self.phase, Phase::Computing) {
             Phase::Loading(inputs)
