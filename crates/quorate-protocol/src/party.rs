@@ -60,8 +60,6 @@ pub struct PartyStatistics {
     pub forwarded_bytes: u64,
     /// Bytes of other banks' inputs that came straight from their clients or parties.
     pub received_upload_bytes: u64,
-    /// The memory of the bundles that are arriving, or wait to be stored or forwarded.
-    pub buffered_upload_bytes: u64,
     /// The parties whose shares t+1 parties have found wrong.
     #[serde(skip)]
     pub faulty_parties: PartySet,
@@ -348,7 +346,6 @@ impl Party {
             program_bytes: self.components.resources.directory.get_program_bytes(),
             forwarded_bytes: self.forwarded_bytes,
             received_upload_bytes: self.components.service.get_uploads().get_received_bytes(),
-            buffered_upload_bytes: self.components.service.get_uploads().get_buffered_bytes(),
             clock_error_seconds: self.clocks.get_host_error_seconds(),
             faulty_parties: (self.components.resources.engine).get_faulty_parties(),
             engine: (self.components.resources.engine).get_statistics(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorate_math::SharingParameters;
 use quorate_sim::checker::measure_job_times;
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, JobScript};
+use quorate_sim::{ClusterConfig, FIRST_PROGRAM_SEED, JobScript, Scenario};
 
 use self::common::{TestResult, select_parties, start_cluster};
 
@@ -118,4 +118,13 @@ fn jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume() {
             .finish_run()
             .expect("the run keeps every promise");
     }
+}
+
+/// The seed has memory for one of three programs, which take 37 s one after another.
+#[test]
+fn programs_that_wait_for_memory_advance_within_the_time_to_resume() {
+    let scenario = Scenario::from_seed(FIRST_PROGRAM_SEED + 4224);
+    scenario
+        .run_simulation()
+        .expect("the run keeps every promise");
 }

@@ -32,7 +32,6 @@ fn preparations_and_the_engine_take_reports_in_the_same_order() -> Result<(), Ru
     scenario.run_simulation().map(drop)
 }
 
-/// Random scenarios queue at most three reports under a budget that fits one.
 #[test]
 fn twelve_reports_under_a_small_budget_end_within_the_time_to_resume() {
     let is_serial_set = |scenario: &Scenario| {

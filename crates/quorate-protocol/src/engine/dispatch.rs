@@ -243,7 +243,11 @@ impl Engine {
                     if kind == PieceKind::Shares {
                         (self.resources.faults).add_shares(context.now, sender, header, &payload);
                     }
-                    if self.resources.memory.is_buffer_full() && !job.is_waiting_for(header.layer) {
+                    let is_awaited = job.is_waiting_for(header.layer)
+                        || (job.state.phase.get_run()).is_some_and(|run| {
+                            run.executor.is_suspended() && run.get_opened_count() == header.layer
+                        });
+                    if self.resources.memory.is_buffer_full() && !is_awaited {
                         return;
                     }
                     self.resources.memory.add_buffered_bytes(payload.len());

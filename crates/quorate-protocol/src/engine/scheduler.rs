@@ -167,7 +167,9 @@ impl Scheduler {
 
     /// Admits the stages of the jobs in their order while they fit the memory budget.
     pub(crate) fn update_admission(&mut self, context: &mut JobContext) {
-        let held_bytes = self.iter_active_jobs().map(|(_, job)| job.get_held_bytes());
+        let held_bytes = self
+            .iter_active_jobs()
+            .map(|(_, job)| count_held_bytes(job));
         context.engine.memory.restart_admission(held_bytes.sum());
         for plan in self.list_active_plans() {
             let Some(job) = self.jobs.get_mut(&plan) else {
@@ -219,6 +221,12 @@ impl Scheduler {
             });
         }
     }
+}
+
+/// Returns the memory of `job` that a preemption does not free, with the dealt masks of its checkpoint.
+pub(super) fn count_held_bytes(job: &Job) -> usize {
+    job.get_held_bytes()
+        + (job.state.phase.get_run()).map_or(0, |run| run.executor.get_mask_bytes())
 }
 
 #[cfg(test)]

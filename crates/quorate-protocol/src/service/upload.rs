@@ -121,10 +121,6 @@ impl Uploads {
         self.transfers.get_uploaded_bytes()
     }
 
-    pub(crate) fn get_buffered_bytes(&self) -> u64 {
-        self.transfers.get_buffered_bytes()
-    }
-
     pub(super) fn remove_quotas(&mut self, id: &JobId) {
         self.quotas.remove(id);
     }
@@ -207,7 +203,7 @@ impl Uploads {
     /// Runs the timers of the transfers, and leaves a slow link to what this party's bank submits.
     pub(super) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
         let (guaranteed_bytes, available_bytes) =
-            (resources.engine).compute_upload_limits(self.get_buffered_bytes() as usize);
+            (resources.engine).compute_upload_limits(self.transfers.get_buffered_bytes() as usize);
         self.transfers.set_limits(TransferLimits {
             guaranteed_bytes: guaranteed_bytes as u64,
             available_bytes: available_bytes as u64,

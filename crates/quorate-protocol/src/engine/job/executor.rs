@@ -81,11 +81,9 @@ impl Executor {
         self.base = Arc::new(base);
     }
 
-    /// Returns the size of the base's checkpoint and dealt masks. A mask takes a byte for each bit of
-    /// a packed variable. The size of the job's preparation covers a checkpoint that has prepared variables.
-    pub(crate) fn get_base_bytes(&self) -> usize {
-        let mask_bytes: usize = self.base.masks.0.values().map(|share| share.len()).sum();
-        usize::from(!self.base.needs_dealers) * self.base.checkpoint.get_size_bytes() + mask_bytes
+    /// Returns the size of the base's dealt masks, which take a byte for each bit of a packed variable.
+    pub(crate) fn get_mask_bytes(&self) -> usize {
+        self.base.masks.0.values().map(|share| share.len()).sum()
     }
 
     pub(crate) fn get_base_layer(&self) -> u32 {
@@ -262,7 +260,9 @@ impl Executor {
                     field,
                     snapshot,
                     evaluator,
-                    size_bytes: evaluator_bytes + self.get_base_bytes(),
+                    size_bytes: evaluator_bytes
+                        + self.base.checkpoint.get_size_bytes()
+                        + self.get_mask_bytes(),
                 }));
             }
         }
@@ -386,6 +386,7 @@ mod tests {
     use super::*;
     use crate::action::Action;
     use crate::engine::job::Job;
+    use crate::engine::scheduler::count_held_bytes;
     use crate::engine::task::Output;
     use crate::engine::tests::components::run_test;
     use crate::engine::tests::tentative_plan::Mode;
@@ -456,7 +457,7 @@ mod tests {
                 .0
                 .extend(labels.map(|label| (label, vec![0; 8000].into())));
             (job.state.phase.get_run_mut().unwrap().executor).set_base(base);
-            assert_eq!(job.get_held_bytes(), 8000);
+            assert_eq!(count_held_bytes(job), 8000);
         });
     }
 
