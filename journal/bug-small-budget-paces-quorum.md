@@ -16,7 +16,8 @@ stays within `memory_budget_bytes`. A party that runs out of memory loses the qu
 **Rejected without being built.**
 
 - Running all parties at the smallest budget. It meets the bound by slowing the cluster without faults.
-- Freeing a stage after each layer, and replaying it. The computation grows with the square of the depth, and the bundles stay in memory.
+
+Freeing a stage after each layer, and replaying it, [exists for small stages](bug-small-budget-queues-jobs.md). It does not fix this bug: it starts after 10 s, and the bundles stay in memory.
 
 **A second investigation** looked for waste in the admission, and found too little.
 

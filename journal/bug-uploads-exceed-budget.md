@@ -25,13 +25,17 @@ optimized development profile. No submission failed, and all results were correc
 - The trim by the live size was replaced, because the resident size grew again while the live size did not.
 - In the fourth run, 9,659 events were queued at one party. The displacement runs in a tick, which waits for the queued events. That led to the last change.
 
-**What remains.** The displacement reacts to an excess, and so cannot prevent it. Small objects and the holes between buffers add about 0.2 GB. The limit for bundles in transit
-does not follow the budget, so a party with a small budget has too few preparations to make room. Scaling that limit was not built: a party drops the ranges that it has no room for,
-and [senders assume](overload.md) their windows, so banks could miss deadlines. A bound needs credits from the receiver for forwarded ranges.
+**Flow control at the receiver.** The displacement reacts to an excess, and the limit for bundles in transit did not follow the budget. A party now admits
+bundles [by its budget](../docs/jobs.md#uploads), and a refused sender waits for admission instead of repeating its data. A first version, with one bundle per bank
+under a budget of 0, timed out 7 of 120 submissions on links of 1 Mbit/s. A share now has at least 512 KiB, and a bundle with its receipts leaves it.
 
-**Cost.** Displaced preparations are computed again, and released pages are faulted in again. In one pair of release builds, side by side, the peak fell
+**What remains.** The first ranges travel before their admission, which saves every upload a round trip. A party drops them, but they pass through its transport's
+queues, which do not follow the budget. Small objects and the holes between buffers add about 0.2 GB. The burst of 300 jobs was not measured again.
+
+**Cost.** A refused bundle is sent twice and waits for a round trip. Under a full budget, slow parties recover more dealt shares. Displaced preparations are computed again, and released pages are faulted in again. In one pair of release builds, side by side, the peak fell
 from 1.71 to 1.37 GB. The CPU time after due rose from 0.32 to 0.37 s per party and job, and the slowest job from 72.6 to 79.1 s. In one run of `hourly`,
 the sampled buffers stayed below 0.99 GB, which displaces nothing.
 
 **Tests.** `uploads_that_fill_the_heap_displace_preparations_and_every_job_still_ends` and `free_space_is_released_at_once_only_above_the_limit`.
-`uploads_that_wait_at_a_party_stay_within_its_budget`, with a budget of 1 MiB, is still expected to fail.
+`uploads_that_wait_at_a_party_stay_within_its_budget`, with a budget of 1 MiB, is still expected to fail: it counts all received ranges, dropped ones too.
+`receivers_without_memory_hold_back_a_sender_until_they_have_stored_its_bundles` and the two tests after it cover the flow control.
