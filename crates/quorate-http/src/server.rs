@@ -1,5 +1,6 @@
 //! The listener and its connections.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -10,12 +11,13 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use axum::serve::Listener;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use quorate_client::NetworkClient;
 use quorate_transport::compute_descriptor_share;
 use quorate_transport::membership::ConfigError;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -150,17 +152,19 @@ impl Server {
 }
 
 async fn serve_connection(
-    mut stream: TcpStream,
+    stream: TcpStream,
     router: Router,
     write_timeout: Duration,
     mut stop_signal: watch::Receiver<()>,
 ) {
     let _ = stream.set_nodelay(true);
-    let io = TokioIo::new(TimedStream::new(&mut stream, write_timeout));
+    let io = TokioIo::new(TimedStream::new(&stream, write_timeout));
+    let service = TowerToHyperService::new(router);
+    let handle_request = |request| run_until_closed(&stream, service.call(request));
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(io, TowerToHyperService::new(router));
+        .serve_connection(io, service_fn(handle_request));
     let result = tokio::select! {
         result = &mut connection => result,
         _ = stop_signal.changed() => {
@@ -176,6 +180,20 @@ async fn serve_connection(
     let _ = tokio::time::timeout(LINGER_TIMEOUT, discard_input(stream)).await;
 }
 
+/// Drops `handler` once the client has closed `stream`, so that an abandoned request cannot follow a
+/// later one. Hyper does not notice the close while it has buffered bytes that follow the request.
+async fn run_until_closed<T>(
+    stream: &TcpStream,
+    handler: impl Future<Output = Result<T, Infallible>>,
+) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        Ok(response) = handler => Ok(response),
+        // This interest is met by the peer's close, but not by unread data.
+        _ = stream.ready(Interest::PRIORITY) => Err(io::ErrorKind::ConnectionAborted.into()),
+    }
+}
+
 /// Closing a socket with unread input resets it, and a client that is still sending its body
 /// would lose the response that names the cause of the refusal.
 async fn discard_input(mut stream: TcpStream) -> io::Result<()> {
@@ -187,7 +205,7 @@ async fn discard_input(mut stream: TcpStream) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use axum::routing::get;
+    use axum::routing::{get, put};
     use tokio::task::JoinHandle;
 
     use super::*;
@@ -216,6 +234,26 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_closed_connection_ends_its_handler_whatever_follows_the_request() -> io::Result<()> {
+        for suffix in ["", "\r\n", "GET / HTTP/1.1\r\n\r\n"] {
+            let listener = TcpListener::bind("127.0.0.1:0").await?;
+            let mut client = TcpStream::connect(listener.local_addr()?).await?;
+            let request = format!("PUT / HTTP/1.1\r\nContent-Length: 1\r\n\r\n1{suffix}");
+            client.write_all(request.as_bytes()).await?;
+            drop(client);
+            let (stream, _) = listener.accept().await?;
+            let handler = async |_: String| std::future::pending::<()>().await;
+            let router = Router::new().route("/", put(handler));
+            let stop_signal = watch::Sender::new(());
+            let connection =
+                serve_connection(stream, router, TEST_TIMEOUT, stop_signal.subscribe());
+            let outcome = tokio::time::timeout(10 * TEST_TIMEOUT, connection).await;
+            assert!(outcome.is_ok(), "the handler still runs after {suffix:?}");
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
     async fn an_unread_response_closes_its_connection() -> io::Result<()> {
         let (_client, task) = request_large_response().await?;
         Ok(tokio::time::timeout(30 * TEST_TIMEOUT, task).await??)
@@ -230,6 +268,15 @@ mod tests {
         let size_bytes = tokio::io::copy(&mut client, &mut tokio::io::sink()).await?;
         assert!(size_bytes as usize > SIZE_BYTES);
         Ok(())
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "ConnectionReset")]
+    async fn a_very_slow_reader_gets_a_response_that_exceeds_the_send_buffer() {
+        let (mut client, task) = request_large_response().await.unwrap();
+        let _ = tokio::time::timeout(30 * TEST_TIMEOUT, task).await;
+        let outcome = tokio::io::copy(&mut client, &mut tokio::io::sink()).await;
+        assert!(outcome.unwrap() as usize > RESPONSE_BYTES);
     }
 
     #[tokio::test]

@@ -1,8 +1,9 @@
 //! A connection that the kernel resets if a blocked write makes no progress.
 
 use std::io::{self, IoSlice};
+use std::net::Shutdown;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -12,13 +13,13 @@ use tokio::net::TcpStream;
 /// still misses one that frees less than its receive window, so the timeout ends once the send buffer has
 /// the rest of the response, which then occupies nothing in this process.
 pub(crate) struct TimedStream<'a> {
-    stream: &'a mut TcpStream,
+    stream: &'a TcpStream,
     write_timeout: Duration,
     is_blocked: bool,
 }
 
 impl<'a> TimedStream<'a> {
-    pub(crate) fn new(stream: &'a mut TcpStream, write_timeout: Duration) -> Self {
+    pub(crate) fn new(stream: &'a TcpStream, write_timeout: Duration) -> Self {
         Self {
             stream,
             write_timeout,
@@ -29,18 +30,33 @@ impl<'a> TimedStream<'a> {
     fn set_blocked(&mut self, is_blocked: bool) {
         if std::mem::replace(&mut self.is_blocked, is_blocked) != is_blocked {
             let timeout = is_blocked.then_some(self.write_timeout);
-            let _ = socket2::SockRef::from(&*self.stream).set_tcp_user_timeout(timeout);
+            let _ = socket2::SockRef::from(self.stream).set_tcp_user_timeout(timeout);
+        }
+    }
+}
+
+/// Repeats `operation` whenever the stream is ready, until it does not block.
+fn poll_operation(
+    mut poll_ready: impl FnMut() -> Poll<io::Result<()>>,
+    mut operation: impl FnMut() -> io::Result<usize>,
+) -> Poll<io::Result<usize>> {
+    loop {
+        ready!(poll_ready())?;
+        match operation() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            outcome => return Poll::Ready(outcome),
         }
     }
 }
 
 impl AsyncRead for TimedStream<'_> {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream).poll_read(context, buffer)
+        let poll_ready = || self.stream.poll_read_ready(context);
+        poll_operation(poll_ready, || self.stream.try_read_buf(buffer)).map_ok(drop)
     }
 }
 
@@ -58,7 +74,8 @@ impl AsyncWrite for TimedStream<'_> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let outcome = Pin::new(&mut *self.stream).poll_write_vectored(context, slices);
+        let poll_ready = || self.stream.poll_write_ready(context);
+        let outcome = poll_operation(poll_ready, || self.stream.try_write_vectored(slices));
         self.set_blocked(outcome.is_pending());
         outcome
     }
@@ -67,11 +84,11 @@ impl AsyncWrite for TimedStream<'_> {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(socket2::SockRef::from(self.stream).shutdown(Shutdown::Write))
     }
 }
