@@ -120,11 +120,13 @@ async fn get_comparable_result<E: Environment>(
         .map(Some)
 }
 
-pub(crate) async fn wait_for_comparison<E: Environment>(
+pub(crate) async fn wait_for_comparison<E: Environment + Clone>(
     client: &Client<E>,
     result: JobResult,
     timeout: Duration,
 ) -> Result<ReportComparison, ClientError> {
+    // A repeated attempt would restart a download, so one that makes progress does not time out.
+    let client = &client.clone().with_progress_timeout(timeout);
     loop {
         let deadline = client.compute_deadline(timeout);
         match client.compare_with_previous(result.clone(), deadline).await {
@@ -142,11 +144,13 @@ pub(crate) async fn wait_for_comparison<E: Environment>(
     }
 }
 
-pub(crate) async fn wait_for_next_result<E: Environment>(
+pub(crate) async fn wait_for_next_result<E: Environment + Clone>(
     client: &Client<E>,
     cursor: &mut ResultCursor,
     timeout: Duration,
 ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError> {
+    // A repeated attempt would restart a download, so one that makes progress does not time out.
+    let client = &client.clone().with_progress_timeout(timeout);
     while let Some(id) = &cursor.id {
         let (_, instance) =
             read_schedule(client, id, true, client.compute_deadline(timeout)).await?;

@@ -88,7 +88,10 @@ impl<E: Environment> Client<E> {
         &self,
         result: JobResult,
         timeout: Duration,
-    ) -> Result<ReportComparison, ClientError> {
+    ) -> Result<ReportComparison, ClientError>
+    where
+        E: Clone,
+    {
         series_results::wait_for_comparison(self, result, timeout).await
     }
 
@@ -99,7 +102,10 @@ impl<E: Environment> Client<E> {
         &self,
         cursor: &mut ResultCursor,
         timeout: Duration,
-    ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError> {
+    ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError>
+    where
+        E: Clone,
+    {
         series_results::wait_for_next_result(self, cursor, timeout).await
     }
 }

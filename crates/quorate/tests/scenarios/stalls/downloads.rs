@@ -4,7 +4,7 @@ use std::fs::File;
 use std::time::Duration;
 
 use quorate_api::request::ResponseBody;
-use quorate_client::{Client, Job};
+use quorate_client::{Client, Job, ResultCursor};
 use quorate_types::ids::{PartyId, encode_value};
 use tokio::task::JoinSet;
 
@@ -229,4 +229,24 @@ async fn a_download_is_relayed_if_the_only_connected_party_sends_no_content() {
             .await;
         assert!(duration < Duration::from_secs(3), "{duration:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_completes_a_download_that_outlasts_its_timeout() {
+    let (cluster, job) = start_large_job().await;
+    for bank in &cluster.banks {
+        let submission = bank.submit_input(&job, vec![1; 10_000], false, cluster.get_deadline());
+        submission.await.unwrap();
+    }
+    let list = job.instance.get_specification().counterparties.unwrap();
+    let client = build_client(&cluster, DESK);
+    let mut cursor = ResultCursor::new(job.get_id(), None);
+    let next_result = client.wait_for_next_result(&mut cursor, Duration::from_secs(5));
+    let next_result = tokio::time::timeout(Duration::from_secs(60), next_result);
+    let get_size_bytes = |packet: &Packet| Some(find_content(packet)?.1);
+    let (outcome, _, size_bytes) =
+        (cluster.run_with_slow_link(SLOW_BYTES_PER_SECOND, get_size_bytes, next_result)).await;
+    assert!(outcome.unwrap().unwrap().unwrap().is_ok());
+    let copy_count = size_bytes as f64 / list.size_bytes as f64;
+    assert!(copy_count < 1.1, "{copy_count}");
 }
