@@ -29,14 +29,45 @@ Each was run in the cleartext evaluator. The counts are for 11 banks and 40,000 
 | The parties compare each amount with both limits, as an integer program. | 91 more, 929 more | It counts the amounts out of range, at 330 times the traffic. It still fails: a comparison is exact only for differences below 2^59. |
 | Every input has the bit encoding. | 21, 5.12 | Nothing can overflow, because any bits are an amount of at most 2^50. But report sets, inputs that are carried across an amendment, and filtering first refuse that encoding. |
 
-No check of the totals alone can succeed. They are sums modulo p, so some amount wraps them at any width. If an overflow failed the job, every party would
-learn whether the other banks' sum exceeds a threshold that the bank chose.
+If an overflow failed the job at the parties, each would learn whether the other banks' sum exceeds a threshold that the bank chose.
+
+## Totals of 61 bits: built, and not merged
+
+A total is converted and ranked with all 61 bits of its field element. The conversion is exact below 2^60, and at most 1 too high from there on. So an
+offset total that is too large or negative ranks above every total in range, and is among the released rows. Each view carries its bits above the range,
+and the recipient's client then reports the job as failed. The parties open no verdict, so they learn nothing. The radix select compares each total with
+both bounds, and releases one secret bit. All exact totals are checked by the recipient alone. Inputs and limits do not change.
+
+A snapshot of the new stages has format version 4. One of an earlier release continues with that release's stages, unchecked. A plan without a preparation gets new
+labels. Preparations and dealt segments follow the continuity value, which an upgrade changes.
+
+| 40,000 rows, k=200: rounds, opened MB | without the check | with it |
+| --- | --- | --- |
+| 11 parties, preparation | 7, 5.15 | 7, 5.60 |
+| 11 parties, after due | 19, 2.85 | 19, 3.14 |
+| filter first, 16 parties | 26, 5.6 | 26, 5.9 |
+| filter first, 100 parties | 30, 10.1 | 30, 10.2 |
+| radix select, 100 parties | 59, 110 | 69, 194 |
+
+It does not check single amounts. One beyond the limit whose total still fits is counted exactly, and several that cancel modulo p count as their small sum. A bank
+can make the recipients refuse a report without being named, and `job status` still says `finished`. A recipient learns the high bits of an overflowed total; a ranks view has those of one row.
+
+| estimated, not built | why not |
+| --- | --- |
+| random signed sums of a bank's amounts | Honest sums of 1,024 rows need a bound of about 2^58, so amounts of that size pass. A set's totals already use 60 bits. |
+| the same two comparisons for each input of a user's program | 4,194,304 elements of each of two banks already exceed the limit of about 14 million comparisons. |
+
+The test below passes with it, as do new ones for every algorithm and view in both modes, and the upgrade tests. Of 1,384 tests, two fault tests fail:
+
+| test | with the check | without it |
+| --- | --- | --- |
+| `share_recovery_for_later_jobs_does_not_delay_the_first_job`, with a limit of 1.5x and seed 1 | 1.44, **1.65**, 1.77, 1.82 and 1.57 for seeds 0 to 4 | 1.57, **1.38**, 1.68, 1.69 and 1.51, so only its own seed passes |
+| `a_job_finishes_if_one_of_2t_plus_2_parties_corrupts_every_piece` | In 1 of 40 runs, that of seed 15, the job is correct without a retry, and the faulty party is not found. | It is found in 40 of 40. |
 
 ## What is left to try
 
-The bit encoding is the only affordable fix, and nothing shows it to be impossible. A cheating bank chooses its encoding, so the parties must refuse ring
-inputs for every new report. That needs binary circuits for groups, limits and row maps and for filtering first, and a layout without the unread matrices of
-release 0.1.0. A dealt upload would take 51 bytes per row instead of 8. That was not built. Integer programs have the same gap.
+Remove the [delay by later jobs](bug-tied-dealt-jobs.md), and find why the corrupted pieces of seed 15 stop no attempt. Its committee has 7 parties, and may not
+include the faulty one. The check can then be merged. Integer programs have the same gap, and would need a range proof from the client.
 
 ## Test
 
