@@ -158,7 +158,9 @@ pub(crate) fn check_group_ids<'a>(
             })
             || is_spelling_of(AMBIGUOUS_VALUES, text) && !is_category(text)
             || odd_group == Some(text) && !is_category(text) && !is_region(text)
-            || (text.bytes().all(|byte| byte == b'0') || is_any_of(&["0.0", "-1", "false"], text))
+            || (text.bytes().all(|byte| byte == b'0')
+                || is_any_of(&["0.0", "false"], text)
+                || column != "group_id" && text == "-1")
                 && !*has_empty_cell
                 && *is_zero_missing;
         if is_missing && !is_listed(text) {

@@ -89,6 +89,10 @@ fn a_report_reads_a_column_that_the_list_ignores() {
 
 #[test]
 fn a_default_beside_listed_ids_is_no_group() {
+    assert_eq!(
+        read_groups("counterparty_id,group_id\nA,-1\nB,G2\n"),
+        "[-1, G2]"
+    );
     for default in ["FALSE", "-1", "0.0"] {
         let column = format!("parent|C1|C1|{default}|{default}");
         let outcome = count_rows(&column, "group_by = 'parent'", json!({}));
