@@ -1,10 +1,15 @@
-//! What a bank can do for an open job whose list or input no party holds.
+//! What members can do with a job whose list, input or table no party holds.
+
+use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
-use quorate_client::{Job, JobParameters};
+use quorate_api::specification::get_table_id;
+use quorate_circuit::Program;
+use quorate_client::{Job, JobOptions, JobParameters, JobState};
 use quorate_protocol::storage::BlobName;
 
 use super::start_archiving_cluster;
+use crate::amendments::{REPORTS, submit_input};
 use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
 
 async fn create_open_job(cluster: &Cluster) -> (JobParameters, Job) {
@@ -54,4 +59,39 @@ async fn a_lost_list_is_an_error_until_the_creation_is_repeated() {
     assert_eq!(get_refusal(get_job().await), Refusal::ContentMissing);
     cluster.create_job(&parameters).await.unwrap();
     get_job().await.unwrap();
+}
+
+/// Finishes `set@1`, and deletes the table of its report `parents` from every disk.
+async fn finish_set_and_lose_table(cluster: &Cluster) -> Job {
+    let mut options = JobOptions {
+        top: Some(3),
+        every: Some(Duration::from_secs(3600)),
+        reports: Some(REPORTS.to_owned()),
+        ..JobOptions::default()
+    };
+    let list = options.parse_list("list", b"counterparty_id,parent\nC1,P\nC2,P\nC3,Q\nC4,R\n");
+    let parameters = options.build_report("set".parse().unwrap(), list.unwrap());
+    let job = cluster.create_job(&parameters.unwrap()).await.unwrap();
+    for bank in 0..4 {
+        submit_input(cluster, &job, bank, 1).await.unwrap();
+    }
+    sleep_seconds(10).await;
+    let Program::ReportSet(set) = &*job.program else {
+        panic!("the program is not a report set");
+    };
+    let report = set.reports.iter().find(|report| report.name == "parents");
+    let table = BlobName::Content(get_table_id(report.unwrap()).digest);
+    lose_blobs(cluster, |name| *name == table).await;
+    job
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reading the job's status")]
+async fn a_finished_set_keeps_its_status_after_a_table_is_lost() {
+    let cluster = &start_archiving_cluster(false, 3600).await;
+    let id = finish_set_and_lose_table(cluster).await.get_id();
+    let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
+    let status = status.unwrap();
+    assert_eq!(status.state, JobState::Finished);
+    assert!(status.has_quorum && status.finished_at.is_some());
 }
