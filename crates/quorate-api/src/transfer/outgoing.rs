@@ -36,6 +36,10 @@ struct CopyState {
     generation: u32,
     admission: Admission,
     targets: PartySet,
+    /// When the first range with data was queued, after any cancellation.
+    started_at: Timestamp,
+    /// Set by a range with data, and cleared by a cancellation.
+    is_started: bool,
     /// When the copy was last confirmed to grow, or got its targets.
     changed_at: Timestamp,
     query_at: Timestamp,
@@ -169,12 +173,25 @@ impl Outgoing {
         self.get_payload(party).len() as u64 > self.get_size_bytes() / 2
     }
 
-    /// Returns the first time after `start_time` at which a large copy had crossed the link.
-    pub(super) fn find_first_completion(&self, start_time: Timestamp) -> Option<Timestamp> {
+    /// Returns the large copies that have crossed the link.
+    fn iter_complete_copies(&self) -> impl Iterator<Item = &CopyState> {
         (self.receivers.without_party(self.id.bank).iter())
             .filter(|&party| self.get_missing_bytes(party) == 0 && self.has_large_copy(party))
-            .map(|party| self.copies[party.to_index()].changed_at)
+            .map(|party| &self.copies[party.to_index()])
+    }
+
+    /// Returns the first time after `start_time` at which a large copy had crossed the link.
+    pub(super) fn find_first_completion(&self, start_time: Timestamp) -> Option<Timestamp> {
+        self.iter_complete_copies()
+            .map(|copy| copy.changed_at)
             .filter(|&time| time > start_time)
+            .min()
+    }
+
+    /// Returns the shortest time that a large copy took to cross the link.
+    pub(super) fn find_shortest_copy_duration(&self) -> Option<Duration> {
+        self.iter_complete_copies()
+            .map(|copy| copy.changed_at - copy.started_at)
             .min()
     }
 
@@ -258,7 +275,11 @@ impl Outgoing {
     pub(super) fn rewind_copy(&mut self, party: PartyId) -> bool {
         self.copies.get_mut(party.to_index()).is_some_and(|copy| {
             copy.targets = PartySet::default();
-            std::mem::replace(&mut copy.sent_bytes, copy.confirmed_bytes) > copy.confirmed_bytes
+            let has_unconfirmed_bytes = copy.sent_bytes > copy.confirmed_bytes;
+            if has_unconfirmed_bytes {
+                (copy.sent_bytes, copy.is_started) = (copy.confirmed_bytes, false);
+            }
+            has_unconfirmed_bytes
         })
     }
 
@@ -342,6 +363,8 @@ impl Outgoing {
             }
             copy.query_interval =
                 (copy.query_interval + MIN_QUERY_INTERVAL).min(MAX_QUERY_INTERVAL);
+        } else if !copy.is_started {
+            (copy.is_started, copy.started_at) = (true, now);
         }
         copy.query_at = now + copy.query_interval.max(MIN_QUERY_INTERVAL);
         let (end, generation, targets) = (copy.sent_bytes, copy.generation, copy.targets);

@@ -476,6 +476,7 @@ fn fill_window(
 
 #[cfg(test)]
 mod tests {
+    use quorate_types::identity::Signature;
     use quorate_types::ids::Digest;
 
     use super::*;
@@ -527,5 +528,42 @@ mod tests {
             sender.handle_status(START, party, &id, &status);
         }
         assert!(!sender.is_link_saturated(later));
+    }
+
+    /// Party 1 has its copy before the link counts as saturated, party 2 is slow, and party 3 starts late.
+    #[test]
+    fn a_returning_party_gets_its_share_while_the_selected_party_is_slow() {
+        const COPY_BYTES: u64 = 8 << 20;
+        const STEP: Duration = Duration::from_millis(100);
+        /// 1 Mbit/s.
+        const SLOW_BYTES_PER_STEP: u64 = 12_500;
+        let receipt = Signature::from_bytes(&[0; 64]);
+        let find_first_send_step = |return_step| {
+            let (mut sender, id) = start_transfer(PARTIES.len());
+            let payloads = vec![Bytes::from(vec![0; COPY_BYTES as usize]); PARTIES.len()];
+            sender.add_transfer(id.clone(), payloads, PartySet::from_iter(PARTIES), 3);
+            let build_status = |received_bytes| TransferStatus {
+                received_bytes,
+                ..TransferStatus::default()
+            };
+            (0..600).find(|&step| {
+                let now = START + STEP * step;
+                if step == 3 {
+                    for &party in &PARTIES[..2] {
+                        sender.handle_status(now, party, &id, &build_status(COPY_BYTES));
+                        sender.record_outcome(now, party, &id, &Ok(receipt));
+                    }
+                }
+                let status = build_status(SLOW_BYTES_PER_STEP * u64::from(step));
+                sender.handle_status(now, PARTIES[2], &id, &status);
+                let reachable_parties = &PARTIES[..if step < return_step { 3 } else { 4 }];
+                (sender.poll_outputs(now, reachable_parties).iter()).any(
+                    |output| matches!(output, Output::Send(parties, _) if parties.contains(PARTIES[3])),
+                )
+            })
+        };
+        assert_eq!(find_first_send_step(80), Some(80));
+        // Party 2 is selected at 0.9 s, and has the 0.3 s of the fastest copy plus 1 s.
+        assert_eq!(find_first_send_step(10), Some(22));
     }
 }

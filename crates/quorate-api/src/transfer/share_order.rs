@@ -105,7 +105,15 @@ impl ShareOrder {
         let started_at = *transfer.selection.first_since.get_or_insert(now);
         let expires_at = match transfer.find_first_completion(started_at) {
             Some(time) => time + (time - started_at) + RECEIPT_TIMEOUT,
-            None => started_at.max(transfer.get_last_change_time()) + CONFIRMATION_TIMEOUT,
+            None => {
+                let silent_at =
+                    started_at.max(transfer.get_last_change_time()) + CONFIRMATION_TIMEOUT;
+                // A slow party postpones `silent_at` with each confirmation. Copies that were complete
+                // before `started_at` bound its time.
+                (transfer.find_shortest_copy_duration()).map_or(silent_at, |duration| {
+                    silent_at.min(started_at + duration + RECEIPT_TIMEOUT)
+                })
+            }
         };
         if now >= expires_at && !std::mem::replace(&mut transfer.selection.is_overdue, true) {
             self.late_parties =
