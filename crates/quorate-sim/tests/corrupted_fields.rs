@@ -166,6 +166,40 @@ fn a_failed_job_gives_no_result_after_every_party_restarts() -> TestResult {
 }
 
 #[test]
+fn a_job_that_waits_for_a_party_with_erased_pieces_resumes_after_every_party_restarts() -> TestResult
+{
+    for is_dealt in [false, true] {
+        let mut simulation = start_job(is_dealt, PartySet::default())?;
+        let outage = simulation.start_fault(FaultKind::Kill, select_parties(5..7));
+        let corruption = simulation.start_fault(FaultKind::CorruptedMemory, select_parties([0]));
+        simulation.set_message_filter(|sender, message| {
+            if let Message::Engine(engine::Message::Job {
+                body: Body::Piece(..),
+                payload,
+                ..
+            }) = message
+                && sender == FAULTY_PARTY
+            {
+                *payload = vec![0; payload.len()].into();
+            }
+        });
+        simulation.run_for(Duration::from_secs(90));
+        let failure_count =
+            simulation.count_events(|kind| matches!(kind, EventKind::JobFailed { .. }));
+        assert_eq!((simulation.count_results(), failure_count), (0, 0));
+        simulation.set_message_filter(|_, _| {});
+        let restart = simulation.start_fault(FaultKind::PowerLoss, select_parties(0..7));
+        for fault in [outage, corruption, restart] {
+            simulation.end_fault(fault);
+        }
+        simulation.run_for(Duration::from_secs(30));
+        assert!(simulation.count_results() > 0);
+        simulation.finish_run()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_quorum_does_not_wait_for_a_snapshot_that_its_only_holder_fails_to_deliver() -> TestResult {
     let mut simulation = start_job(false, PartySet::default())?;
     simulation.set_message_filter(|sender, message| {

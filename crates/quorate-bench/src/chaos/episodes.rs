@@ -78,7 +78,7 @@ enum Episode {
     DealerFailures,
     /// The disks of more than n-(2t+1) parties are full or fail.
     StorageOutage,
-    /// More than n-(2t+1) parties fail, each by its disk or in another way.
+    /// The disks of n-(2t+1) parties are full or fail, and further parties are unresponsive.
     MixedStorageOutage,
 }
 
@@ -264,24 +264,26 @@ impl<'a> Script<'a> {
             Episode::SlowSubmissions => self.fail_before_submissions(&[SlowLink], 0)?,
             Episode::TotalRestart => self.restart_cluster()?,
             Episode::DealerFailures => self.fail_dealers()?,
-            Episode::StorageOutage => self.start_storage_outage(STORAGE_KINDS)?,
+            Episode::StorageOutage => {
+                run.storage_outage.record_start(run.recorder.get_time());
+                let fault_count = self.random.random_range(self.slack + 1..=party_count);
+                let faults = self.start_faults(fault_count, STORAGE_KINDS)?;
+                sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
+                faults
+            }
             Episode::MixedStorageOutage => {
-                self.start_storage_outage(&[OUTAGE_KINDS, STORAGE_KINDS].concat())?
+                let mut faults = self.start_faults(self.slack, STORAGE_KINDS)?;
+                self.parties.rotate_left(self.slack);
+                let other_count = self.random.random_range(1..=party_count - self.slack);
+                faults.extend(self.start_faults(other_count, OUTAGE_KINDS)?);
+                sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
+                faults
             }
         };
         run.end_faults(faults)?;
         run.wait_until_ready(self.select_parties(0..party_count))?;
         run.storage_outage.record_end(run.recorder.get_time());
         Ok(())
-    }
-
-    /// Starts faults of `kinds` at more than n-(2t+1) parties, during which a write may be refused.
-    fn start_storage_outage(&mut self, kinds: &[FaultKind]) -> anyhow::Result<Vec<ActiveFault>> {
-        (self.run.storage_outage).record_start(self.run.recorder.get_time());
-        let fault_count = (self.random).random_range(self.slack + 1..=self.parties.len());
-        let faults = self.start_faults(fault_count, kinds)?;
-        sleep(draw_duration(MAX_OUTAGE_DURATION, &mut self.random));
-        Ok(faults)
     }
 
     /// Starts faults between the creation and the submissions of new jobs, and ends the first

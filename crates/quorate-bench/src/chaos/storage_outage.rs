@@ -1,4 +1,4 @@
-//! The periods in which fewer than 2t+1 disks work, and so a write may be refused.
+//! The one period in which fewer than 2t+1 disks work, and so a write may be refused.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,17 +11,17 @@ use super::Run;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The periods of the outages, in times of the run.
+/// The period of the outage, in times of the run.
 #[derive(Default)]
-pub struct StorageOutage(Mutex<Vec<Range<Duration>>>);
+pub struct StorageOutage(Mutex<Option<Range<Duration>>>);
 
 impl StorageOutage {
     pub fn record_start(&self, time: Duration) {
-        self.0.lock().push(time..Duration::MAX);
+        *self.0.lock() = Some(time..Duration::MAX);
     }
 
     pub fn record_end(&self, time: Duration) {
-        (self.0.lock().iter_mut()).for_each(|period| period.end = period.end.min(time));
+        (self.0.lock().iter_mut()).for_each(|period| period.end = time);
     }
 
     fn overlaps_call(&self, call: Range<Duration>) -> bool {
@@ -29,7 +29,7 @@ impl StorageOutage {
     }
 }
 
-/// Repeats `call` while the parties refuse to store its data during an outage. Returns any other refusal.
+/// Repeats `call` while the parties refuse to store its data during the outage. Returns any other refusal.
 pub async fn repeat_during_outage<T, F: Future<Output = Result<T, ClientError>>>(
     run: &Run,
     call: impl Fn() -> F,
