@@ -132,12 +132,16 @@ impl BlobFiles {
             {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            if has_failed_write {
-                for to_name in BLOB_KINDS {
-                    let path = (self.get_path(to_name(Digest::default())))
-                        .with_extension(files::TEMPORARY_EXTENSION);
+            for name in BLOB_KINDS.map(|to_name| to_name(Digest::default())) {
+                let path = (self.get_path(name)).with_extension(files::TEMPORARY_EXTENSION);
+                // Opening `.` needs the permissions both to search and to read the directory.
+                fs::File::open(path.with_file_name(".")).map_err(|error| {
+                    let message = format!("cannot open `{}/`: {error}", split_name(name).0);
+                    io::Error::new(error.kind(), message)
+                })?;
+                if has_failed_write {
                     files::replace_file(&path, &[&vec![0; size_bytes as usize]])?;
-                    let outcome = fs::read(&path);
+                    let outcome = files::sync_parent(&path).and_then(|()| fs::read(&path));
                     fs::remove_file(&path)?;
                     outcome?;
                 }

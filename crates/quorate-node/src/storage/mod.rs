@@ -3,6 +3,7 @@
 
 mod blob_files;
 mod blob_queue;
+mod compaction;
 mod data_stamp;
 mod error;
 mod files;

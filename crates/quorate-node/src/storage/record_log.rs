@@ -16,6 +16,7 @@ use quorate_protocol::storage::RecordKey;
 use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
+use super::compaction::Compaction;
 use super::error::{StorageError, WithPath};
 use super::frame::{self, Checksum};
 use super::{FORMAT_VERSION, RecordChanges, StorageStatistics, files};
@@ -37,7 +38,11 @@ pub(super) struct RecordLog {
     path: PathBuf,
     owner: Digest,
     statistics: Arc<StorageStatistics>,
-    records: BTreeMap<RecordKey, Bytes>,
+    /// A compaction shares the map, which then lacks `deferred_commits`.
+    records: Arc<BTreeMap<RecordKey, Bytes>>,
+    compaction: Option<Compaction>,
+    /// The durable commits since the start of `compaction`.
+    deferred_commits: Vec<(LogPosition, RecordChanges)>,
     live_bytes: u64,
     position: LogPosition,
     /// `None` if the file must be rewritten from `records` before the next commit.
@@ -45,10 +50,10 @@ pub(super) struct RecordLog {
 }
 
 /// Where the next frame goes.
-struct Tail {
-    file: File,
-    chain: Checksum,
-    used_bytes: u64,
+pub(super) struct Tail {
+    pub file: File,
+    pub chain: Checksum,
+    pub used_bytes: u64,
 }
 
 impl RecordLog {
@@ -67,7 +72,9 @@ impl RecordLog {
             path,
             owner,
             statistics,
-            records: BTreeMap::new(),
+            records: Arc::default(),
+            compaction: None,
+            deferred_commits: Vec::new(),
             live_bytes: 0,
             position: LogPosition::default(),
             tail: None,
@@ -95,7 +102,7 @@ impl RecordLog {
         Ok(log)
     }
 
-    /// Returns the records after the last commit.
+    /// Returns the records after the last commit before any compaction in progress.
     pub(super) fn get_records(&self) -> &BTreeMap<RecordKey, Bytes> {
         &self.records
     }
@@ -113,7 +120,12 @@ impl RecordLog {
     ) -> io::Result<()> {
         let tail = match self.tail.take() {
             Some(tail) => tail,
-            None => self.rewrite_file()?,
+            None => match self.finish_compaction() {
+                Some(tail) => {
+                    tail.and_then(|tail| files::sync_parent(&self.path).map(|()| tail))?
+                }
+                None => self.rewrite_file()?,
+            },
         };
         let (mut encoded, mut chain) = (Vec::new(), tail.chain);
         frame::encode_frame(&mut encoded, &mut chain, &(position, &changes));
@@ -132,24 +144,54 @@ impl RecordLog {
             used_bytes: end_bytes,
             ..tail
         });
-        self.apply_changes(position, changes);
+        self.position = position;
+        match self.compaction {
+            Some(_) => self.deferred_commits.push((position, changes)),
+            None => self.apply_changes(position, changes),
+        }
         Ok(())
     }
 
-    /// Rewrites the file without superseded records, if they dominate it.
+    /// Starts to rewrite the file without superseded records if they dominate it, or completes that
+    /// rewrite. It waits for the rewrite only if the file has reached twice its limit meanwhile.
     pub(super) fn compact_if_needed(&mut self) -> io::Result<()> {
         let limit_bytes = 2 * self.live_bytes + COMPACTION_SLACK_BYTES;
-        if self
-            .tail
-            .as_ref()
-            .is_some_and(|tail| tail.used_bytes > limit_bytes)
-        {
-            let tail = self.write_snapshot()?;
-            self.tail = None;
-            files::sync_parent(&self.path)?;
-            self.tail = Some(tail);
+        let used_bytes = self.tail.as_ref().map_or(0, |tail| tail.used_bytes);
+        match &self.compaction {
+            Some(compaction) if compaction.is_finished() || used_bytes > 2 * limit_bytes => {
+                self.wait_for_compaction()?
+            }
+            None if used_bytes > limit_bytes => {
+                let (owner, position, records) = (self.owner, self.position, self.records.clone());
+                let encode = move || encode_snapshot(owner, position, &records);
+                self.compaction = Some(Compaction::start_thread(&self.path, encode)?);
+            }
+            _ => {}
         }
         Ok(())
+    }
+
+    /// Completes the compaction in progress, if any, and continues in its file.
+    fn wait_for_compaction(&mut self) -> io::Result<()> {
+        if let Some(tail) = self.finish_compaction().transpose()? {
+            let previous_tail = self.tail.take();
+            files::sync_parent(&self.path)?;
+            self.tail = Some(tail);
+            // Closing the replaced file frees all its blocks. Without a thread, that happens here.
+            drop(std::thread::Builder::new().spawn(move || drop(previous_tail)));
+        }
+        Ok(())
+    }
+
+    /// Ends the compaction in progress, if any. Returns the file that has replaced the log, whose
+    /// directory is not synced yet.
+    fn finish_compaction(&mut self) -> Option<io::Result<Tail>> {
+        let commits = std::mem::take(&mut self.deferred_commits);
+        let tail = self.compaction.take()?.replace_log(&self.path, &commits);
+        for (position, changes) in commits {
+            self.apply_changes(position, changes);
+        }
+        Some(tail.inspect(|tail| self.count_written_bytes(tail.used_bytes as usize)))
     }
 
     /// Tests whether the file's volume accepts writes.
@@ -164,13 +206,7 @@ impl RecordLog {
     }
 
     fn write_snapshot(&self) -> io::Result<Tail> {
-        let (mut content, mut chain) = frame::encode_header(self.owner);
-        let changes: Vec<_> = self
-            .records
-            .iter()
-            .map(|(key, value)| (key, Some(value)))
-            .collect();
-        frame::encode_frame(&mut content, &mut chain, &(self.position, changes));
+        let (content, chain) = encode_snapshot(self.owner, self.position, &self.records);
         let file = files::replace_file(&self.path, &[&content])?;
         self.count_written_bytes(content.len());
         Ok(Tail {
@@ -182,14 +218,15 @@ impl RecordLog {
 
     fn apply_changes(&mut self, position: LogPosition, changes: RecordChanges) {
         self.position = position;
+        let records = Arc::make_mut(&mut self.records);
         for (key, value) in changes {
-            if let Some(old_value) = self.records.remove(&key) {
+            if let Some(old_value) = records.remove(&key) {
                 self.live_bytes -= (key.len() + old_value.len()) as u64;
             }
             if let Some(value) = value {
                 self.live_bytes += (key.len() + value.len()) as u64;
                 // The copy keeps a slice from retaining the larger buffer that it points into.
-                self.records.insert(key, Bytes::copy_from_slice(&value));
+                records.insert(key, Bytes::copy_from_slice(&value));
             }
         }
     }
@@ -199,4 +236,30 @@ impl RecordLog {
             .written_bytes
             .fetch_add(size_bytes as u64, Ordering::Relaxed);
     }
+}
+
+impl Drop for RecordLog {
+    /// Leaves the file within its limit, and no thread that writes after the directory is unlocked.
+    fn drop(&mut self) {
+        let steps = [
+            Self::wait_for_compaction,
+            Self::compact_if_needed,
+            Self::wait_for_compaction,
+        ];
+        for error in steps.into_iter().filter_map(|step| step(self).err()) {
+            tracing::warn!(%error, "record log compaction failed");
+        }
+    }
+}
+
+/// Returns a log with `records` as its only commit, and its last checksum.
+fn encode_snapshot(
+    owner: Digest,
+    position: LogPosition,
+    records: &BTreeMap<RecordKey, Bytes>,
+) -> (Vec<u8>, Checksum) {
+    let (mut content, mut chain) = frame::encode_header(owner);
+    let changes = Vec::from_iter(records.iter().map(|(key, value)| (key, Some(value))));
+    frame::encode_frame(&mut content, &mut chain, &(position, changes));
+    (content, chain)
 }

@@ -136,3 +136,27 @@ fn a_failed_read_is_an_error_while_a_new_file_cannot_be_written_and_read() {
     fs::create_dir(&directory).unwrap();
     wait_until("the probe succeeds", || !has_error());
 }
+
+#[test]
+fn an_inaccessible_blob_directory_is_an_error_before_any_read_or_write() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    let health = &run.storage.get_statistics().health;
+    let probe_disk = || {
+        run.storage.probe_disk();
+        health.get_error().map(|error| error.to_string())
+    };
+    for name in ["checkpoints", "content"] {
+        // Permissions would not restrict a test that runs as root.
+        let (directory, moved_path) = (
+            disk.config.data_directory.join(name),
+            disk.root.path().join(name),
+        );
+        fs::rename(&directory, &moved_path).unwrap();
+        wait_until("the error names the directory", || {
+            probe_disk().is_some_and(|error| error.contains(name))
+        });
+        fs::rename(&moved_path, &directory).unwrap();
+        wait_until("the error ends", || probe_disk().is_none());
+    }
+}

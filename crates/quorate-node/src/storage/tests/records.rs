@@ -346,3 +346,50 @@ fn the_log_and_state_formats_match_their_snapshots() {
         .map(|path| format!("{:?}", Digest::from_bytes(&fs::read(path).unwrap())));
     assert_eq!(digests, ["6fad308d00d553e6", "e5bf891cd3845628"]);
 }
+
+#[test]
+fn a_commit_does_not_wait_for_a_compaction_and_survives_it() {
+    let disk = Disk::new();
+    let (log_path, (sender, logs)) = (disk.get_log_path(), mpsc::channel());
+    let copy_log = move |_| drop(sender.send(fs::read(&log_path).unwrap()));
+    let (storage, _) = Storage::open_directory(&disk.config, OWNER, copy_log).unwrap();
+    // Returns the content of the log at the acknowledgement.
+    let commit_change = |key: &str, value: Option<String>| {
+        storage.write_records(WriteId(1), vec![(key.into(), value.map(Into::into))]);
+        logs.recv().unwrap()
+    };
+    commit_change("before", Some("a".into()));
+    commit_change("large", Some("x".repeat(COMPACTION_SLACK_BYTES as usize)));
+    let oversized_log = commit_change("large", None);
+    let log = commit_change("during", Some("b".into()));
+    assert!(log.starts_with(&oversized_log), "the commit has waited");
+    drop(storage);
+    assert!(fs::metadata(disk.get_log_path()).unwrap().len() < 1024);
+    let run = disk.open_storage();
+    assert_eq!(run.stored.condition, Intact);
+    assert_eq!(
+        ["before", "large", "during"].map(|key| run.get_record(key)),
+        [Some("a"), None, Some("b")]
+    );
+}
+
+#[test]
+fn a_failed_compaction_loses_no_commit_and_is_repeated() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    let temporary_path = (disk.get_log_path()).with_extension(files::TEMPORARY_EXTENSION);
+    fs::create_dir(&temporary_path).unwrap();
+    run.write_record("large", &"x".repeat(COMPACTION_SLACK_BYTES as usize));
+    run.write_record("large", "a");
+    run.write_record("during", "b");
+    run.write_record("after", "c");
+    fs::remove_dir(&temporary_path).unwrap();
+    drop(run);
+    assert!(fs::metadata(disk.get_log_path()).unwrap().len() < 1024);
+    let run = disk.open_storage();
+    assert_eq!(run.stored.condition, Intact);
+    assert_eq!(
+        ["large", "during", "after"].map(|key| run.get_record(key)),
+        [Some("a"), Some("b"), Some("c")]
+    );
+}
