@@ -21,7 +21,7 @@ design's assumptions grant. It comes from reading; [the open limits](open-limits
 | A due job waited on a timer for slow dealers; `cluster status` hid a party that recovers its randomness. | bug, fixed | |
 | `--safe-to-stop` kept failing under submissions. | bug, fixed | It is still no lock. |
 | A file's flaw can pass; amounts are checked only by their bank's client. | bug, open in part | Some flaws leave no trace in the file. |
-| Corrupted memory can expose a secret, fail a job, or get the wrong party named. | bug, fixed | Locating the faulty party can still take more than 3 times the no-fault time; that has no test. |
+| Corrupted memory can expose a secret, fail a job, or get the wrong party named. | bug, fixed | Locating the faulty party can still take more than 3 times the no-fault time; [that is open](bug-retry-after-corrupted-memory.md). |
 | A missed deadline adds hops to the 3x bound. | bug, open | [No protocol avoids it](strict-tests.md#a-very-short-job-that-closes-at-its-deadline). |
 | The fault test has a floor of 450 ms for its references. | bug of the test, [fixed](strict-tests.md) | |
 | The fault test counts a party as recovering for 5 s. | precondition | A recovering party is unresponsive, and a silent link is redialed within that time. |

@@ -33,11 +33,22 @@ A report without a bank, subtracted from a report with it, is that bank's exposu
 bank from the recipient. The default chooses privacy, a series carries a late bank's input, and `min_bank_count` chooses otherwise.
 **No fix is possible.** Test: `a_job_finishes_without_one_bank_under_the_default_policy`.
 
-## A dealt upload is n-t copies of the input
+## A dealt upload is t copies of the input before it is saved
 
-Only t shares of a degree-t sharing can come from keystreams. The others must be sent, unless the client masks its input with
-randomness that the parties have dealt and opened to it, which costs its link t+1 copies in the other direction, but before the deadline.
-**It is not inherent, and that design is not attempted.** Test: `an_upload_is_about_one_copy_of_the_input`.
+Only t shares of a degree-t sharing can come from keystreams, and one more of the 2t+1 holders is the bank's own party. While every holder gets its share from the bank,
+its link therefore carries t copies, and [the upload order](bug-dealt-upload-order.md) reaches that bound. One copy would do if the other holders recovered their shares before they sign,
+which puts about t² copies on other links, or if the client masked its input with dealt randomness that it has downloaded ahead.
+**It is not inherent, and neither protocol is attempted.** Test: `an_upload_is_about_one_copy_of_the_input`. It counts all n-t explicit shares, so it fits only the second design.
+
+## A stop is never safe while a needed party always lacks an input
+
+"Safe to stop" promises that 2t+1 other parties hold every input. If only 2t+1 others are ready, and the next input is always saved before one of them has the previous one,
+that holds at no moment, and any pass is wrong. Only delaying a save for that party would create such a moment, and no step may wait for a named party.
+**No safe fix is possible.** Test: `a_waiting_check_passes_under_steady_submissions_if_the_quorum_needs_the_slow_party`, which asserts at each poll that the party lacks an input.
+
+## Corrupted memory costs over 3 times the no-fault time, and the committed layer
+
+**Both are [bugs](bug-retry-after-corrupted-memory.md).** No fix is possible while the quorum needs the faulty party; the rest is not attempted.
 
 ## A very short job that closes at its deadline misses the 3x bound
 

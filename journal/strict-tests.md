@@ -31,7 +31,7 @@ two times are about equal.
 
 ## What a second reader found still lenient
 
-- The committed layer is not checked for any job that overlapped corrupted memory, although only a retry justifies that. A status has no attempt number.
+- The committed layer is not checked once a job has retried after corrupted memory. [That is an open bug](bug-retry-after-corrupted-memory.md).
 - The storage outage runs alone. The earlier form mixed disk errors with kills and cuts beyond the slack.
 - References that run after the faults would hide a lasting slowdown. A short reference counts from `due_at`, and the compared job from the later return of its submission.
 - The direct wipe test does not assert a handoff.

@@ -36,6 +36,13 @@ impl Simulation {
 
     /// Starts a fault of `parties`.
     pub fn start_fault(&mut self, kind: FaultKind, parties: PartySet) -> FaultId {
+        let id = self.record_fault_start(kind, parties);
+        self.apply_fault(self.faults[id.0], true);
+        id
+    }
+
+    /// Tells the checkers of a fault that the caller injects itself, such as with a message filter.
+    pub fn record_fault_start(&mut self, kind: FaultKind, parties: PartySet) -> FaultId {
         let id = self.faults.len();
         self.faults.push(Fault { kind, parties });
         self.observer.has_corrupted_memory |= kind == FaultKind::CorruptedMemory;
@@ -50,15 +57,19 @@ impl Simulation {
             kind,
             parties: unresponsive.collect(),
         });
-        self.apply_fault(self.faults[id], true);
         FaultId(id)
     }
 
-    /// Ends a fault, which must not have ended before.
-    pub fn end_fault(&mut self, FaultId(id): FaultId) {
+    /// Tells the checkers that a fault of [`Self::record_fault_start`] has ended.
+    pub fn record_fault_end(&mut self, FaultId(id): FaultId) {
         self.clients
             .record_event(EventKind::FaultEnded { id: id as u64 });
-        self.apply_fault(self.faults[id], false);
+    }
+
+    /// Ends a fault, which must not have ended before.
+    pub fn end_fault(&mut self, id: FaultId) {
+        self.record_fault_end(id);
+        self.apply_fault(self.faults[id.0], false);
     }
 
     /// Makes the bulk data for `party` share 1 Mbit/s for the rest of the run.

@@ -85,6 +85,11 @@ pub enum EventKind {
         /// The reported committed layer.
         committed_layer: u64,
     },
+    /// A party has started a job again from its inputs, because it found corrupted data.
+    RetryStarted {
+        /// The job ID, without a report index.
+        job: String,
+    },
     /// One party reported the decided plan of a job.
     PlanReported {
         /// The job ID.

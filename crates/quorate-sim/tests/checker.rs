@@ -204,7 +204,20 @@ fn a_job_must_not_fall_behind_its_committed_layer() {
         build_status(3, 7),
         build_result(4, 4, 4),
     ];
-    assert_eq!(check_events(events), [Property::Resumption]);
+    assert_eq!(check_events(events.clone()), [Property::Resumption]);
+
+    let corruption = EventKind::FaultStarted {
+        id: 0,
+        kind: FaultKind::CorruptedMemory,
+        parties: vec![PartyId(0)],
+    };
+    let retry = EventKind::RetryStarted { job: JOB.into() };
+    let check_after = |kinds: &[&EventKind]| {
+        check_events((kinds.iter().map(|&kind| (2, kind.clone()))).chain(events.clone()))
+    };
+    assert_eq!(check_after(&[&corruption]), [Property::Resumption]);
+    assert_eq!(check_after(&[&retry]), [Property::Resumption]);
+    assert_eq!(check_after(&[&corruption, &retry]), []);
 }
 
 #[test]

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use quorate_math::SharingParameters;
 use quorate_protocol::engine::{self, Body, PieceKind};
 use quorate_protocol::message::Message;
-use quorate_sim::checker::{Property, Violation};
+use quorate_sim::checker::measure_job_times;
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, JobScript, RunError, Simulation};
+use quorate_sim::{ClusterConfig, FaultId, JobScript, Simulation};
 use quorate_types::ids::{PartyId, PartySet};
 use rayon::prelude::*;
 
@@ -73,16 +73,6 @@ fn run_job(simulation: &mut Simulation, id: &str) -> TestResult<u64> {
     Ok(count_stopped_attempts(simulation) - initial_count)
 }
 
-/// Checks everything but P4, whose checker counts a faulty party toward the quorum, and expects no retry
-/// after a committed layer.
-fn finish_delayed_run(simulation: &mut Simulation) -> TestResult {
-    let is_resumption = |found: &Violation| found.property == Property::Resumption;
-    match simulation.finish_run() {
-        Err(RunError::Violations(violations)) if violations.iter().all(is_resumption) => Ok(()),
-        outcome => outcome.map(drop),
-    }
-}
-
 fn get_faulty_parties(simulation: &Simulation) -> PartySet {
     simulation
         .get_statistics(OBSERVER)
@@ -105,6 +95,10 @@ fn corrupt_pieces(sender: PartyId, message: &mut Message) {
     if let Some(payload) = get_piece(message).filter(|_| sender == FAULTY_PARTY) {
         *payload = payload.iter().map(|byte| byte ^ 1).collect();
     }
+}
+
+fn record_corruption(simulation: &mut Simulation) -> FaultId {
+    simulation.record_fault_start(FaultKind::CorruptedMemory, select_parties([FAULTY_PARTY.0]))
 }
 
 /// Two shares that are computed from different opened values under one mask differ by a multiple of a
@@ -134,8 +128,9 @@ fn no_party_sends_shares_that_follow_from_a_wrong_value() -> TestResult {
                 }
             }
         });
+        simulation.record_fault_start(FaultKind::CorruptedMemory, select_parties(0..3));
         start_job(&mut simulation, "job");
-        finish_delayed_run(&mut simulation)?;
+        simulation.finish_run()?;
         assert!(simulation.count_results() > 0, "seed {seed}");
         for (key, transcripts) in transcripts.take() {
             assert_eq!(transcripts.len(), 1, "seed {seed}, {key:?}");
@@ -185,17 +180,21 @@ fn a_job_waits_while_one_of_2t_plus_1_parties_corrupts_every_piece() -> TestResu
         simulation.start_fault(FaultKind::Kill, select_parties([8]));
         let outage = simulation.start_fault(FaultKind::Kill, select_parties([7]));
         simulation.set_message_filter(corrupt_pieces);
+        let corruption = record_corruption(&mut simulation);
         start_job(&mut simulation, "job");
         simulation.run_for(Duration::from_secs(90));
         let ended_count = count_failures(&simulation) + simulation.count_results();
         assert_eq!(ended_count, 0, "seed {seed}");
         match seed & 16 {
             0 => simulation.end_fault(outage),
-            _ => simulation.set_message_filter(|_, _| {}),
+            _ => {
+                simulation.set_message_filter(|_, _| {});
+                simulation.record_fault_end(corruption);
+            }
         }
         let has_result = |simulation: &Simulation| simulation.count_results() > 0;
         simulation.run_until("the job finishes", Duration::from_secs(30), has_result)?;
-        finish_delayed_run(&mut simulation)
+        simulation.finish_run().map(drop)
     })
 }
 
@@ -234,4 +233,30 @@ fn random_bit_flips_at_one_party_fail_no_job_and_name_no_other_party() -> TestRe
         assert_eq!(other_parties, PartySet::default(), "seed {seed}");
         Ok(())
     })
+}
+
+/// A known issue: P3 has no exception for corrupted memory.
+#[test]
+#[should_panic(expected = "slowdowns")]
+fn a_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time() {
+    let measure_slowdown = |seed| {
+        let [no_fault_time, time] = [false, true].map(|has_fault| {
+            let mut config = ClusterConfig::new(SharingParameters::new(PARTY_COUNT, 3).unwrap());
+            config.latency = Duration::from_millis(10)..=Duration::from_millis(20);
+            let mut simulation = start_cluster(config, seed).unwrap();
+            simulation.start_fault(FaultKind::Kill, select_parties([8, 9]));
+            if has_fault {
+                simulation.set_message_filter(corrupt_pieces);
+                record_corruption(&mut simulation);
+            }
+            start_job(&mut simulation, "job");
+            measure_job_times(&simulation.finish_run().unwrap())["job"]
+        });
+        time.div_duration_f64(no_fault_time)
+    };
+    let slowdowns: Vec<_> = (0..4).into_par_iter().map(measure_slowdown).collect();
+    assert!(
+        slowdowns.iter().all(|&slowdown| slowdown <= 3.0),
+        "slowdowns: {slowdowns:?}"
+    );
 }

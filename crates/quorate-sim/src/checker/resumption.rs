@@ -1,6 +1,6 @@
 //! P4: a job resumes from its committed layer within 30 seconds of quorum returning.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::availability::{list_fault_periods, list_quorum_periods};
@@ -63,7 +63,8 @@ fn collect_progress_times(history: &History) -> BTreeMap<&str, Vec<Duration>> {
 }
 
 /// A later status shows at least the layer that an earlier one reported as committed, also after
-/// disks were damaged. Only the retry after a corrupted share may start from an earlier layer.
+/// disks were damaged. A retry after corrupted memory starts from the inputs, which is a known issue. A
+/// history without [`EventKind::RetryStarted`] gets the strict check.
 fn check_committed_layers(history: &History, jobs: &Jobs) -> Vec<String> {
     let corruption_periods = list_fault_periods(history, &[FaultKind::CorruptedMemory]);
     let is_corrupted = |job: &str, time: Duration| {
@@ -74,15 +75,20 @@ fn check_committed_layers(history: &History, jobs: &Jobs) -> Vec<String> {
         (corruption_periods.iter()).any(|period| period.start <= time && created_at <= period.end)
     };
     let mut commits: BTreeMap<&str, BTreeMap<u64, Duration>> = BTreeMap::new();
-    let mut violations = Vec::new();
+    let (mut violations, mut retried_jobs) = (Vec::new(), BTreeSet::new());
     for event in &history.events {
+        if let EventKind::RetryStarted { job } = &event.kind
+            && is_corrupted(job, event.time)
+        {
+            retried_jobs.insert(job);
+        }
         if let EventKind::StatusReceived {
             job,
             requested_at,
             layer,
             committed_layer,
         } = &event.kind
-            && !is_corrupted(job, event.time)
+            && !retried_jobs.contains(job)
         {
             let first_seen = commits.entry(job).or_default();
             let mut later_layers = first_seen.range(layer + 1..);
