@@ -67,7 +67,7 @@ The test below passes with it, as do new ones for every algorithm and view in bo
 ## What is left to try
 
 Remove the [delay by later jobs](bug-tied-dealt-jobs.md), and find why the corrupted pieces of seed 15 stop no attempt. Its committee has 7 parties, and may not
-include the faulty one. The check can then be merged. Integer programs have the same gap, and would need a range proof from the client.
+include the faulty one. The check, in the reverted commit "Detect a report's overflowed totals", can then be merged. Integer programs have the same gap, and would need a range proof from the client.
 
 ## Test
 

@@ -148,7 +148,12 @@ impl Job {
             .then_some(Outcome::Failed(message))
         } else {
             let result = state.commit.get_certified().filter(|own| own.is_result);
-            result.map(|_| Outcome::Finished)
+            // The shares of t holders restore no dealt result, and the decision would prevent the failure.
+            let holders =
+                (state.reports).find_peers(context.peers, |peer| peer.get_result().is_some());
+            let is_restorable =
+                !context.parameters.is_dealt || holders.len() >= context.parameters.threshold;
+            (result.is_some() && is_restorable).then_some(Outcome::Finished)
         };
         state.outcome.write_record(now, context.outbox, plan);
         if let Some(outcome) = outcome.filter(|_| state.outcome.poll_proposal(now)) {

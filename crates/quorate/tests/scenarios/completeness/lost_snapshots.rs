@@ -2,6 +2,7 @@
 
 use quorate_client::JobState;
 use quorate_math::SharingParameters;
+use quorate_protocol::message::Message;
 use quorate_protocol::storage::BlobName;
 
 use super::wait_until_complete;
@@ -60,6 +61,24 @@ async fn a_dealt_job_with_a_lost_input_and_at_most_t_results_fails() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_dealt_job_fails_although_its_only_holder_restarts_after_abandoning_it() {
+    let cluster = &lose_inputs(SharingParameters::new(4, 1).unwrap(), 1).await;
+    {
+        // An engine record's key has two bytes for its kind, and then the plan's digest.
+        let records = &mut cluster.lock_world().nodes[0].stored.records;
+        let is_job_key = |key: &&Vec<u8>| key[0] == b'e' && key.len() >= 34;
+        let plan = &records.keys().find(is_job_key).unwrap()[2..34];
+        records.insert([b"ea", plan].concat(), vec![1].into());
+    }
+    cluster.start_parties(0..4);
+    // Without the reports of its peers, no party can propose the failure.
+    let is_report = |_, _, message: &Message| matches!(message, Message::Engine(_));
+    cluster.run_with_drops(is_report, sleep_seconds(10)).await;
+    assert_eq!(get_state(cluster).await.0, JobState::Failed);
+    wait_until_complete(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dealt_job_with_a_lost_input_waits_for_a_stopped_holder_of_its_result() {
     let cluster = &lose_inputs(SharingParameters::new(7, 2).unwrap(), 3).await;
     cluster.start_parties([0, 1, 3, 4, 5, 6]);
@@ -95,4 +114,24 @@ async fn a_dealt_job_with_a_lost_input_waits_for_holders_with_read_errors() {
         assert_eq!(get_total(&result.await.unwrap()) as usize, party_count);
         cluster.stop_parties(0..party_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the result is computed again")]
+async fn a_dealt_job_with_intact_inputs_and_at_most_t_results_is_computed_again() {
+    let parameters = SharingParameters::new(4, 1).unwrap();
+    let parameters = parameters.with_dealt_randomness().unwrap();
+    let cluster = Cluster::start_with_parameters(parameters, Default::default()).await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    cluster.wait_for_total(&job).await;
+    sleep_seconds(5).await;
+    cluster.stop_parties(1..4);
+    for node in &mut cluster.lock_world().nodes[1..] {
+        (node.blobs).retain(|name, _| !matches!(name, BlobName::Checkpoint(_)));
+        (node.stored.records).retain(|key, _| key[0] != b'e');
+    }
+    cluster.start_parties(1..3);
+    let result = cluster.wait_for_result(&job).await;
+    assert_eq!(get_total(&result.expect("the result is computed again")), 4);
 }
