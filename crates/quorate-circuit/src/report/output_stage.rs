@@ -11,8 +11,6 @@ use crate::{Builder, ProgramContext};
 pub(super) struct OutputStage {
     has_limits: bool,
     index_bit_count: usize,
-    /// The number of bits of a key whose total is in range.
-    key_bit_count: usize,
     unit: u64,
     /// What is added before the division by `unit`.
     addend: u64,
@@ -29,15 +27,13 @@ impl OutputStage {
             + unit / 2;
         let max_total = (1 << layout.count_total_bits(context.party_count)) - 1;
         let has_limits = parameters.get_limits().is_some();
-        let key_bit_count = layout.count_key_bits(context.party_count);
         Self {
             has_limits,
             index_bit_count: layout.index_bit_count,
-            key_bit_count,
             unit,
             addend,
             plane_count: match has_limits {
-                true => key_bit_count,
+                true => layout.count_key_bits(context.party_count),
                 false => count_bits(((max_total + addend) / unit).into()),
             },
         }
@@ -45,7 +41,6 @@ impl OutputStage {
 
     /// Stores [`OUTPUT_BITS`], from the bit planes of the selected `keys`.
     pub fn store_planes(&self, builder: &mut Builder, keys: &[NodeId]) {
-        let keys = &keys[..self.key_bit_count];
         let planes = if self.has_limits {
             let is_above = keys[keys.len() - 1];
             Vec::from_iter(

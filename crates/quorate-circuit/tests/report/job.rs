@@ -6,8 +6,8 @@ use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::report::{ReportParameters, ReportRow, ReportView, TopKAlgorithm};
 use quorate_circuit::stage::{InputSource, Step};
-use quorate_circuit::{Phase, Program, ProgramContext, ProgramError};
-use quorate_math::{MAX_PARTY_COUNT, PRIME_MODULUS};
+use quorate_circuit::{Phase, Program, ProgramContext};
+use quorate_math::MAX_PARTY_COUNT;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -87,13 +87,6 @@ impl Job {
         }
         self.context.bit_input_banks = banks;
         Ok(())
-    }
-
-    /// Replaces one amount in the ring input of `bank`, without the client's check of its range.
-    pub fn set_amount(&mut self, bank: usize, row: usize, amount: i64) {
-        self.amounts[bank][row] = amount;
-        let element = amount.rem_euclid(PRIME_MODULUS as i64).to_le_bytes();
-        self.get_part_mut(InputSource::Bank(bank), 0)[8 * row..][..8].copy_from_slice(&element);
     }
 
     pub fn get_part_mut(&mut self, source: InputSource, part: usize) -> &mut [u8] {
@@ -223,14 +216,9 @@ impl Job {
             ));
         };
         let views = evaluator.evaluate_release(&release)?;
-        // The keys of a stored result can be narrower than the cluster requires. What overflows
-        // depends on the size of the cluster.
-        let has_overflow = self.decode_views(&views) == Err(ProgramError::Overflow);
+        // The keys of a stored result can be narrower than the cluster requires.
         let stored_context = ProgramContext {
-            party_count: match has_overflow {
-                true => context.party_count,
-                false => MAX_PARTY_COUNT,
-            },
+            party_count: MAX_PARTY_COUNT,
             bit_input_banks: Vec::new(),
             dealers: Vec::new(),
             ..self.context.clone()
@@ -239,20 +227,17 @@ impl Job {
             evaluator.get_variable_length(id)
         })?;
         let stored_views = evaluator.evaluate_release(&stored_release)?;
-        match has_overflow {
-            true => assert!(stored_views == views),
-            false => assert!(self.decode_views(&stored_views)? == self.decode_views(&views)?),
-        }
+        assert!(self.decode_views(&stored_views)? == self.decode_views(&views)?);
         assert!(!program.needs_dealers(&context, &revealed));
         Ok(Outcome { revealed, views })
     }
 
-    pub fn decode_views(&self, views: &[Vec<u8>]) -> Result<Vec<Vec<ReportRow>>, ProgramError> {
+    pub fn decode_views(&self, views: &[Vec<u8>]) -> TestResult<Vec<Vec<ReportRow>>> {
         let views = [ReportView::Totals, ReportView::Ranks]
             .into_iter()
             .zip(views);
         views
-            .map(|(view, elements)| self.parameters.decode_output(view, elements))
+            .map(|(view, elements)| Ok(self.parameters.decode_output(view, elements)?))
             .collect()
     }
 

@@ -2,7 +2,6 @@
 
 mod default_policy;
 mod ended_jobs;
-mod overflow;
 mod quorum_views;
 mod status;
 
