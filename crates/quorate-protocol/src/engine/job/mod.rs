@@ -86,7 +86,6 @@ impl Job {
         !state.is_running()
             && (state.assignment.is_preparation() || state.commit.is_settled())
             && !self.is_superseded(context)
-            && !state.needs_recomputation(context)
     }
 
     /// Returns whether the job only repairs a result for which no recipient waits.
