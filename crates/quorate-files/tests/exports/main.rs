@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod amounts;
+mod arrays;
 mod filters;
 mod formulas;
 mod ids;

@@ -36,6 +36,12 @@ pub(super) fn parse_reference(text: &str) -> Option<(usize, usize)> {
     Some((column_number - 1, line))
 }
 
+/// Parses a range like `B7:C9` into its first and last cell.
+pub(super) fn parse_corners(text: &str) -> Option<((usize, usize), (usize, usize))> {
+    let (first, last) = text.split_once(':')?;
+    parse_reference(first).zip(parse_reference(last))
+}
+
 /// Returns how `formula`, which is in the column at `column_index`, reads that column.
 pub(super) fn find_column_dependency(
     formula: &str,

@@ -1,6 +1,7 @@
 //! Rows of an xlsx workbook, from the selected sheet or the one sheet that has the header.
 
 mod arithmetic;
+mod arrays;
 mod formula;
 mod functions;
 mod number_format;

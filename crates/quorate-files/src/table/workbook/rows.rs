@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 
-use super::formula::{Aggregation, find_column_dependency, parse_reference};
+use super::formula::{Aggregation, find_column_dependency, parse_corners};
 use super::package::{SheetEntry, Workbook};
 use super::references::{FormulaResolver, Position};
 use super::sheet::{Origin, SheetCell, SheetReader};
@@ -81,10 +81,7 @@ fn read_merged_ranges<'a, const N: usize>(
     let mut reader = XmlReader::new(sheet_text);
     while let Some(element) = reader.find_element("mergeCell")? {
         let range: String = element.require_attribute("ref")?;
-        let corners = range
-            .split_once(':')
-            .and_then(|(first, last)| parse_reference(first).zip(parse_reference(last)));
-        let Some((first, last)) = corners else {
+        let Some((first, last)) = parse_corners(&range) else {
             continue;
         };
         for (column, index) in columns.iter_mut().zip(header.indices) {
@@ -130,6 +127,12 @@ impl<const N: usize> SheetTable<'_, N> {
             has_nonzero_formula |= cells.iter().any(|cell| cell.origin == Origin::Formula);
             let selected = (self.header.indices)
                 .map(|index| cells.iter().find(|cell| Some(cell.column_index) == index));
+            if let Some(position) = (0..N).find(|&position| {
+                selected[position].is_none() && self.lacks_result(&reader, &cells, position)
+            }) {
+                let column_name = self.schema.columns[position].name;
+                return Err(FileErrorKind::UncalculatedFormula(column_name).attach_line(line));
+            }
             // Uncalculated formulas in the other columns are not content.
             if selected.iter().all(Option::is_none) && cells.iter().all(|cell| cell.text.is_empty())
             {
@@ -223,6 +226,23 @@ impl<const N: usize> SheetTable<'_, N> {
             Some(error) if !has_nonzero_formula => Err(error),
             _ => Ok(skipped_total_count),
         }
+    }
+
+    /// Returns whether a calculation may fill the column at `position`, which `cells` lack.
+    fn lacks_result(
+        &self,
+        reader: &SheetReader<'_>,
+        cells: &[SheetCell<'_>],
+        position: usize,
+    ) -> bool {
+        self.header.indices[position].is_some_and(|index| {
+            let previous_cell = cells.iter().rfind(|cell| cell.column_index < index);
+            // A formula in a selected column has checks of its own.
+            reader.is_in_uncalculated_array(index)
+                || previous_cell.is_some_and(|cell| {
+                    cell.may_spill && !self.header.indices.contains(&Some(cell.column_index))
+                })
+        })
     }
 
     /// Returns the ID of a row whose only label may be a name, such as `Total Capital SA`. Its

@@ -39,6 +39,10 @@ struct SavedCells<'a, 'b> {
     remaining_read_count: usize,
     /// The sheet index and the position of each formula that an operand has led to.
     reached: HashSet<(usize, Position)>,
+    /// The sheet index and the column index of the amounts.
+    amount_column: (usize, usize),
+    /// By the index of the sheet, the first other column with a formula.
+    first_formula_columns: HashMap<usize, usize>,
 }
 
 /// Checks the formulas at `positions` of `sheet`, and those whose values they read.
@@ -53,9 +57,10 @@ pub(super) fn check_saved_values(
         .sheets
         .iter()
         .position(|other| other.path == sheet.path);
-    let Some(sheet_index) = sheet_index else {
+    let Some(amount_column) = sheet_index.zip(positions.first().map(|position| position.0)) else {
         return Ok(());
     };
+    let sheet_index = amount_column.0;
     package.reset_budget();
     let mut cells = SavedCells {
         package,
@@ -64,6 +69,8 @@ pub(super) fn check_saved_values(
         needs_recalculation: workbook.calculation == Calculation::Deferred,
         remaining_read_count: 0,
         reached: HashSet::default(),
+        amount_column,
+        first_formula_columns: HashMap::default(),
     };
     let mut resolver = FormulaResolver::new(workbook);
     for root in positions {
@@ -87,9 +94,11 @@ pub(super) fn check_saved_values(
             };
             let sheet = &workbook.sheets[index];
             let text = resolver.resolve_formula(formula, sheet, position)?;
-            let mut magnitude = saved.abs();
+            let (mut magnitude, mut has_spill_operand) = (saved.abs(), false);
             let value = evaluate_formula(&text, &mut |range| {
                 let operands = cells.read_range(index, range, &mut pending)?;
+                has_spill_operand |=
+                    needs_proof && cells.may_receive_spill(index, range, operands.len());
                 for (_, operand) in &operands {
                     if let CellValue::Number(number) = operand {
                         magnitude = magnitude.max(number.abs());
@@ -97,7 +106,7 @@ pub(super) fn check_saved_values(
                 }
                 Some(operands)
             });
-            if needs_proof && value != Ok(0.0) {
+            if has_spill_operand || needs_proof && value != Ok(0.0) {
                 return Err(FileErrorKind::UncalculatedFormula(column_name).attach_line(root.1));
             }
             let build_error = match value {
@@ -159,10 +168,33 @@ impl SavedCells<'_, '_> {
                     ((cell.column_index, line), saved_cell)
                 }));
             }
+            let first_formula = (cells.iter()).find(|(position, cell)| {
+                cell.formula.is_some() && (index, position.0) != self.amount_column
+            });
+            self.first_formula_columns
+                .extend(first_formula.map(|(position, _)| (index, position.0)));
             self.remaining_read_count += MAX_READS_PER_CELL * cells.len();
             Some(cells)
         };
         self.sheets.entry(index).or_insert_with(read_cells).as_ref()
+    }
+
+    /// Returns the sheet of `range` for a formula of the sheet at `index`.
+    fn find_sheet_index(&self, index: usize, range: &CellRange) -> Option<usize> {
+        match &range.sheet_name {
+            Some(name) => (self.workbook.sheets.iter()).position(|sheet| sheet.has_name(name)),
+            None => Some(index),
+        }
+    }
+
+    /// Returns whether a calculation may fill an empty cell of `range`, which has `cell_count` other
+    /// cells. A library cannot save how far a formula spills to the right and downward.
+    fn may_receive_spill(&self, index: usize, range: &CellRange, cell_count: usize) -> bool {
+        let area = (range.last.0 - range.first.0 + 1)
+            .saturating_mul((range.last.1 - range.first.1).saturating_add(1));
+        let first_column = (self.find_sheet_index(index, range))
+            .and_then(|index| self.first_formula_columns.get(&index));
+        cell_count < area && first_column.is_some_and(|&column| column <= range.last.0)
     }
 
     /// Returns the cells of `range` for a formula of the sheet at `index`, and appends the formulas
@@ -173,14 +205,7 @@ impl SavedCells<'_, '_> {
         range: &CellRange,
         pending: &mut Vec<(usize, Position)>,
     ) -> Option<Vec<(Position, CellValue)>> {
-        let index = match &range.sheet_name {
-            Some(name) => self
-                .workbook
-                .sheets
-                .iter()
-                .position(|sheet| sheet.has_name(name))?,
-            None => index,
-        };
+        let index = self.find_sheet_index(index, range)?;
         self.load_sheet(index)?;
         let (sheet, mut operands) = (self.sheets[&index].as_ref()?, Vec::new());
         for column_index in range.first.0..=range.last.0 {

@@ -6,8 +6,9 @@ use foldhash::HashMap;
 use jiff::SignedDuration;
 use jiff::civil::{Time, date};
 
+use super::arrays::{ArrayRange, ArrayRanges};
 use super::build_workbook_error;
-use super::formula::parse_reference;
+use super::formula::{parse_corners, parse_reference};
 use super::number_format::NumberFormat;
 use super::operand::CellValue;
 use super::package::{Calculation, Workbook};
@@ -22,6 +23,9 @@ const MAX_COLUMN_COUNT: usize = 16_384;
 
 /// Spreadsheets keep this many significant digits; the rest is binary rounding error.
 const SIGNIFICANT_DIGIT_COUNT: usize = 15;
+
+/// The formula of the further cells of an array, which is never evaluated.
+const ARRAY_RESULT_FORMULA: &str = "{}";
 
 #[derive(Clone, Copy)]
 enum ValueType<'a> {
@@ -51,6 +55,8 @@ pub(super) struct SheetCell<'a> {
     value_type: ValueType<'a>,
     pub(super) origin: Origin,
     pub(super) formula: Option<Formula>,
+    /// Whether this is an uncalculated dynamic array, which may fill the empty cells after it.
+    pub(super) may_spill: bool,
 }
 
 impl<'a> SheetCell<'a> {
@@ -190,6 +196,7 @@ pub(super) struct SheetReader<'a> {
     line: usize,
     /// Each formula that several cells share, by its index.
     shared_formulas: HashMap<u32, Formula>,
+    arrays: ArrayRanges,
 }
 
 impl<'a> SheetReader<'a> {
@@ -203,6 +210,7 @@ impl<'a> SheetReader<'a> {
             keeps_empty_text: false,
             line: 0,
             shared_formulas: HashMap::default(),
+            arrays: ArrayRanges::default(),
         })
     }
 
@@ -251,20 +259,35 @@ impl<'a> SheetReader<'a> {
         Ok(None)
     }
 
+    /// Returns whether an empty cell at `column_index` of the current row lacks the result of an array.
+    pub(super) fn is_in_uncalculated_array(&self, column_index: usize) -> bool {
+        (self.arrays.find_range((column_index, self.line))).is_some_and(|range| {
+            range.is_uncalculated || self.workbook.calculation != Calculation::Complete
+        })
+    }
+
     fn read_cell(
         &mut self,
         element: &Element<'_>,
         column_index: usize,
     ) -> Result<SheetCell<'a>, FileErrorKind> {
         let (mut text, mut has_formula, mut formula) = (Cow::Borrowed(""), false, None);
-        let mut has_value = false;
+        let (mut has_value, mut array_corners) = (false, None);
         while let Some(child) = self.reader.find_child(&["v", "is", "f"])? {
             has_value |= child.get_name() != "f";
             match child.get_name() {
                 "v" if text.is_empty() => text = self.reader.read_text()?,
                 "v" => self.reader.leave_element()?,
                 "is" => text = self.reader.read_rich_text()?,
-                _ => (has_formula, formula) = (true, self.read_formula(&child, column_index)?),
+                _ => {
+                    if let Some("array" | "dataTable") = child.get_attribute("t")?.as_deref() {
+                        array_corners = child
+                            .get_attribute("ref")?
+                            .as_deref()
+                            .and_then(parse_corners);
+                    }
+                    (has_formula, formula) = (true, self.read_formula(&child, column_index)?);
+                }
             }
         }
         let mut is_trimmed = trim_padding(&text).len() < text.len();
@@ -297,16 +320,37 @@ impl<'a> SheetReader<'a> {
             }
             Some(_) => ValueType::Text,
         };
+        let position = (column_index, self.line);
+        let array = (self.arrays.find_range(position))
+            .filter(|_| !text.is_empty() || self.is_in_uncalculated_array(column_index));
+        if array.is_some() || array_corners.is_some() {
+            has_formula = true;
+            formula.get_or_insert_with(|| Formula {
+                text: ARRAY_RESULT_FORMULA.into(),
+                anchor: position,
+            });
+        }
         let is_number = matches!(value_type, ValueType::Number(_));
         let is_zero = has_formula && is_number && text.parse() == Ok(0.0);
         let origin = match self.workbook.calculation {
             _ if !has_formula => Origin::Constant,
+            _ if array.is_some_and(|range| range.is_uncalculated) => Origin::UncalculatedFormula,
             Calculation::Outdated => Origin::UncalculatedFormula,
             Calculation::Deferred if is_zero || text.is_empty() => Origin::UncalculatedFormula,
             _ if !has_value => Origin::UncalculatedFormula,
             _ if is_zero => Origin::ZeroFormula,
             _ => Origin::Formula,
         };
+        let is_uncalculated = origin == Origin::UncalculatedFormula;
+        if let Some((_, last)) = array_corners.filter(|(_, last)| last.0 >= column_index) {
+            self.arrays.add_range(
+                column_index,
+                ArrayRange {
+                    last,
+                    is_uncalculated,
+                },
+            );
+        }
         Ok(SheetCell {
             column_index,
             text,
@@ -315,6 +359,8 @@ impl<'a> SheetReader<'a> {
             value_type,
             origin,
             formula,
+            // Only a dynamic array has cell metadata.
+            may_spill: is_uncalculated && element.get_attribute("cm")?.is_some(),
         })
     }
 
