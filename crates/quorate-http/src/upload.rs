@@ -88,9 +88,16 @@ impl UploadBudget {
             return Err(ApiError::new(ErrorCode::InvalidRequest, message));
         }
         let media_type = (request.headers().get(header::CONTENT_TYPE))
-            .and_then(|value| value.to_str().ok()?.split(';').next());
-        let is_json =
-            media_type.is_some_and(|name| name.trim().eq_ignore_ascii_case("application/json"));
+            .and_then(|value| value.to_str().ok()?.split(';').next())
+            .map_or_else(String::new, |name| name.trim().to_ascii_lowercase());
+        if media_type.starts_with("multipart/") {
+            let message = format!(
+                "the {FILE_NAME} must be the file itself, as from `curl --data-binary`; \
+                 Content-Type {media_type} is not supported"
+            );
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
+        let is_json = media_type == "application/json";
         let mut body = request.into_body();
         let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let mut permit = self.reserve_bytes(declared_bytes, 0)?;

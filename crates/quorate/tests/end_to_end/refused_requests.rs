@@ -59,6 +59,27 @@ fn a_partial_body_is_refused() {
 }
 
 #[test]
+fn a_multipart_body_is_refused() {
+    let cluster = TestCluster::start_cluster("--parties 3");
+    let desk = TestServer::start_server(&cluster, RISK_DESK);
+    let body = format!(
+        "--b7\r\nContent-Disposition: form-data; name=\"file\"\r\n\r\n{}\r\n--b7--\r\n",
+        LIST.replace('\n', "\r\n")
+    );
+    for content_type in [
+        "multipart/form-data; boundary=b7",
+        "Multipart/Mixed; boundary=b7",
+    ] {
+        let headers = [
+            ("authorization", &*desk.authorization),
+            ("content-type", content_type),
+        ];
+        let reply = desk.send_request("PUT /v1/jobs/daily", &headers, body.as_bytes());
+        reply.expect_error(400, "invalid_request", "multipart");
+    }
+}
+
+#[test]
 fn an_empty_file_restates_an_occurrence_only_with_allow_empty() {
     let cluster = TestCluster::start_cluster("--parties 4");
     cluster.write_file("list.csv", LIST);
