@@ -19,7 +19,8 @@ pub(crate) struct CategoryColumn {
     parser: DecimalParser,
     /// Whether the heading has one of [`CODE_WORDS`], or a cell is like `1.2.3`.
     has_codes: bool,
-    /// Whether a cell is like `0.75` or `1.00`, which no outline number is.
+    /// Whether a cell is like `0.75`, or like `1.00` in a column with one number of decimal places.
+    /// Codes such as `36.00` stand beside codes such as `64.2`.
     has_quantities: bool,
 }
 
@@ -37,6 +38,7 @@ impl CategoryColumn {
             has_codes: iter_words(heading).any(|word| is_any_of(CODE_WORDS, word)),
             has_quantities: false,
         };
+        let (mut has_zero_fraction, mut has_other_precision) = (false, false);
         for cell in cells {
             let Some((integer, fraction)) = cell.text.rsplit_once(['.', ',']) else {
                 continue;
@@ -46,11 +48,14 @@ impl CategoryColumn {
                 .parse_cell(cell.line, Cell::new(&cell.text, false), 2)
                 .is_ok()
             {
-                column.has_quantities |= integer == "0" || fraction == "00";
+                column.has_quantities |= integer == "0";
+                has_zero_fraction |= fraction == "00";
+                has_other_precision |= fraction.len() != 2;
             } else if integer.contains('.') && !is_numeric(&cell.text) {
                 column.has_codes |= cell.text.split('.').all(|part| part.parse::<u8>().is_ok());
             }
         }
+        column.has_quantities |= has_zero_fraction && !has_other_precision;
         column
     }
 

@@ -134,6 +134,15 @@ pub(crate) fn check_group_ids<'a>(
                 .clone()
                 .any(|text| is_any_of(&["1", "1.0", "true"], text.trim_start_matches('0')))
     });
+    let negative_default = LazyCell::new(|| {
+        // In another column, -1 can be a category, or a value of a scale such as -1, 0, 1.
+        let is_id = |text: &str| {
+            column == "group_id"
+                || is_listed(text)
+                || text.len() > 1 && text.contains(char::is_numeric) && !text.contains(['.', ','])
+        };
+        find_negative_default(texts.clone(), is_id, is_listed)
+    });
     // For each integer that is written like `1001.0` anywhere, whether it is also written without that.
     let float_spellings = LazyCell::new(|| {
         let integers = texts.clone().chain(ids.clone()).filter_map(parse_integer);
@@ -162,7 +171,8 @@ pub(crate) fn check_group_ids<'a>(
                 || is_any_of(&["0.0", "false"], text)
                 || column != "group_id" && text == "-1")
                 && !*has_empty_cell
-                && *is_zero_missing;
+                && *is_zero_missing
+            || text.starts_with('-') && *negative_default == Some(text);
         if is_missing && !is_listed(text) {
             return Err((index, build_missing_value_error(column, text)));
         }
@@ -210,6 +220,23 @@ fn find_odd_group<'a>(
     (member_counts.len() >= MIN_UNIFORM_GROUP_COUNT
         && member_counts.values().all(|count| odd_count > 2 * count))
     .then_some(odd_text)
+}
+
+/// Returns the only negative group if it is like -1 or -999, as a database or a data frame writes "no
+/// group". All other groups must be IDs, and either be several or have a listed one.
+fn find_negative_default<'a>(
+    texts: impl Iterator<Item = &'a str> + Clone,
+    is_id: impl Fn(&str) -> bool,
+    is_listed: impl Fn(&str) -> bool,
+) -> Option<&'a str> {
+    let default = texts.clone().find(|text| text.starts_with('-'))?;
+    let digits = parse_integer(default)?.0.strip_prefix('-')?;
+    let mut others = texts.filter(|text| !text.is_empty() && *text != default);
+    let first_group = others.clone().next()?;
+    ((digits == "1" || digits.bytes().all(|byte| byte == b'9'))
+        && (is_listed(first_group) || others.clone().any(|text| text != first_group))
+        && others.all(|text| !text.starts_with('-') && is_id(text)))
+    .then_some(default)
 }
 
 /// Returns the significant digits of an integer, and whether it is written like `1001.0`.

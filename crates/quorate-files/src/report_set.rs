@@ -9,7 +9,7 @@ use serde::Deserialize;
 use crate::categories::CategoryColumn;
 use crate::counterparties::{CounterpartyList, check_id, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::group_ids::check_group_ids;
+use crate::group_ids::{check_group_ids, is_error_value};
 use crate::list_columns::{ListCell, ListColumns};
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
@@ -142,14 +142,23 @@ impl ReportDefinition {
             return Err(self.build_error("a column name is empty").into());
         }
         let mut sources = Vec::from_iter(0..list.len());
+        // An ambiguous cell matters only if no other column excludes its row.
+        let mut ambiguous_rows = BTreeMap::new();
         for (column, value) in &self.filter {
             let cells = columns.read_text(column, ColumnType::Category)?;
             let categories = CategoryColumn::new(column, &cells);
             let filter = categories.parse_filter(value);
             for source in std::mem::take(&mut sources) {
-                let is_match = (filter.matches_cell(&cells[source]))
-                    .ok_or_else(|| self.build_spelling_error(column, &cells[source], value))?;
-                sources.extend(is_match.then_some(source));
+                let is_match = filter.matches_cell(&cells[source]);
+                if is_match.is_none() {
+                    ambiguous_rows.insert(source, (column, cells.clone(), value));
+                }
+                sources.extend((is_match != Some(false)).then_some(source));
+            }
+        }
+        for &source in &sources {
+            if let Some((column, cells, value)) = ambiguous_rows.get(&source) {
+                return Err(self.build_spelling_error(column, &cells[source], value));
             }
         }
         if sources.is_empty() {
@@ -236,9 +245,15 @@ impl ReportDefinition {
 
     fn build_spelling_error(&self, column: &str, cell: &ListCell, value: &str) -> LineError {
         let [column, text, value] = [column, &cell.text, value].map(truncate_cell);
-        let cause = format!(
-            "{column:?} has {text:?}, which may or may not be {value:?}; write them alike, or add the word \"code\" to the heading if they differ"
-        );
+        let cause = if is_error_value(&cell.text) {
+            format!(
+                "{column:?} has the error value {text:?}, so the row may or may not be {value:?}; write the real value, or leave the cell empty to omit the row"
+            )
+        } else {
+            format!(
+                "{column:?} has {text:?}, which may or may not be {value:?}; write them alike, or add the word \"code\" to the heading if they differ"
+            )
+        };
         self.build_error(&cause).attach_line(cell.line)
     }
 

@@ -103,3 +103,76 @@ fn a_default_beside_listed_ids_is_no_group() {
         "2 rows"
     );
 }
+
+#[test]
+fn the_only_negative_id_among_several_groups_is_no_group() {
+    let refusal = "stands for a missing value";
+    let cases = [
+        ("G1|G2|-1|-1", refusal),
+        ("0|1|-1|-1", refusal),
+        ("1001|1002||-999|-999", refusal),
+        ("1001.0|1002.0|-1.0|-1.0", refusal),
+        ("C0|C0|-1|-1", refusal),
+        ("-1|-2|-3|-1", "[-1, -2, -3]"),
+        ("512|-734|88|-734", "[512, -734, 88]"),
+    ];
+    assert_cases(&cases, |cells| {
+        let rows = (cells.split('|').zip(0..)).map(|(cell, index)| format!("C{index},{cell}\n"));
+        read_groups(format!(
+            "counterparty_id,group_id\n{}",
+            String::from_iter(rows)
+        ))
+    });
+    assert_eq!(
+        read_groups("counterparty_id,group_id\n-1,-1\nA,-1\nB,G1\nC,G2\n"),
+        "[-1, G1, G2]"
+    );
+    let cases = [
+        ("G1|G2|-1|-1", refusal),
+        ("1001|1002|-1|-1", refusal),
+        ("0|1|-1|-1", "3 rows"),
+        ("Energy|Retail|-1|-1", "3 rows"),
+    ];
+    assert_cases(&cases, |cells| {
+        count_rows(&format!("a|{cells}"), "group_by = 'a'", json!({}))
+    });
+}
+
+#[test]
+fn a_code_that_ends_in_zeros_proves_no_quantity() {
+    let cases = [
+        ("64.20|64.2|36.00", AMBIGUITY_REFUSAL),
+        ("64.20|64.19|36.00", "1 rows"),
+    ];
+    assert_cases(&cases, |cells| {
+        count_rows(
+            &format!("nace|{cells}"),
+            "where = { nace = '64.20' }",
+            json!({}),
+        )
+    });
+    assert_eq!(
+        count_rows(
+            "weight|2.50|1.00|3",
+            "where = { weight = '2.5' }",
+            json!({})
+        ),
+        "1 rows"
+    );
+}
+
+#[test]
+fn an_error_value_is_refused_only_in_a_row_that_the_filter_may_select() {
+    let cases = [
+        ("a;b|x;y|#N/A;z|z;#N/A", "1 rows"),
+        (
+            "a;b|x;y|#N/A;y",
+            "line 3: report \"r\": \"a\" has the error value",
+        ),
+        ("a;b|x;y|x;#N/A", "leave the cell empty"),
+        ("a;b|x;y|x;", "1 rows"),
+    ];
+    assert_cases(&cases, |columns| {
+        count_rows(columns, "where = { a = 'x', b = 'y' }", json!({}))
+    });
+}
