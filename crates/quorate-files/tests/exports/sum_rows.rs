@@ -340,3 +340,24 @@ fn round_amounts_with_random_empty_cells_are_accepted() {
         }
     }
 }
+
+/// Each file differs from one without a subtotal only in the meaning of its labels.
+#[test]
+fn a_subtotal_with_the_form_of_a_detail_row_is_refused() {
+    let cases = [
+        "principal due,T1,88213457.19|interest due,T1,12345678.58|instalment due,T1,100559135.77",
+        "gross,T1,100559135.77|loan,T1,88213457.19|interest,T1,12345678.58|guarantee,T1,-100559135.77",
+        "loan,T1,100559135.77|of which drawn,T1,88213457.19|of which undrawn,T1,12345678.58",
+        "facility,T7,100559135.77|tranche,T8,88213457.19|tranche,T9,12345678.58",
+    ];
+    let mut random = ChaCha8Rng::seed_from_u64(6);
+    let ordinary_rows = Vec::from_iter((0..200).map(|index| {
+        let amount = format_amount(random.random_range(100_000..10_000_000));
+        format!("C{},loan,T{},{amount}", 1 + index / 2, 10 + index)
+    }));
+    assert_eq!(check_trade_rows(&ordinary_rows), Ok(()));
+    for case in cases {
+        let rows = case.split('|').map(|row| format!("C0,{row}"));
+        assert_refused_in_both_orders(rows.chain(ordinary_rows.clone()).collect());
+    }
+}
