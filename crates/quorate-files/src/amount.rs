@@ -428,6 +428,16 @@ fn is_grouped(text: &str) -> bool {
         && (has_group_length(3) || has_group_length(2))
 }
 
+/// Spreadsheets keep this many significant digits; the rest is binary rounding error.
+pub(crate) const SIGNIFICANT_DIGIT_COUNT: usize = 15;
+
+/// Returns `number` with the digits that a spreadsheet keeps.
+pub(crate) fn round_significant_digits(number: f64) -> f64 {
+    format!("{number:.*e}", SIGNIFICANT_DIGIT_COUNT - 1)
+        .parse()
+        .unwrap_or(number)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

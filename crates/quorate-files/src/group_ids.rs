@@ -155,7 +155,19 @@ pub(crate) fn check_group_ids<'a>(
         }
         spellings
     });
-    for (index, text) in groups.filter(|(_, text)| !text.is_empty()) {
+    // The significant digits of the listed integers that name a group, also as the only member.
+    let listed_group_digits = LazyCell::new(|| {
+        let group_ids = groups.clone().map(|(index, text)| match text {
+            "" => list.get_counterparty(index).id,
+            text => text,
+        });
+        HashSet::from_iter(
+            group_ids
+                .filter(|id| is_listed(id))
+                .filter_map(|id| Some(parse_integer(id)?.0)),
+        )
+    });
+    for (index, text) in groups.clone().filter(|(_, text)| !text.is_empty()) {
         check_exported_id(column, text).map_err(|kind| (index, kind))?;
         let is_missing = is_spelling_of(MISSING_VALUES, text)
             || is_any_of(&["\\n"], text)
@@ -180,6 +192,12 @@ pub(crate) fn check_group_ids<'a>(
             && !is_listed(text)
         {
             let cause = "a number that the list writes both with and without decimal places";
+            return Err((index, build_number_error(column, text, cause)));
+        }
+        if parse_integer(text).is_some_and(|(digits, _)| listed_group_digits.contains(digits))
+            && !is_listed(text)
+        {
+            let cause = "a number that a counterparty_id has with other leading zeros, which would separate that parent from its group (if they are unrelated, give the groups a prefix)";
             return Err((index, build_number_error(column, text, cause)));
         }
     }

@@ -43,6 +43,7 @@ pub use options::InputOptions;
 pub use output::{align_columns, escape_terminal_text};
 pub use program_input::parse_program_table;
 pub use program_result::ProgramResult;
+pub use qualifiers::{check_qualifier_columns, is_qualifier_heading};
 pub use report::{OutputFormat, Report, ReportRow, StaleInput, UnknownFormatError};
 pub use report_set::{ListFile, ReportDefinition, ResolvedReport};
 pub use table::{

@@ -1,10 +1,14 @@
 //! A bank's input to a user's program: one row per element, with the columns `input` and `value`.
 
+use std::borrow::Cow;
 use std::time::SystemTime;
 
 use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
-use crate::amount::{AmountError, DecimalParser, Rounding, format_decimal};
+use crate::amount::{
+    AmountError, DecimalParser, Rounding, SIGNIFICANT_DIGIT_COUNT, format_decimal,
+    round_significant_digits,
+};
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::options::InputOptions;
 use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
@@ -184,7 +188,17 @@ impl InputReader<'_> {
                 .then_some(())
                 .ok_or_else(|| describe_value("has a bit outside the input's range"));
         };
-        let number = match self.parser.parse_cell(line, value, place_count) {
+        let digits = remove_noise(value, place_count).ok_or_else(|| {
+            describe_value("has more than the 15 digits that a spreadsheet keeps; write it as text, or in a CSV file")
+        })?;
+        let number = match self.parser.parse_cell(
+            line,
+            Cell {
+                text: &digits,
+                ..value
+            },
+            place_count,
+        ) {
             Ok(number) if (input.minimum..=input.maximum).contains(&number) => number,
             Ok(_) | Err(AmountError::OutOfRange) => {
                 let [minimum, maximum] = [input.minimum, input.maximum]
@@ -260,6 +274,26 @@ impl<'a> ArrayReader<'a> {
         }
         Ok((name, self.values))
     }
+}
+
+/// Returns the text of `value`, with the digits that a spreadsheet keeps if it is a workbook's number.
+/// Returns `None` if the others may be among the `place_count` decimal places of its input.
+fn remove_noise(value: Cell<'_>, place_count: u8) -> Option<Cow<'_, str>> {
+    let Some(number) = value
+        .is_number
+        .then(|| value.text.parse::<f64>().ok())
+        .flatten()
+    else {
+        return Some(value.text.into());
+    };
+    let (rounded, limit) = (
+        round_significant_digits(number),
+        10f64.powi(SIGNIFICANT_DIGIT_COUNT as i32),
+    );
+    let format_places = |number: f64| format!("{number:.*}", usize::from(place_count));
+    let is_exact = number.abs() * 10f64.powi(place_count.into()) < limit
+        || number.abs() < limit && format_places(number) == format_places(rounded);
+    is_exact.then(|| rounded.to_string().into())
 }
 
 /// Writes the bits of a hexadecimal number with all its digits, the least significant first.

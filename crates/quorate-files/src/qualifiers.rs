@@ -3,13 +3,16 @@
 use std::time::SystemTime;
 
 use jiff::Timestamp;
-use jiff::civil::{Date, DateTime, Time};
+use jiff::civil::{DateTime, Time};
+use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
-use crate::error::{FileErrorKind, LineError, truncate_cell};
+use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::options::InputOptions;
 use crate::table::cell::iter_words;
-use crate::table::{Column, ColumnType, TableSource, matches_column, read_table_with_headings};
+use crate::table::{
+    Cell, Column, ColumnType, MemoryColumn, TableSource, matches_column, read_table_with_headings,
+};
 
 pub(crate) const CURRENCY_COLUMN: Column = Column {
     aliases: &[
@@ -199,8 +202,11 @@ impl Qualifier {
             .first_value
             .get_or_insert_with(|| (line, text.to_owned()));
         let is_same_time = || {
-            let [first, other] = [first_text, text].map(|text| parse_times(text, true));
-            first.len() == 1 && first == other
+            [true, false].into_iter().any(|is_midnight_a_day| {
+                let [first, other] =
+                    [&**first_text, text].map(|text| parse_times(text, is_midnight_a_day));
+                first.len() == 1 && first == other
+            })
         };
         if first_text.eq_ignore_ascii_case(text) || !self.is_currency && is_same_time() {
             return Ok(());
@@ -212,6 +218,44 @@ impl Qualifier {
             first_line: *first_line,
         })
     }
+}
+
+/// Returns the name or the alias of a currency or as-of column that `heading` spells.
+fn find_qualifier_name(heading: &str) -> Option<&'static str> {
+    (QUALIFIER_COLUMNS.iter())
+        .flat_map(|column| column.aliases.iter().copied().chain([column.name]))
+        .find(|name| matches_column(heading, name))
+}
+
+/// Returns whether `heading` is that of a currency or as-of column.
+pub fn is_qualifier_heading(heading: &str) -> bool {
+    find_qualifier_name(heading).is_some()
+}
+
+/// Refuses the further `columns` of a program's data frame if they contradict the `currency` or the
+/// `as_of` time of its job. Errors name the data frame `file_name`.
+pub fn check_qualifier_columns(
+    file_name: &str,
+    columns: &[MemoryColumn],
+    currency: Option<&str>,
+    as_of: Option<SystemTime>,
+) -> Result<(), FileError> {
+    let check_column = |(heading, cells): &MemoryColumn| {
+        let is_stated = |name: &&str| match is_currency_name(name) {
+            true => currency.is_some(),
+            false => as_of.is_some(),
+        };
+        let Some(name) = find_qualifier_name(heading).filter(is_stated) else {
+            return Ok(());
+        };
+        let mut qualifier = Qualifier::new(name);
+        for (cell, line) in cells.iter().zip(1..) {
+            (qualifier.merge_value(line, Cell::new(cell.get_text(), false).text))
+                .map_err(|kind| kind.attach_line(line))?;
+        }
+        Qualifiers(vec![qualifier]).check_job(currency, as_of)
+    };
+    (columns.iter().try_for_each(check_column)).map_err(|error| error.attach_file(file_name))
 }
 
 fn is_currency_name(name: &str) -> bool {
@@ -237,24 +281,32 @@ pub(crate) fn describe_qualifier_options(name: &str) -> String {
 /// A day, a second or a time of any day, in UTC.
 #[derive(PartialEq)]
 enum StatedTime {
-    Day(Date),
+    /// The first second of the day.
+    Day(i64),
     Second(i64),
     SecondOfDay(i64),
 }
 
 impl StatedTime {
     fn from_civil_time(time: DateTime, is_midnight_a_day: bool) -> Option<Self> {
-        if is_midnight_a_day && time.time() == Time::midnight() {
-            return Some(Self::Day(time.date()));
-        }
-        Some(Self::Second(
-            Offset::UTC.to_timestamp(time).ok()?.as_second(),
+        Some(Self::new(
+            Offset::UTC.to_timestamp(time).ok()?,
+            time.time(),
+            is_midnight_a_day,
         ))
+    }
+
+    /// `local_time` is `time` as it is written.
+    fn new(time: Timestamp, local_time: Time, is_midnight_a_day: bool) -> Self {
+        if is_midnight_a_day && local_time == Time::midnight() {
+            return Self::Day(time.as_second());
+        }
+        Self::Second(time.as_second())
     }
 
     fn contains_time(&self, time: Timestamp) -> bool {
         match *self {
-            Self::Day(date) => date == Offset::UTC.to_datetime(time).date(),
+            Self::Day(start) => (start..start + SECONDS_PER_DAY).contains(&time.as_second()),
             Self::Second(second) => second == time.as_second(),
             Self::SecondOfDay(second) => second == time.as_second().rem_euclid(SECONDS_PER_DAY),
         }
@@ -278,8 +330,13 @@ fn parse_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
 }
 
 fn parse_dated_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
-    if let Ok(time) = text.parse::<Timestamp>() {
-        return vec![StatedTime::Second(time.as_second())];
+    // SQL Server writes a space before the offset.
+    let joined_text = text.replace(" +", "+").replace(" -", "-");
+    if let Ok(time) = joined_text.parse::<Timestamp>()
+        && let Ok(pieces) = Pieces::parse(&joined_text)
+    {
+        let local_time = pieces.time().unwrap_or_default();
+        return vec![StatedTime::new(time, local_time, is_midnight_a_day)];
     }
     let text = text.strip_suffix(" UTC").unwrap_or(text);
     if let Ok(time) = text.parse::<DateTime>() {

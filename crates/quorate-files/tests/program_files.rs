@@ -158,3 +158,41 @@ fn a_last_line_is_compared_only_with_the_rows_of_its_own_input() -> TestResult {
     assert!(error.to_string().contains("may be truncated"), "{error}");
     Ok(())
 }
+
+#[test]
+fn a_workbook_rounds_no_digit_that_the_input_has() -> TestResult {
+    for (number, place_count, expected) in [
+        (4_111_111_111_111_111.0, 0, None),
+        (4_111_111_111_111_110.0, 0, None),
+        (12_345_678_901_234.56, 2, None),
+        (411_111_111_111_111.0, 0, Some(411_111_111_111_111)),
+        (2_500_000_000.5, 6, Some(2_500_000_000_500_000)),
+        (0.1 + 0.2, 2, Some(30)),
+    ] {
+        let mut builder = ProgramBuilder::new(["bank-01"]);
+        let notation = Notation::Decimal(place_count);
+        let input = Input::new("x", [], 0..=1 << 56).with_notation(notation);
+        let array = builder.declare_input(input.with_bank("bank-01"))?;
+        builder.push_output(Output {
+            name: "x".into(),
+            array,
+            recipients: vec!["risk-desk".into()],
+            notation,
+        })?;
+        let mut workbook = rust_xlsxwriter::Workbook::new();
+        (workbook
+            .add_worksheet()
+            .write_row(0, 0, ["input", "value"])?)
+        .write(1, 0, "x")?
+        .write(1, 1, number)?;
+        let (bytes, program) = (workbook.save_to_buffer()?, builder.build_program()?);
+        match parse_program_table("in.xlsx", &bytes, &Default::default(), &program, 0) {
+            Ok((arrays, _)) => assert_eq!(Some(arrays["x"][0]), expected),
+            Err(error) => assert!(
+                expected.is_none() && error.to_string().contains("15 digits"),
+                "{error}"
+            ),
+        }
+    }
+    Ok(())
+}

@@ -74,6 +74,10 @@ pub(super) fn read_columns<const N: usize>(
     for row_index in 0..row_count.unwrap_or(0) {
         let line = row_index + 1;
         let get_cell = |index: usize| columns[index].1.get(row_index);
+        let is_empty = |cell: &MemoryCell| trim_padding(cell.get_text()).is_empty();
+        if (0..columns.len()).filter_map(get_cell).all(is_empty) {
+            continue;
+        }
         let mut cells = [Cell::default(); N];
         for (position, column) in schema.columns.iter().enumerate() {
             if let Some(cell) = header.indices[position].and_then(get_cell) {

@@ -176,3 +176,19 @@ fn an_error_value_is_refused_only_in_a_row_that_the_filter_may_select() {
         count_rows(columns, "where = { a = 'x', b = 'y' }", json!({}))
     });
 }
+
+#[test]
+fn leading_zeros_separate_no_parent_from_its_group() {
+    let refusal = "other leading zeros";
+    let cases = [
+        ("0001001,\n0001002,1001", refusal),
+        ("0001001,0001001\n0001002,1001", refusal),
+        ("1001,\n1002,0001001", refusal),
+        ("0001001,1001\n0001002,1001", "[1001]"),
+        ("001,2\n002,1\n003,", "[2, 1, 003]"),
+        ("007,\n7,\n8,7", "[007, 7]"),
+    ];
+    assert_cases(&cases, |rows| {
+        read_groups(format!("counterparty_id,group_id\n{rows}\n"))
+    });
+}

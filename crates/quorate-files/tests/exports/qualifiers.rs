@@ -100,3 +100,22 @@ fn a_heading_that_names_the_currency_of_the_amounts_overrides_that_of_the_deals(
         )
     });
 }
+
+#[test]
+fn a_time_may_have_an_offset_as_databases_write_it() {
+    let refusal = "does not match the job";
+    let cases = [
+        ("report_date\nA,1,2027-01-06T00:00:00Z", "[A 1.00]"),
+        ("report_date\nA,1,2027-01-06 00:00:00 +01:00", "[A 1.00]"),
+        ("report_date\nA,1,2027-01-07T00:00:00+09:00", "[A 1.00]"),
+        ("report_date\nA,1,2027-01-06T00:00:00+09:00", refusal),
+        ("report_date\nA,1,2027-01-05T00:00:00Z", refusal),
+        ("report_date\nA,1,2027-01-06T01:00:00+01:00", refusal),
+        ("as_of\nA,1,2027-01-06T00:00:00Z", refusal),
+        ("as_of\nA,1,2027-01-06 18:00:00.0000000 +01:00", "[A 1.00]"),
+        ("as_of\nA,1,2027-01-06 17:00:00.0000000 -01:00", refusal),
+    ];
+    assert_cases(&cases, |text| {
+        read_amounts(format!("counterparty_id,exposure,{text}\n"), json!({}))
+    });
+}

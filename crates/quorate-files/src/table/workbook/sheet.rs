@@ -14,15 +14,12 @@ use super::operand::CellValue;
 use super::package::{Calculation, Workbook};
 use super::references::Formula;
 use super::xml::{Element, XmlReader};
-use crate::amount::is_numeric;
+use crate::amount::{SIGNIFICANT_DIGIT_COUNT, is_numeric, round_significant_digits};
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
 use crate::table::cell::{trim_decimal_zeros, trim_padding};
 use crate::table::{Column, ColumnType};
 
 const MAX_COLUMN_COUNT: usize = 16_384;
-
-/// Spreadsheets keep this many significant digits; the rest is binary rounding error.
-const SIGNIFICANT_DIGIT_COUNT: usize = 15;
 
 /// The formula of the further cells of an array, which is never evaluated.
 const ARRAY_RESULT_FORMULA: &str = "{}";
@@ -138,12 +135,13 @@ impl<'a> SheetCell<'a> {
                 false,
             ));
         }
-        let rounded = if self.text.len() <= SIGNIFICANT_DIGIT_COUNT {
+        // The reader of a `Number` knows its decimal places, and so which digits are noise.
+        let rounded = if self.text.len() <= SIGNIFICANT_DIGIT_COUNT
+            || column.column_type == ColumnType::Number
+        {
             number
         } else {
-            format!("{number:.*e}", SIGNIFICANT_DIGIT_COUNT - 1)
-                .parse()
-                .unwrap_or(number)
+            round_significant_digits(number)
         };
         if is_id && rounded.abs() >= 10f64.powi(SIGNIFICANT_DIGIT_COUNT as i32) {
             return Err(build_id_error(
