@@ -8,11 +8,21 @@ from quorate._tables import CounterpartyTable, ExposureTable, File
 _Path: TypeAlias = str | os.PathLike[str]
 _Outputs: TypeAlias = list[tuple[str, list[int], int, bytes]]
 
-__all__ = ["VERSION", "Builder", "Cells", "Client", "Program", "matches_column", "stop_runtime"]
+__all__ = [
+    "VERSION",
+    "Builder",
+    "Cells",
+    "Client",
+    "Program",
+    "is_qualifier_heading",
+    "matches_column",
+    "stop_runtime",
+]
 
 VERSION: str
 
 def stop_runtime() -> None: ...
+def is_qualifier_heading(heading: str) -> bool: ...
 def matches_column(heading: str, name: str) -> bool: ...
 
 @final
@@ -72,7 +82,7 @@ class Client:
         self,
         selector: tuple[str, str | None, timedelta],
         program: tuple[Program, bool],
-        input: tuple[File | dict[str, bytes], str],
+        input: tuple[File | tuple[dict[str, bytes], list[tuple[str, Cells]]], str],
         is_replacement: bool,
         timeout: tuple[str, bool],
     ) -> str: ...

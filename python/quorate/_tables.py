@@ -10,6 +10,7 @@ import numpy.typing as npt
 from quorate import _native
 from quorate._cells import convert_amount, convert_cell, convert_id, iter_values
 from quorate._deadline import iter_until_deadline
+from quorate._iterators import read_iterator
 from quorate._labels import get_axes, require_positional_rows
 from quorate.errors import InvalidInputError
 from quorate.records import Counterparty
@@ -107,8 +108,22 @@ def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
     return {name: list(iter_until_deadline(_find_column(columns, name))) for name in names}
 
 
+def convert_qualifiers(table: Any, names: list[str]) -> list[tuple[str, _native.Cells]]:
+    """Returns the currency and as-of columns of a program's data frame with the inputs `names`."""
+    if isinstance(table, Mapping) or _is_series(table):
+        return []
+    return _convert_columns(
+        [
+            (heading, values)
+            for heading, values in _list_columns(table)
+            if _native.is_qualifier_heading(heading)
+            and not any(_has_name(heading, name) for name in names)
+        ]
+    )
+
+
 def _iter_rows(table: Any) -> Iterator[Any]:
-    """Yields the items of a mapping, or the elements of a collection or an unused iterator."""
+    """Returns the items of a mapping, or the elements of a collection or an unused iterator."""
     if hasattr(table, "read") or isinstance(table, bytearray | memoryview):
         raise InvalidInputError(
             f"a {type(table).__name__} is not a table; pass a path, or the content as bytes"
@@ -117,14 +132,9 @@ def _iter_rows(table: Any) -> Iterator[Any]:
         rows = iter(table.items() if hasattr(table, "items") else table)
     except TypeError:
         raise InvalidInputError(f"a {type(table).__name__} is not a table") from None
-    is_empty = True
-    for row in iter_until_deadline(rows):
-        is_empty = False
-        yield row
-    if is_empty and not isinstance(table, Sized):
-        raise InvalidInputError(
-            "the iterator has no rows, so an earlier call may have consumed it; pass a list"
-        )
+    if isinstance(table, Iterator) or not isinstance(table, Sized):
+        return iter_until_deadline(read_iterator(table, rows))
+    return iter_until_deadline(rows)
 
 
 def _collect_cells(cells: Iterable[tuple[str, int]]) -> _native.Cells:

@@ -20,6 +20,7 @@ from quorate._tables import (
     File,
     convert_counterparties,
     convert_exposures,
+    convert_qualifiers,
 )
 from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
 from quorate.program import BankArrays, Program, decode_outputs
@@ -197,14 +198,15 @@ class Client:
         """
         client, timer = self._get_client(), self._start_timer(timeout, is_submission=True)
         program = approved_program or self.get_program(job_id, timeout=timeout)
-        table: File | dict[str, bytes]
+        table: File | tuple[dict[str, bytes], list[tuple[str, _native.Cells]]]
         if isinstance(arrays, str | os.PathLike | bytes):
             table = arrays
         elif options:
             raise InvalidInputError(f"the options {list(options)} apply only to a file")
         else:
             with timer:
-                table = program._encode_input(client.get_name(), arrays)
+                encoded = program._encode_input(client.get_name(), arrays)
+                table = encoded, convert_qualifiers(arrays, list(encoded))
         receipt = client.submit_arrays(
             _select_job(job_id, as_of, timer.started_at),
             (program._program, approved_program is not None),
@@ -396,6 +398,12 @@ def _format_time(name: str, time: date | str | None) -> str | None:
     return time.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
+def _format_number(text: str) -> str:
+    """Omits the exponent and trailing zeros, since an option such as `4.000` is ambiguous."""
+    digits = format(Decimal(text), "f")
+    return digits.rstrip("0").rstrip(".") if "." in digits else digits
+
+
 def _format_reports(reports: Any) -> str:
     """Returns the TOML text of a report set."""
     if not isinstance(reports, str | os.PathLike):
@@ -424,7 +432,7 @@ def _encode_options(options: Mapping[str, object]) -> str:
             encoded[name] = ",".join(f"{key}={heading}" for key, heading in value.items()) or None
         elif name in ("round_to", "expect_total"):
             text, kind = convert_amount(value, name)
-            encoded[name] = format(Decimal(text), "f") if kind == NUMBER else text
+            encoded[name] = _format_number(text) if kind == NUMBER else text
         elif isinstance(value, date):
             encoded[name] = _format_time(name, value)
     present = {name: value for name, value in encoded.items() if value is not None}

@@ -15,6 +15,7 @@ use serde_json::json;
 use crate::error::{
     QuorateError, RefusedError, convert_client_error, convert_input_error, decode_json, encode_json,
 };
+use crate::list_orders::ListOrders;
 use crate::program::{EncodedOutput, Program, encode_outputs};
 use crate::runtime::{is_runtime_stopped, run_blocking, wait_for_future, wait_for_task};
 use crate::tables::{ArrayTable, CounterpartyTable, ExposureTable};
@@ -40,6 +41,7 @@ type SubmissionTimeout = (String, bool);
 pub(crate) struct Client {
     client: NetworkClient,
     submissions: SubmissionQueue,
+    list_orders: ListOrders,
     process_id: u32,
 }
 
@@ -51,6 +53,7 @@ impl Client {
         Ok(Self {
             client: wait_for_future(python, connect)?.map_err(convert_client_error)?,
             submissions: SubmissionQueue::default(),
+            list_orders: ListOrders::default(),
             process_id: std::process::id(),
         })
     }
@@ -119,9 +122,10 @@ impl Client {
         id: &str,
         timeout: &str,
     ) -> PyResult<Vec<(String, String, Option<String>)>> {
-        let id = parse_job_id(id)?;
+        let (id, list_orders) = (parse_job_id(id)?, self.list_orders.clone());
         self.run_operation(python, timeout, async move |client, deadline| {
             let job = client.get_job_for_display(&id, deadline).await?;
+            list_orders.record_order(&job)?;
             let rows = job.require_counterparties()?.iter_counterparties();
             Ok(rows
                 .map(|row| {
@@ -219,6 +223,7 @@ impl Client {
     ) -> PyResult<(String, Vec<String>)> {
         let (table, options) = (input.0, decode_options(&input.1)?);
         let parse_table = || table.parse_exposures(options);
+        let list_orders = self.list_orders.clone();
         let (client, (sender, skipped_ids)) = (self.client.clone(), std::sync::mpsc::channel());
         let receipt = self.submit_values(
             python,
@@ -228,7 +233,7 @@ impl Client {
             parse_table,
             move |exposures, job| {
                 let (values, ids) = exposures
-                    .compute_values(&client, &job)
+                    .compute_values(&client, &job, &list_orders)
                     .map_err(convert_client_error)?;
                 sender.send(ids).ok();
                 Ok((

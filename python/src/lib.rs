@@ -5,6 +5,7 @@
 mod builder;
 mod client;
 mod error;
+mod list_orders;
 mod program;
 mod runtime;
 mod tables;
@@ -18,7 +19,7 @@ mod _native {
         client::Client,
         program::Program,
         runtime::stop_runtime,
-        tables::{Cells, matches_column},
+        tables::{Cells, is_qualifier_heading, matches_column},
     };
 
     #[pymodule_export]

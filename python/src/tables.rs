@@ -1,6 +1,7 @@
 //! Counterparty lists and inputs in the forms that `quorate/_tables.py` produces.
 
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -9,9 +10,11 @@ use quorate_api::refusal::Refusal;
 use quorate_client::{ClientError, Job, JobOptions, ListSource, NetworkClient};
 use quorate_files::{
     Exposures, FileError, InputFile, InputOptions, ListFile, MemoryCell, MemoryColumn, TableSource,
-    parse_file,
+    check_qualifier_columns, parse_file,
 };
+use quorate_types::time::Timestamp;
 
+use crate::list_orders::ListOrders;
 use crate::program::{EncodedInput, decode_input};
 
 /// Errors name a table that has no path by this.
@@ -89,12 +92,21 @@ pub(crate) enum ParsedExposures {
 pub(crate) enum ArrayTable {
     Content(PyBackedBytes),
     File(PathBuf),
-    Arrays(EncodedInput),
+    /// The arrays, and the currency and as-of columns of their data frame.
+    Arrays(
+        EncodedInput,
+        #[pyo3(from_py_with = take_columns)] Vec<MemoryColumn>,
+    ),
 }
 
 #[pyfunction]
 pub(crate) fn matches_column(heading: &str, name: &str) -> bool {
     quorate_files::matches_column(heading, name)
+}
+
+#[pyfunction]
+pub(crate) fn is_qualifier_heading(heading: &str) -> bool {
+    quorate_files::is_qualifier_heading(heading)
 }
 
 impl CounterpartyTable {
@@ -150,10 +162,12 @@ impl ParsedExposures {
         self,
         client: &NetworkClient,
         job: &Job,
+        list_orders: &ListOrders,
     ) -> Result<(Vec<i64>, Vec<String>), ClientError> {
         let exposures = match self {
             Self::ById(exposures) => *exposures,
             Self::InListOrder(amounts, options) => {
+                list_orders.check_order(job)?;
                 let list = job.require_counterparties()?;
                 parse_columns(
                     list.iter_counterparties().map(|row| row.id),
@@ -179,11 +193,15 @@ impl ArrayTable {
                 InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into(), options)?
             }
             Self::File(path) => InputFile::read_file(&path, options)?,
-            Self::Arrays(arrays) => {
+            Self::Arrays(arrays, qualifiers) => {
                 let program = job.require_custom_program()?;
                 let bank = program
                     .find_bank(client.get_name())
                     .ok_or(Refusal::NotBank)?;
+                let currency = job.instance.get_specification().currency.as_deref();
+                let as_of = (job.instance.get_as_of_time())
+                    .map(|time| UNIX_EPOCH + (time - Timestamp::default()));
+                check_qualifier_columns(TABLE_NAME, &qualifiers, currency, as_of)?;
                 return Ok(program.flatten_input(bank, &decode_input(&arrays))?);
             }
         };

@@ -197,3 +197,33 @@ def test_a_large_table_is_converted_without_a_copy_that_holds_the_gil():
 @pytest.mark.parametrize("values", [[True, False], np.array([True, False]), [np.True_, Decimal(0)]])
 def test_booleans_are_integers_of_a_program(values):
     assert evaluate_expression(lambda x: x, values, 2) == [1, 0]
+
+
+def test_the_data_frame_of_a_program_must_match_the_time_of_its_job(clients):
+    desk, bank = clients[:2]
+    builder = quorate.ProgramBuilder(desk.banks)
+    builder.declare_output("y", builder.declare_input("x", 2, minimum=0, maximum=9), RISK_DESK)
+    program = builder.build_program()
+    desk.create_program_job("dated", program, as_of="2027-01-06T17:00:00Z")
+    desk.create_program_job("undated", program)
+    frame, earlier = pd.DataFrame({"x": [5, 7], "as_of": date(2027, 1, 6)}), date(2026, 12, 31)
+    for table in (frame.assign(as_of=earlier), frame.assign(**{"COB Date": earlier})):
+        with pytest.raises(InvalidInputError, match="does not match the job"):
+            bank.submit_arrays("dated", table, approved_program=program)
+        bank.submit_arrays("undated", table, approved_program=program)
+    table = frame.assign(maturity=earlier, report_date=pd.Timestamp("2027-01-06"))
+    bank.submit_arrays("dated", table, approved_program=program)
+
+
+def test_a_data_frame_may_have_an_empty_row(clients):
+    desk, bank = clients[:2]
+    desk.create_report("empty-row", ["A", "B"])
+    frame = pd.DataFrame({"counterparty_id": ["A", None, "B"], "exposure": [1, None, 3]})
+    bank.submit_exposures("empty-row", frame, expect_rows=2, expect_total=4)
+    with pytest.raises(InvalidInputError, match="line 2"):
+        bank.submit_exposures("empty-row", frame.assign(name="Acme"))
+
+
+def test_a_control_total_may_be_a_decimal_with_3_places(clients):
+    clients[0].create_report("decimal-total", ["A"])
+    clients[1].submit_exposures("decimal-total", {"A": 40}, expect_total=Decimal("40.000"))

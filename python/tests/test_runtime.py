@@ -73,12 +73,20 @@ def test_the_timeout_bounds_the_conversion_of_a_table(clients):
             yield row
         raise AssertionError("the conversion outlasted the timeout")
 
+    class SlowList(list):
+        def __iter__(self):
+            return iter_slowly(self[0])
+
     desk, bank, *_ = clients
-    with pytest.raises(quorate.ClusterTimeoutError):
-        bank.submit_exposures("unused", iter_slowly(("A", 1)), timeout=0.1)
-    for call in (desk.create_report, desk.amend_series):
-        with pytest.raises(quorate.ClusterTimeoutError):
-            call("unused", iter_slowly("A"), timeout="100ms")
+    for build_table, error_type in [
+        (lambda row: SlowList([row]), quorate.ClusterTimeoutError),
+        (iter_slowly, quorate.InvalidInputError),
+    ]:
+        with pytest.raises(error_type, match="timeout while"):
+            bank.submit_exposures("unused", build_table(("A", 1)), timeout=0.1)
+        for call in (desk.create_report, desk.amend_series):
+            with pytest.raises(error_type, match="timeout while"):
+                call("unused", build_table("A"), timeout="100ms")
 
 
 def test_the_timeout_bounds_the_wait_for_a_file(clients, tmp_path):
