@@ -130,6 +130,11 @@ pub enum FileErrorKind {
         "{0} is a formula over other rows of its column, so they may count twice; delete the row if it is a subtotal, or write its value instead"
     )]
     DependentFormula(&'static str),
+    /// The formula of an amount reads this cell of its row, which is a total of other rows.
+    #[error(
+        "exposure reads {0}, which totals other rows, so they may count twice; delete the row if it is a subtotal, or write its value instead"
+    )]
+    DependentOperand(String),
     /// A row is labelled as a total, and its counterparty has other rows.
     #[error(
         "the row is labelled as a total, so the other rows of {0:?} would count twice; delete the subtotal rows"

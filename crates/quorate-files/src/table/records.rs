@@ -108,6 +108,10 @@ impl<'a> RecordReader<'a> {
         let (source, line) = (self.remaining_text, self.line);
         let (mut read_bytes, mut source_start, mut start, mut end) = (0, 0, 0, 0);
         loop {
+            if read_bytes == source_start {
+                read_bytes += count_spaces_before_quote(&source[read_bytes..]);
+                source_start = read_bytes;
+            }
             if end == self.unquoted_bytes.len() {
                 self.unquoted_bytes.resize(2 * end + 256, 0);
             }
@@ -175,6 +179,21 @@ impl<'a> RecordReader<'a> {
 #[inline]
 fn check_line_length(size_bytes: usize) -> Result<(), FileErrorKind> {
     check_limit("the line length in bytes", size_bytes, MAX_LINE_BYTES)
+}
+
+/// Returns the number of spaces that `text` starts with, if a quote follows that its line closes.
+fn count_spaces_before_quote(text: &str) -> usize {
+    let cell = text.trim_start_matches(' ');
+    let is_quoted = cell.len() < text.len()
+        && cell.strip_prefix('"').is_some_and(|rest| {
+            let bytes = rest.as_bytes();
+            memchr::memchr3(b'\n', b'\r', b'"', bytes).is_some_and(|index| bytes[index] == b'"')
+        });
+    if is_quoted {
+        text.len() - cell.len()
+    } else {
+        0
+    }
 }
 
 /// Returns whether the source of a cell continues after its closing quote. Refuses a quote that the

@@ -316,3 +316,39 @@ fn a_saved_zero_is_accepted_only_if_its_operands_give_it() {
         ("exposure|a|b\nA|=X(C2)->0|5|0", refusal),
     ]);
 }
+
+#[test]
+fn an_amount_is_refused_if_an_operand_in_its_row_is_a_subtotal() {
+    let refusal = "line 4: exposure reads D4, which totals other rows";
+    let cases = [
+        ("=C4+D4->7|4|=SUBTOTAL(9,D2:D3)->3", refusal),
+        ("=SUM(C4:D4)->7|4|=SUM(D2:D3)->3", refusal),
+        ("=C4->7|=D4+4->7|=D2+D3->3", refusal),
+        ("=C4+D4->6|4|=D3->2", "[A 9.00]"),
+        ("=C4+D4->7|4|=SUM(C2:C3)->3", "[A 10.00]"),
+        ("=C4->4|4|=SUM(D2:D3)->3", "[A 7.00]"),
+        ("=C4*$D$4->12|4|=SUM(D2:D3)->3", "[A 15.00]"),
+    ];
+    assert_cases(&cases, |cells| {
+        let sheet = format!("counterparty_id|exposure|a|b\nA|1|1|1\nA|2|2|2\nA|{cells}");
+        read_amounts(build_workbook(&[&sheet]), json!({}))
+    });
+}
+
+#[test]
+fn a_selected_empty_cell_contradicts_no_saved_value() {
+    let cases = [
+        ("MIN(C2,INDEX(D2:E2,1))->700", "[A 700.00]"),
+        ("MIN(C2,IFERROR(INDEX(D2:E2,1),1))->700", "[A 700.00]"),
+        ("AVERAGE(C2,IF(C2>0,D2,E2))->700", "[A 700.00]"),
+        ("PRODUCT(C2,(D2))->700", "[A 700.00]"),
+        ("MIN(C2,INDEX(D2:E2,1))->0", "may not have been calculated"),
+        ("MIN(C2,INDEX(D2:E2,2))->700", OUTDATED_REFUSAL),
+        ("MIN(C2,INDEX(D2:E2,1)*2)->700", OUTDATED_REFUSAL),
+        ("MAX(C2,INDEX(D2:E2,1))->9", OUTDATED_REFUSAL),
+    ];
+    assert_cases(&cases, |formula| {
+        let sheet = format!("counterparty_id|exposure|a|b|c\nA|={formula}|700||5");
+        read_amounts(build_workbook(&[&sheet]), json!({}))
+    });
+}

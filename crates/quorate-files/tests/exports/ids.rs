@@ -156,3 +156,24 @@ fn a_missing_value_forms_no_group_beside_unlisted_groups() {
         read_groups(format!("counterparty_id,group_id\n{rows}\n"))
     });
 }
+
+#[test]
+fn a_quoted_cell_may_follow_a_space() {
+    let list = "\"counterparty_id\", \"name\", \"group_id\"\n\"A\", \"Acme, Inc.\", \"\"\n\"B\", \"B\", \"A\"\n";
+    assert_eq!(read_groups(list), "[A]");
+    assert_csv_cases(&[
+        (
+            " exposure, \"ccy\"\nA, \"1,234.50\", \"EUR\"\n",
+            "[A 1234.50]",
+        ),
+        (
+            " exposure, \"ccy\"\nA, 5, \"JPY\"\n",
+            "does not match the job",
+        ),
+        (
+            "name,exposure\nA, \"Acme,5\nB, Bolt\",7\n",
+            "[A 5.00, B 7.00]",
+        ),
+        ("name,exposure\nA, \"Acme\" AG,5\n", "[A 5.00]"),
+    ]);
+}

@@ -2,6 +2,8 @@
 //!
 //! Any other formula has no value here, and neither has one on which spreadsheets may disagree.
 
+use std::cell::Cell;
+
 use super::formula::parse_reference;
 use super::functions::{
     Argument, COMPARISON_MARGIN, CellRange, EvaluationError, RangeReader, apply_function,
@@ -19,9 +21,16 @@ pub(super) fn evaluate_formula(
     read_range: RangeReader<'_>,
 ) -> Result<f64, EvaluationError> {
     let tokens = Vec::from_iter(iter_tokens(formula).filter(|token| !token.trim().is_empty()));
+    let empty_cell_count = &Cell::new(0);
     let mut parser = Parser {
         tokens: &tokens,
-        read_range,
+        read_range: &mut |range| {
+            let cells = read_range(range)?;
+            let is_empty_cell = cells.is_empty() && range.first == range.last;
+            empty_cell_count.set(empty_cell_count.get() + usize::from(is_empty_cell));
+            Some(cells)
+        },
+        empty_cell_count,
         error: EvaluationError::Unsupported,
     };
     parser.take_token("=");
@@ -33,6 +42,8 @@ pub(super) fn evaluate_formula(
 struct Parser<'a, 'b> {
     tokens: &'a [&'a str],
     read_range: RangeReader<'b>,
+    /// How often a single cell has been read that is empty.
+    empty_cell_count: &'b Cell<usize>,
     /// The cause, once a method has returned `None`.
     error: EvaluationError,
 }
@@ -112,8 +123,18 @@ impl Parser<'_, '_> {
                     &["if", "iferror", "vlookup", "match", "round", "sum"],
                     function,
                 );
-                let arguments = self.evaluate_arguments(depth, is_omission_zero)?;
-                let value = apply_function(function, &arguments, self.read_range);
+                let (arguments, empty_flags) = self.evaluate_arguments(depth, is_omission_zero)?;
+                let mut value = apply_function(function, &arguments, self.read_range);
+                // These functions ignore a reference to an empty cell, which `INDEX` or `IF` can return.
+                if empty_flags.contains(&true)
+                    && is_any_of(&["min", "max", "average", "product", "and", "or"], function)
+                {
+                    let others = (arguments.into_iter().zip(empty_flags))
+                        .filter_map(|(argument, may_be_empty)| (!may_be_empty).then_some(argument));
+                    if apply_function(function, &Vec::from_iter(others), self.read_range) != value {
+                        value = Err(EvaluationError::Indeterminate);
+                    }
+                }
                 self.error = value.err().unwrap_or(self.error);
                 value.ok()?
             }
@@ -136,13 +157,15 @@ impl Parser<'_, '_> {
         }
     }
 
+    /// Returns the arguments, and whether each may be a computed reference to an empty cell.
     fn evaluate_arguments(
         &mut self,
         depth: usize,
         is_omission_zero: bool,
-    ) -> Option<Vec<Argument>> {
-        let mut arguments = Vec::new();
+    ) -> Option<(Vec<Argument>, Vec<bool>)> {
+        let (mut arguments, mut empty_flags) = (Vec::new(), Vec::new());
         loop {
+            let (tokens, empty_cell_count) = (self.tokens, self.empty_cell_count.get());
             let argument = match self.take_text_comparison() {
                 Some(is_true) => {
                     Argument::Value(CellValue::Number(self.require_determinate(is_true)?.into()))
@@ -162,9 +185,14 @@ impl Parser<'_, '_> {
                     _ => Argument::Value(CellValue::Number(self.evaluate_comparison(depth)?)),
                 },
             };
+            empty_flags.push(
+                matches!(argument, Argument::Value(CellValue::Number(0.0)))
+                    && self.empty_cell_count.get() > empty_cell_count
+                    && is_one_call(&tokens[..tokens.len() - self.tokens.len()]),
+            );
             arguments.push(argument);
             if !self.take_token(",") {
-                return self.take_token(")").then_some(arguments);
+                return self.take_token(")").then_some((arguments, empty_flags));
             }
         }
     }
@@ -223,6 +251,19 @@ impl Parser<'_, '_> {
     }
 }
 
+/// Returns whether `tokens` are one call or one expression in parentheses.
+fn is_one_call(tokens: &[&str]) -> bool {
+    let (["(", inner @ .., ")"] | [_, "(", inner @ .., ")"]) = tokens else {
+        return false;
+    };
+    let final_depth = inner.iter().try_fold(0usize, |depth, token| match *token {
+        "(" => Some(depth + 1),
+        ")" => depth.checked_sub(1),
+        _ => Some(depth),
+    });
+    final_depth == Some(0)
+}
+
 /// Returns the range, the text or the Boolean that `tokens` start with, and the other tokens.
 fn parse_operand<'a>(tokens: &'a [&'a str]) -> Option<(Argument, &'a [&'a str])> {
     if let Some((range, rest)) = parse_range(tokens) {
@@ -244,7 +285,7 @@ fn parse_operand<'a>(tokens: &'a [&'a str]) -> Option<(Argument, &'a [&'a str])>
 }
 
 /// Returns the range that `tokens` start with, and the other tokens.
-fn parse_range<'a>(tokens: &'a [&'a str]) -> Option<(CellRange, &'a [&'a str])> {
+pub(super) fn parse_range<'a>(tokens: &'a [&'a str]) -> Option<(CellRange, &'a [&'a str])> {
     let (sheet_name, tokens) = match tokens {
         [name, "!", rest @ ..] => (Some(unquote_sheet_name(name)), rest),
         _ => (None, tokens),

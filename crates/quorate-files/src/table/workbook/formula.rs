@@ -87,6 +87,13 @@ pub(super) fn find_column_dependency(
     })
 }
 
+/// Returns whether `formula` is like `C2+C3`, with several cells of the column at `column_index`.
+pub(super) fn is_column_addition(formula: &str, column_index: usize) -> bool {
+    let mut operands = formula.trim_start_matches(['=', '+', ' ']).split('+');
+    operands.clone().count() > 1
+        && operands.all(|operand| find_last_line(operand.trim(), column_index).is_some())
+}
+
 /// Recognizes a call that totals nothing but ranges of the column at `column_index`.
 fn classify_call(function: &str, arguments: &str, column_index: usize) -> Option<ColumnDependency> {
     let (aggregation, option_count) = match function.to_ascii_uppercase().as_str() {

@@ -6,6 +6,7 @@ mod formula;
 mod functions;
 mod number_format;
 mod operand;
+mod operand_totals;
 mod package;
 mod references;
 mod rows;

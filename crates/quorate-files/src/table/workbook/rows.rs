@@ -6,8 +6,9 @@ use std::cmp::Reverse;
 use foldhash::HashMap;
 
 use super::formula::{Aggregation, find_column_dependency, parse_corners};
+use super::operand_totals::find_operand_total;
 use super::package::{SheetEntry, Workbook};
-use super::references::{FormulaResolver, Position};
+use super::references::{FormulaResolver, Position, format_position};
 use super::sheet::{Origin, SheetCell, SheetReader};
 use super::surplus::SurplusCheck;
 use super::xml::XmlReader;
@@ -284,6 +285,18 @@ impl<const N: usize> SheetTable<'_, N> {
         let Some(dependency) = find_column_dependency(&text, *column_index)
             .filter(|dependency| dependency.last_line > self.header.line)
         else {
+            // A row with the ID `Total` or none is refused or skipped for its ID.
+            if selected[0].is_some_and(|id| !has_total_word(&id.text))
+                && let Some(position) = find_operand_total(
+                    resolver,
+                    self.sheet,
+                    self.header.line,
+                    cells,
+                    (*column_index, line),
+                )?
+            {
+                return Err(FileErrorKind::DependentOperand(format_position(position)));
+            }
             return Ok(None);
         };
         let has_label = || cells.iter().any(|cell| has_total_word(&cell.text));
