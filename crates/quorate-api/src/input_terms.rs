@@ -132,6 +132,9 @@ impl InputRecord {
         }
         let has_groups = change.is_some_and(|change| change.has_groups);
         policy.check_job(roster, job, program, has_groups)?;
+        if change.is_some_and(|change| change.has_group_totals) && splits_groups(program) {
+            return Err(PolicyViolation::GroupTotals);
+        }
         change.map_or(Ok(()), |change| policy.check_list_change(change))?;
         let Some((max_rank, (row_count, top_count))) = max_rank.zip(count_report_rows(program))
         else {
@@ -170,6 +173,17 @@ impl InputRecord {
         let seconds = self.get_terms()?.policy.restatement_window_seconds;
         (seconds > 0).then(|| self.committed_at + Duration::from_secs(seconds.into()))
     }
+}
+
+/// Returns whether a report of `program` can treat the members of one `group_id` differently.
+fn splits_groups(program: &Program) -> bool {
+    let Program::ReportSet(set) = program else {
+        return false;
+    };
+    set.reports.iter().any(|report| {
+        let column = report.group_column.as_deref().unwrap_or_default();
+        !report.filter.is_empty() || !column.eq_ignore_ascii_case("group_id")
+    })
 }
 
 impl Plan {

@@ -45,46 +45,80 @@ pub struct ListChange {
     pub regrouped_count: usize,
     /// Whether the job's list has a `group_id`.
     pub has_groups: bool,
+    /// Whether the input has totals of several counterparties that have their own rows in the job.
+    /// `map` puts each total in the row of the group's first member.
+    pub has_group_totals: bool,
 }
 
+/// The normalized ID of each counterparty, and that of its group or else its own.
+type ListIds<'a> = Vec<(Cow<'a, str>, Cow<'a, str>)>;
+
+/// Returns the IDs of a list, without its groups unless it `keeps_groups`, and whether it has a `group_id`.
+fn decode_list(data: &[u8], keeps_groups: bool) -> Option<(ListIds<'_>, bool)> {
+    let cells: Vec<(&str, &str, Option<&str>)> = postcard::from_bytes(data).ok()?;
+    let has_groups = cells.iter().any(|(.., group_id)| group_id.is_some());
+    let ids = cells.into_iter().map(|(id, _, group_id)| {
+        let group_id = group_id.filter(|_| keeps_groups).unwrap_or(id);
+        (normalize_id(id), normalize_id(group_id))
+    });
+    Some((ids.collect(), has_groups))
+}
+
+/// What the amount of a row belongs to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RowKey<'a> {
+    Counterparty(&'a str),
+    Group(&'a str),
+}
+
+#[derive(Default)]
 struct IndexedList<'a> {
     /// The row of each counterparty.
-    counterparties: BTreeMap<Cow<'a, str>, usize>,
-    /// The row of each group, or of each counterparty that has none.
-    rows: BTreeMap<Cow<'a, str>, usize>,
-    has_groups: bool,
+    counterparties: BTreeMap<&'a str, usize>,
+    /// The row of each key.
+    rows: BTreeMap<RowKey<'a>, usize>,
+    row_count: usize,
 }
 
 impl<'a> IndexedList<'a> {
-    fn decode_list((rows, data): (InputRows, &'a [u8])) -> Option<Self> {
-        let cells: Vec<(&str, &str, Option<&str>)> = postcard::from_bytes(data).ok()?;
-        let mut list = Self {
-            counterparties: BTreeMap::new(),
-            rows: BTreeMap::new(),
-            has_groups: cells.iter().any(|(.., group_id)| group_id.is_some()),
-        };
-        for (id, _, group_id) in cells {
-            let row_count = list.rows.len();
-            let row_id = normalize_id(group_id.filter(|_| rows.sums_groups).unwrap_or(id));
-            let row = *list.rows.entry(row_id).or_insert(row_count);
-            list.counterparties.insert(normalize_id(id), row);
+    /// Gives the members of a group that `is_summed` one row. Unless the list `sums_groups`, that is
+    /// the row of the first member.
+    fn new(ids: &'a ListIds<'_>, sums_groups: bool, is_summed: impl Fn(&str) -> bool) -> Self {
+        let mut list = Self::default();
+        for (id, group_id) in ids {
+            let key = match is_summed(group_id) {
+                true => RowKey::Group(group_id),
+                false => RowKey::Counterparty(id),
+            };
+            let row = *list.rows.entry(key).or_insert(list.row_count);
+            list.row_count += usize::from(row == list.row_count || !sums_groups);
+            list.counterparties.insert(id, row);
         }
-        Some(list)
+        list
     }
 }
 
 impl ListChange {
     /// Compares two encoded lists. Returns `None` if one is malformed.
     pub fn compare_lists(old: (InputRows, &[u8]), new: (InputRows, &[u8])) -> Option<Self> {
-        let (old, new) = (
-            IndexedList::decode_list(old)?,
-            IndexedList::decode_list(new)?,
-        );
-        let mut targets = vec![None; old.rows.len()];
-        for (id, &row) in &old.rows {
-            targets[row] = new.rows.get(id).copied();
+        let (old_sums_groups, new_sums_groups) = (old.0.sums_groups, new.0.sums_groups);
+        let (old_ids, _) = decode_list(old.1, old_sums_groups)?;
+        let (new_ids, has_groups) = decode_list(new.1, true)?;
+        let mut group_sizes = BTreeMap::<&str, usize>::new();
+        if old_sums_groups && !new_sums_groups {
+            for (_, group_id) in &old_ids {
+                *group_sizes.entry(group_id).or_default() += 1;
+            }
+            group_sizes.retain(|_, size| *size > 1);
         }
-        let mut is_mismatched = vec![false; new.rows.len()];
+        let is_summed = |group_id: &str| new_sums_groups || group_sizes.contains_key(group_id);
+        let old = IndexedList::new(&old_ids, old_sums_groups, is_summed);
+        let new = IndexedList::new(&new_ids, new_sums_groups, is_summed);
+        let mut targets = vec![None; old.row_count];
+        for (key, &row) in &old.rows {
+            targets[row] = new.rows.get(key).copied();
+        }
+        let mut is_mismatched = vec![false; new.row_count];
         let (mut removed_count, mut regrouped_count) = (0, 0);
         for (id, &old_row) in &old.counterparties {
             let (mapped_row, listed_row) = (targets[old_row], new.counterparties.get(id).copied());
@@ -100,12 +134,13 @@ impl ListChange {
             is_mismatched[row] |= !old.counterparties.contains_key(id);
         }
         Some(Self {
-            map: Arc::new(RowMap::new(targets, new.rows.len())),
+            map: Arc::new(RowMap::new(targets, new.row_count)),
             is_mismatched,
             old_count: old.counterparties.len(),
             removed_count,
             regrouped_count,
-            has_groups: new.has_groups,
+            has_groups,
+            has_group_totals: !group_sizes.is_empty(),
         })
     }
 }

@@ -164,6 +164,11 @@ pub enum PolicyViolation {
         "its list has {0} of the input's counterparties in another group, and `allow_regrouping` is false"
     )]
     Regrouping(usize),
+    /// See [`ListChange::has_group_totals`].
+    #[error(
+        "the input has only the totals of groups, and a report has `where` or lacks `group_by = \"group_id\"`"
+    )]
+    GroupTotals,
     /// The input predates both the amendment and signed policies.
     #[error("it is amended, and the input has no signed policy")]
     Unsigned,

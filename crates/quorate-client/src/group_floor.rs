@@ -41,10 +41,13 @@ pub(crate) fn is_earlier_tag(tag: Digest) -> bool {
     !tag.0.starts_with(&TAG_PREFIX)
 }
 
-/// Returns the banks whose inputs in `plan` an earlier release saved, unless those are all its inputs.
-pub(crate) fn find_mixed_banks(plan: &Plan) -> Vec<usize> {
+/// Returns the banks whose inputs in `plan` an earlier release saved for a single report, unless those are all its inputs.
+pub(crate) fn find_mixed_banks(plan: &Plan, is_set: bool) -> Vec<usize> {
     let is_earlier = |&bank: &usize| {
-        (plan.inputs[bank].as_ref()).is_some_and(|record| is_earlier_tag(record.amounts_tag))
+        plan.inputs[bank].as_ref().is_some_and(|record| {
+            let rows = record.get_terms().and_then(|terms| terms.rows);
+            is_earlier_tag(record.amounts_tag) && rows.map_or(!is_set, |rows| rows.sums_groups)
+        })
     };
     let (earlier, later): (Vec<_>, Vec<_>) =
         plan.get_included_banks().into_iter().partition(is_earlier);

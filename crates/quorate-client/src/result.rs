@@ -10,6 +10,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::{PlanFinished, ResultCertificate, Signatures, verify_statement};
+use quorate_circuit::Program;
 use quorate_files::StaleInput;
 use quorate_math::Field;
 use quorate_types::identity::Signature;
@@ -100,9 +101,10 @@ pub(crate) fn build_result<E: Environment>(
         ))
     };
     let has_groups = (job.counterparties.as_ref()).is_some_and(|list| list.has_groups());
+    let is_floored_set = matches!(&*job.program, Program::ReportSet(set) if set.is_floored);
     JobResult {
-        group_floor_banks: match has_groups && job.is_floored_report() {
-            true => get_bank_names(&client.roster, find_mixed_banks(plan)),
+        group_floor_banks: match has_groups && (job.is_floored_report() || is_floored_set) {
+            true => get_bank_names(&client.roster, find_mixed_banks(plan, is_floored_set)),
             false => Vec::new(),
         },
         job,
