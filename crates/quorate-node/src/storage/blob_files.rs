@@ -13,6 +13,7 @@ use quorate_protocol::storage::{BlobName, ReadError, ReadResult, WriteError};
 use quorate_types::ids::{Digest, PlanDigest};
 
 use super::data_stamp::{DirectoryId, SnapshotListing, get_change_time};
+use super::directory_watch::DirectoryWatch;
 use super::error::{StorageError, WithPath, to_write_error};
 use super::{StorageConfig, StorageStatistics, files};
 
@@ -28,6 +29,8 @@ const BLOB_KINDS: [fn(Digest) -> BlobName; 2] = [BlobName::Content, |digest| {
 pub(super) struct BlobFiles {
     config: StorageConfig,
     statistics: Arc<StorageStatistics>,
+    /// In the order of [`BLOB_KINDS`].
+    watches: [DirectoryWatch; 2],
 }
 
 impl BlobFiles {
@@ -38,7 +41,9 @@ impl BlobFiles {
     ) -> Result<(Self, BTreeSet<BlobName>, SnapshotListing), StorageError> {
         let (mut names, mut change_times) = (BTreeSet::new(), Vec::new());
         let get_directory = |name| config.data_directory.join(split_name(name).0);
-        for to_name in BLOB_KINDS {
+        let watches = BLOB_KINDS
+            .map(|to_name| DirectoryWatch::new(get_directory(to_name(Digest::default()))));
+        for (to_name, watch) in BLOB_KINDS.into_iter().zip(&watches) {
             let directory = get_directory(to_name(Digest::default()));
             for (digest, size_bytes, changed_at) in list_blobs(&directory).with_path(&directory)? {
                 names.insert(to_name(digest));
@@ -48,7 +53,9 @@ impl BlobFiles {
                 statistics
                     .blob_bytes
                     .fetch_add(size_bytes, Ordering::Relaxed);
+                watch.record_blob();
             }
+            watch.detect_loss().with_path(&directory)?;
         }
         let directory = get_directory(BlobName::Checkpoint(PlanDigest(Digest::default())));
         let listing = SnapshotListing {
@@ -59,6 +66,7 @@ impl BlobFiles {
             Self {
                 config: config.clone(),
                 statistics,
+                watches,
             },
             names,
             listing,
@@ -114,7 +122,7 @@ impl BlobFiles {
         let _operation = self.statistics.health.start_operation();
         let path = self.get_path(name);
         let size_bytes = get_file_size(&path);
-        match fs::remove_file(path) {
+        match self.get_watch(name).run_deletion(|| fs::remove_file(path)) {
             Ok(()) => self.release_bytes(size_bytes),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(?name, %error, "blob deletion failed"),
@@ -124,6 +132,13 @@ impl BlobFiles {
     /// Records whether a blob could be written now. It writes files and reads them back only after a failed write or read.
     pub(super) fn probe_directory(&self) {
         let _operation = self.statistics.health.start_operation();
+        for name in BLOB_KINDS.map(|to_name| to_name(Digest::default())) {
+            // The probe below reports a directory that cannot be read.
+            if self.get_watch(name).detect_loss().unwrap_or(false) {
+                let change = format!("replaced or emptied `{}/`", split_name(name).0);
+                self.statistics.health.record_foreign_change(&change);
+            }
+        }
         let probe = |size_bytes, has_failed_write| {
             self.check_free_space(size_bytes)?;
             let used_bytes = self.statistics.blob_bytes.load(Ordering::Relaxed);
@@ -189,6 +204,7 @@ impl BlobFiles {
         self.reserve_bytes(size_bytes, old_size_bytes)?;
         files::replace_file(&path, &[&encode_header(checksum), data])
             .inspect_err(|_| self.release_bytes(size_bytes))?;
+        self.get_watch(name).record_blob();
         self.release_bytes(old_size_bytes);
         self.statistics
             .written_bytes
@@ -231,6 +247,10 @@ impl BlobFiles {
         self.statistics
             .blob_bytes
             .update(Ordering::Relaxed, Ordering::Relaxed, subtract);
+    }
+
+    fn get_watch(&self, name: BlobName) -> &DirectoryWatch {
+        &self.watches[usize::from(matches!(name, BlobName::Checkpoint(_)))]
     }
 
     fn get_path(&self, name: BlobName) -> PathBuf {

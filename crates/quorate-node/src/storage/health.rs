@@ -1,5 +1,6 @@
 //! Whether the disk would accept a write now.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,8 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// operations that have no outcome yet.
 #[derive(Debug, Default)]
 pub struct DiskHealth {
+    /// Set once the party has lost files that it still counts as held. Only a start lists them again.
+    foreign_change: OnceLock<WriteError>,
     commit_error: Mutex<Option<WriteError>>,
     probe_error: Mutex<Option<WriteError>>,
     /// The size of the last blob whose write failed, or 0 after a successful probe.
@@ -43,8 +46,9 @@ impl Drop for DiskOperation<'_> {
 impl DiskHealth {
     /// Returns the error that a write would get.
     pub fn get_error(&self) -> Option<WriteError> {
-        let commit_error = self.commit_error.lock().clone();
-        (commit_error.or_else(|| self.probe_error.lock().clone())).or_else(|| {
+        let error =
+            (self.foreign_change.get().cloned()).or_else(|| self.commit_error.lock().clone());
+        (error.or_else(|| self.probe_error.lock().clone())).or_else(|| {
             let started_at = *self.operation_start_times.lock().first()?;
             (started_at.elapsed() > OPERATION_TIMEOUT).then(|| {
                 WriteError::Failed(format!(
@@ -70,6 +74,17 @@ impl DiskHealth {
 
     pub(super) fn record_commit(&self, result: &Result<(), WriteError>) {
         *self.commit_error.lock() = result.clone().err();
+    }
+
+    /// Records that another program has made `change` to the data directory.
+    pub(super) fn record_foreign_change(&self, change: &str) {
+        self.foreign_change.get_or_init(|| {
+            let message = format!(
+                "another program has {change}; restart the party, which then repairs its data"
+            );
+            tracing::error!("{message}");
+            WriteError::Failed(message)
+        });
     }
 
     pub(super) fn record_failed_blob(&self, size_bytes: u64) {

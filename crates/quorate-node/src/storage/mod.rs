@@ -5,6 +5,7 @@ mod blob_files;
 mod blob_queue;
 mod compaction;
 mod data_stamp;
+mod directory_watch;
 mod error;
 mod files;
 mod frame;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -192,6 +192,21 @@ impl RecordLog {
             self.apply_changes(position, changes);
         }
         Some(tail.inspect(|tail| self.count_written_bytes(tail.used_bytes as usize)))
+    }
+
+    /// Returns whether another program has deleted the open file, or put another one at its path.
+    pub(super) fn is_replaced(&self) -> bool {
+        let metadata = self
+            .tail
+            .as_ref()
+            .and_then(|tail| tail.file.metadata().ok());
+        metadata.is_some_and(|own| {
+            own.nlink() == 0
+                || self
+                    .path
+                    .metadata()
+                    .is_ok_and(|other| other.ino() != own.ino())
+        })
     }
 
     /// Tests whether the file's volume accepts writes.

@@ -131,6 +131,10 @@ impl RecordStore {
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             let _operation = statistics.health.start_operation();
+            if self.log.is_replaced() {
+                let change = format!("replaced or deleted `{LOG_FILE_NAME}`");
+                statistics.health.record_foreign_change(&change);
+            }
             // After an error, only a commit shows whether the disk accepts writes again.
             if first.is_none()
                 && !statistics.health.has_commit_error()

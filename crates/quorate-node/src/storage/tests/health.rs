@@ -160,3 +160,84 @@ fn an_inaccessible_blob_directory_is_an_error_before_any_read_or_write() {
         wait_until("the error ends", || probe_disk().is_none());
     }
 }
+
+fn write_blobs(run: &OpenDisk, count: u8) -> Vec<BlobName> {
+    let mut names = Vec::new();
+    for byte in 0..count {
+        let checkpoint = BlobName::Checkpoint(PlanDigest(Digest([byte; 32])));
+        for name in [BlobName::Content(Digest::from_bytes(&[byte])), checkpoint] {
+            (run.storage).write_blob(WriteId(1), name, vec![byte].into(), 0);
+            assert_eq!(
+                run.receive_event(),
+                StorageEvent::Written(WriteId(1), Ok(()))
+            );
+            names.push(name);
+        }
+    }
+    names
+}
+
+/// Returns the error after a probe that has started after the call.
+fn run_probe(run: &OpenDisk) -> Option<String> {
+    let health = &run.storage.get_statistics().health;
+    wait_until("the previous probe ends", || health.schedule_probe());
+    run.storage.blobs.start_probe();
+    wait_until("the probe ends", || health.schedule_probe());
+    let error = health.get_error().map(|error| error.to_string());
+    health.run_probe(|_, _| Ok(()));
+    error
+}
+
+#[test]
+fn a_replaced_or_emptied_blob_directory_is_an_error_until_the_next_start() {
+    for name in ["checkpoints", "content"] {
+        for (blob_count, is_replaced) in [(1, true), (4, false)] {
+            let disk = Disk::new();
+            let run = disk.open_storage();
+            write_blobs(&run, blob_count);
+            assert_eq!(run_probe(&run), None);
+            let directory = disk.config.data_directory.join(name);
+            if is_replaced {
+                fs::rename(&directory, disk.root.path().join(name)).unwrap();
+                fs::create_dir(&directory).unwrap();
+            }
+            for entry in fs::read_dir(&directory).unwrap() {
+                fs::remove_file(entry.unwrap().path()).unwrap();
+            }
+            for _ in 0..2 {
+                let error = run_probe(&run).expect("the loss is reported");
+                assert!(error.contains(name) && error.contains("restart"), "{error}");
+                write_blobs(&run, blob_count);
+            }
+            drop(run);
+            assert_eq!(run_probe(&disk.open_storage()), None);
+        }
+    }
+}
+
+#[test]
+fn a_blob_directory_that_the_party_itself_empties_is_no_error() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    let names = write_blobs(&run, 8);
+    assert_eq!(run_probe(&run), None);
+    for name in names {
+        run.storage.delete_blob(name);
+        run.storage.read_blob(name);
+        run.receive_event();
+    }
+    assert_eq!(run_probe(&run), None);
+}
+
+#[test]
+fn a_replaced_record_log_is_an_error() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    run.write_record("vote", "a");
+    let backup_path = disk.root.path().join("backup");
+    fs::copy(disk.get_log_path(), &backup_path).unwrap();
+    fs::rename(&backup_path, disk.get_log_path()).unwrap();
+    run.write_record("vote", "b");
+    let error = run_probe(&run).expect("the replacement is reported");
+    assert!(error.contains("records.log"), "{error}");
+}

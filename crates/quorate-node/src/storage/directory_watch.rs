@@ -1,0 +1,101 @@
+//! Detects that another program has replaced or emptied a blob directory while the party runs.
+//!
+//! The party lists its files only at its start, so it would still count the lost ones as held.
+
+use std::ffi::OsString;
+use std::fs;
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+
+use super::data_stamp::DirectoryId;
+
+const MAX_SAMPLE_SIZE: usize = 256;
+/// The periodic reads find fewer lost files within seconds.
+const MIN_LOST_FILE_COUNT: usize = 4;
+
+/// One blob directory, and what the last check has found in it.
+pub(super) struct DirectoryWatch {
+    path: PathBuf,
+    has_held_blobs: AtomicBool,
+    started_deletion_count: AtomicUsize,
+    finished_deletion_count: AtomicUsize,
+    sample: Mutex<Option<Sample>>,
+}
+
+struct Sample {
+    directory: DirectoryId,
+    file_names: Vec<OsString>,
+    /// The party's own deletions that had finished before the files were listed.
+    deletion_count: usize,
+}
+
+impl DirectoryWatch {
+    pub(super) fn new(path: PathBuf) -> Self {
+        Self {
+            path,
+            has_held_blobs: AtomicBool::new(false),
+            started_deletion_count: AtomicUsize::new(0),
+            finished_deletion_count: AtomicUsize::new(0),
+            sample: Mutex::default(),
+        }
+    }
+
+    /// Records that the party has found or written a blob in the directory.
+    pub(super) fn record_blob(&self) {
+        self.has_held_blobs.store(true, Ordering::SeqCst);
+    }
+
+    /// Runs `delete`, with which the party itself removes one file.
+    pub(super) fn run_deletion<T>(&self, delete: impl FnOnce() -> T) -> T {
+        self.started_deletion_count.fetch_add(1, Ordering::SeqCst);
+        let result = delete();
+        self.finished_deletion_count.fetch_add(1, Ordering::SeqCst);
+        result
+    }
+
+    /// Returns whether the directory was replaced or emptied since the last successful call.
+    pub(super) fn detect_loss(&self) -> io::Result<bool> {
+        let mut previous = self.sample.lock();
+        let directory = DirectoryId::new(&fs::metadata(&self.path)?);
+        let is_replaced = previous.as_ref().is_some_and(|sample| {
+            sample.directory != directory && self.has_held_blobs.load(Ordering::SeqCst)
+        });
+        if is_replaced
+            || previous
+                .as_ref()
+                .map_or(Ok(false), |sample| self.is_emptied(sample))?
+        {
+            return Ok(true);
+        }
+        let deletion_count = self.finished_deletion_count.load(Ordering::SeqCst);
+        let mut file_names = Vec::new();
+        for entry in fs::read_dir(&self.path)?.take(MAX_SAMPLE_SIZE) {
+            let entry = entry?;
+            if entry.path().extension().is_none() {
+                file_names.push(entry.file_name());
+            }
+        }
+        *previous = Some(Sample {
+            directory,
+            file_names,
+            deletion_count,
+        });
+        Ok(false)
+    }
+
+    /// Returns whether every file of `sample` is gone, and the party's own deletions do not explain that.
+    fn is_emptied(&self, sample: &Sample) -> io::Result<bool> {
+        for name in &sample.file_names {
+            if self.path.join(name).try_exists()? {
+                return Ok(false);
+            }
+        }
+        // Without the directory, the volume may only be unmounted.
+        fs::metadata(&self.path)?;
+        let own_count = self.started_deletion_count.load(Ordering::SeqCst) - sample.deletion_count;
+        Ok(sample.file_names.len() >= own_count + MIN_LOST_FILE_COUNT)
+    }
+}
