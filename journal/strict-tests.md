@@ -10,7 +10,7 @@ A model listed the fault tests of release 0.2.0 that had become looser. Each str
 | A dealer test waited 8 s instead of 6 s (`df710ce`). | passed | It waits 6 s. |
 | A seed changed from 6 to 1 (`1dfbc5c`). | failed in its set-up: seed 6 no longer draws a pivot in the top 200 | Both seeds run, and both results are checked. |
 | The rolling wipe ran only coded layers (`9f8e229`). | not run: its job could end before the last wipe, which is luck and no promise | A second test runs direct layers, with a program that is long enough, and asserts a handoff. |
-| The committed layer was not checked after any damage. | passed 1,600 seeds after damaged disks; failed 4 of 1,200 after corrupted memory | It is checked after damaged disks. A retry after a corrupted share must be able to discard what that share reached. |
+| The committed layer was not checked after any damage. | passed 1,600 seeds after damaged disks; failed 4 of 1,200 after corrupted memory | A [bug](bug-retry-after-corrupted-memory.md), fixed. It is checked after both. |
 | `chaos` injected disk errors only within the slack (`36d8ebb`). | not run: it forbade the refusal that the manual promises for a failed write | Every run ends with a storage outage, and one that is mixed with kills, freezes and cuts. A refusal is a violation except in the first. |
 | `chaos` compared reports of all rows with reports that select (`665bdd2`). | not run: it compared them the other way round too | They are separate classes. |
 | A job without a reference had no P3 check (`0408749`). | | Missing references run after the last fault. A job without one is a violation. |
@@ -31,5 +31,4 @@ two times are about equal.
 
 ## What a second reader found still lenient
 
-- The committed layer is not checked once a job has retried after corrupted memory. [That is an open bug](bug-retry-after-corrupted-memory.md).
 - References that run after the faults would hide a lasting slowdown. A short reference counts from `due_at`, and the compared job from the later return of its submission.

@@ -298,11 +298,6 @@ impl Party {
         (self.components.resources.engine).get_consumed_segment(plan)
     }
 
-    /// Returns whether `plan` has started again from its inputs because of corrupted data.
-    pub fn is_retrying(&self, plan: PlanDigest) -> bool {
-        self.components.resources.engine.is_retrying(plan)
-    }
-
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
     pub fn get_used_preparation(&self, plan: PlanDigest, attempt: Attempt) -> Option<PlanDigest> {
         (self.components.resources.engine).get_used_preparation(plan, attempt)

@@ -85,10 +85,14 @@ pub enum EventKind {
         /// The reported committed layer.
         committed_layer: u64,
     },
-    /// A party has started a job again from its inputs, because it found corrupted data.
-    RetryStarted {
-        /// The job ID, without a report index.
+    /// A status with `has_quorum` arrived.
+    CommitReported {
+        /// The job ID, with any report index.
         job: String,
+        /// When the request was sent.
+        requested_at: Duration,
+        /// The reported committed layer.
+        committed_layer: u32,
     },
     /// One party reported the decided plan of a job.
     PlanReported {

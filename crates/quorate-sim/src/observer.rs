@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_api::dealt_bundle::DealtHeader;
-use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_api::request::{RequestBody, Response, ResponseBody};
 use quorate_api::transfer::BundleData;
@@ -53,7 +52,6 @@ pub struct Observer {
     required_blobs: BTreeMap<String, BTreeSet<BlobName>>,
     reported_plans: BTreeSet<PlanDigest>,
     ended_jobs: BTreeSet<String>,
-    retried_plans: BTreeSet<PlanDigest>,
 }
 
 impl Simulation {
@@ -285,9 +283,6 @@ impl Simulation {
                 self.observer.required_blobs.insert(job, blobs);
             }
             (ResponseBody::Status(view), _) => {
-                if let Some(plan) = view.plan {
-                    self.observe_retry(&view.id, plan);
-                }
                 let is_early = START_TIMESTAMP + self.get_time() < view.deadline_at;
                 let has_missed_deadline = view.plan.is_some()
                     && view.failure != Some(JobFailure::Cancelled)
@@ -340,17 +335,6 @@ impl Simulation {
                     is_before_due,
                 });
             }
-        }
-    }
-
-    fn observe_retry(&mut self, id: &JobId, plan: PlanDigest) {
-        let plans = [plan, plan.derive_report(id.get_report())];
-        let mut parties = self.machines.iter().flat_map(|machine| &machine.party);
-        if parties.any(|party| plans.iter().any(|&plan| party.is_retrying(plan)))
-            && self.observer.retried_plans.insert(plan)
-        {
-            let job = id.with_report(None).to_string();
-            self.clients.record_event(EventKind::RetryStarted { job });
         }
     }
 

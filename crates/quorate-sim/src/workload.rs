@@ -352,6 +352,13 @@ impl Workload {
                         .iter()
                         .all(|status| status.state >= JobState::Running) =>
                 {
+                    for status in statuses.iter().filter(|status| status.has_quorum) {
+                        self.runtime.record_event(EventKind::CommitReported {
+                            job: status.id.to_string(),
+                            requested_at,
+                            committed_layer: status.committed_layer,
+                        });
+                    }
                     self.runtime.record_event(EventKind::StatusReceived {
                         job: id.with_report(None).to_string(),
                         requested_at,

@@ -211,13 +211,27 @@ fn a_job_must_not_fall_behind_its_committed_layer() {
         kind: FaultKind::CorruptedMemory,
         parties: vec![PartyId(0)],
     };
-    let retry = EventKind::RetryStarted { job: JOB.into() };
     let check_after = |kinds: &[&EventKind]| {
         check_events((kinds.iter().map(|&kind| (2, kind.clone()))).chain(events.clone()))
     };
     assert_eq!(check_after(&[&corruption]), [Property::Resumption]);
-    assert_eq!(check_after(&[&retry]), [Property::Resumption]);
-    assert_eq!(check_after(&[&corruption, &retry]), []);
+}
+
+#[test]
+fn the_committed_layer_of_a_status_with_a_quorum_must_not_fall() {
+    let check_layers = |layers: [u32; 2]| {
+        let reports = (2..).zip(layers).map(|(seconds, committed_layer)| {
+            let report = EventKind::CommitReported {
+                job: JOB.into(),
+                requested_at: Duration::from_secs(seconds),
+                committed_layer,
+            };
+            (seconds, report)
+        });
+        check_events(reports.chain([build_result(4, 4, 4)]))
+    };
+    assert_eq!(check_layers([8, 8]), []);
+    assert_eq!(check_layers([8, 7]), [Property::Resumption]);
 }
 
 #[test]

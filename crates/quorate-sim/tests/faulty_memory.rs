@@ -27,6 +27,13 @@ const OBSERVER: PartyId = PartyId(0);
 /// The bits of `seed` select dealt randomness, coded layers, a committee of 2t+1, and the absence of
 /// a party, which leaves exactly 2t+3.
 fn start_variant(seed: u64) -> TestResult<Simulation> {
+    start_configured_variant(seed, |_| {})
+}
+
+fn start_configured_variant(
+    seed: u64,
+    configure: impl FnOnce(&mut ClusterConfig),
+) -> TestResult<Simulation> {
     let mut parameters = SharingParameters::new(PARTY_COUNT, 3);
     if seed & 1 != 0 {
         parameters = parameters.and_then(SharingParameters::with_dealt_randomness);
@@ -39,6 +46,7 @@ fn start_variant(seed: u64) -> TestResult<Simulation> {
         ) = (0, 0);
     }
     config.engine.committee_size = (seed & 4 != 0).then_some(7);
+    configure(&mut config);
     let mut simulation = start_cluster(config, seed)?;
     simulation.start_fault(
         FaultKind::Kill,
@@ -231,6 +239,53 @@ fn random_bit_flips_at_one_party_fail_no_job_and_name_no_other_party() -> TestRe
         run_job(&mut simulation, "job")?;
         let other_parties = get_faulty_parties(&simulation).without_party(FAULTY_PARTY);
         assert_eq!(other_parties, PartySet::default(), "seed {seed}");
+        Ok(())
+    })
+}
+
+/// Bit 4 of the seed selects whether all parties restart during the retry.
+#[test]
+fn a_retry_after_corrupted_memory_continues_from_the_committed_layer() -> TestResult {
+    let seeds = (8..16).into_par_iter().chain(24..28);
+    seeds.try_for_each(|seed| {
+        let mut simulation = start_configured_variant(seed, |config| {
+            config.latency = Duration::from_millis(200)..=Duration::from_millis(250);
+        })?;
+        // From the first stored snapshot on, no layer opens until a client has seen its commit.
+        let mut has_snapshot = false;
+        simulation.set_message_filter(move |_, message| {
+            if let Message::Engine(engine::Message::Progress { jobs, .. }) = message {
+                has_snapshot |= jobs.iter().any(|(_, progress)| progress.stored.is_some());
+            }
+            if let Some(payload) = get_piece(message).filter(|_| has_snapshot) {
+                payload.clear();
+            }
+        });
+        start_job(&mut simulation, "job");
+        simulation.run_until_commit(Duration::from_secs(60))?;
+        let corruption =
+            simulation.record_fault_start(FaultKind::CorruptedMemory, select_parties(1..4));
+        // No layer has 2t+1 intact shares.
+        simulation.set_message_filter(|sender, message| {
+            if let (1..4, Some(payload)) = (sender.0, get_piece(message)) {
+                *payload = payload.iter().map(|byte| byte ^ (1 << sender.0)).collect();
+            }
+        });
+        let outcome =
+            simulation.run_until("an attempt stops", Duration::from_secs(30), |simulation| {
+                (simulation.get_statistics(OBSERVER))
+                    .is_some_and(|statistics| statistics.engine.stopped_attempt_count > 0)
+            });
+        assert!(outcome.is_ok(), "seed {seed}: no attempt stops");
+        simulation.set_message_filter(|_, _| {});
+        simulation.record_fault_end(corruption);
+        if seed & 16 != 0 {
+            simulation.run_for(Duration::from_millis(100 * seed));
+            let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..9));
+            simulation.end_fault(outage);
+        }
+        simulation.finish_run()?;
+        assert!(simulation.count_results() > 0, "seed {seed}");
         Ok(())
     })
 }

@@ -1,7 +1,7 @@
 //! The numbers of a job's attempts.
 //!
-//! A *retry* follows corrupted data and starts from the inputs. An *epoch* follows lost randomness,
-//! and with dealt randomness starts from a snapshot. Each epoch of each retry is one attempt.
+//! A *retry* follows corrupted data, and all but the last continue from a snapshot that is written to disk. An *epoch*
+//! follows lost randomness, and with dealt randomness continues from a snapshot. Each epoch of each retry is one attempt.
 
 pub use quorate_types::ids::Attempt;
 
@@ -57,6 +57,12 @@ impl AttemptNumbering {
     /// Returns the number after the last attempt. A job that moves to it has failed.
     pub(crate) fn get_end(self) -> Attempt {
         self.get_next_retry(self.get_last_retry())
+    }
+
+    /// Returns whether `attempt` is of a later retry than `earlier`, and may continue from its snapshot. The last
+    /// retry may not, because the randomness in that snapshot can be what fails a later check.
+    pub(crate) fn may_resume(self, earlier: Attempt, attempt: Attempt) -> bool {
+        self.count_retries(earlier) < self.count_retries(attempt) && attempt < self.get_last_retry()
     }
 
     pub(crate) fn is_same_retry(self, left: Attempt, right: Attempt) -> bool {

@@ -1,7 +1,6 @@
 //! Why an attempt stops.
 
-/// An inconsistency that ends an attempt. Nothing is released, and the next attempt starts from the
-/// inputs with fresh randomness, unless it is only a new epoch.
+/// An inconsistency that ends an attempt. Nothing is released.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum AttemptError {
     /// Two parties opened different values before this layer.
@@ -30,6 +29,9 @@ pub(crate) enum AttemptError {
     /// This party's dealt masks of a checkpoint contradict its certificate.
     #[error("the shares of a checkpoint do not match its certificate")]
     WrongMasks,
+    /// The snapshot in memory has changed since it was certified.
+    #[error("the snapshot in memory does not match its certificate")]
+    CorruptedSnapshot,
     /// Fewer than 2t+1 responsive parties can get the dealt randomness of the attempt.
     #[error("too few parties have the dealt randomness")]
     RandomnessLost,

@@ -352,12 +352,6 @@ impl Engine {
         Some((job.state.attempt.0, job.mode.get_consumed_segment()?))
     }
 
-    /// Returns whether `plan` has started again from its inputs because of corrupted data.
-    pub(crate) fn is_retrying(&self, plan: PlanDigest) -> bool {
-        (self.scheduler.get_job(plan))
-            .is_some_and(|job| job.state.numbering.count_retries(job.state.attempt) > 0)
-    }
-
     /// Returns the next event for the directory.
     pub(crate) fn poll_event(&mut self) -> Option<EngineEvent> {
         self.resources.events.pop_front()

@@ -21,6 +21,8 @@ use crate::dealing::SegmentId;
 pub(crate) struct ModeProperties {
     /// Whether a job has epochs even if its plan needs no dealers.
     pub always_has_epochs: bool,
+    /// Whether a retry that continues from a snapshot keeps the masks of that snapshot's attempt.
+    pub keeps_masks: bool,
     /// How many snapshots of one job a party stores.
     pub snapshot_slot_count: usize,
     /// Whether the pieces of a job are relayed even if a quorum of its members is directly connected.

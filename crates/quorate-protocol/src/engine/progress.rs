@@ -127,13 +127,12 @@ impl Progress {
         .flatten()
     }
 
-    /// Returns whether the party retains the opened value of `layer` in `attempt`.
-    pub(crate) fn has_value(&self, attempt: Attempt, layer: u32) -> bool {
+    /// Returns whether the party retains the opened value of `layer`, if it uses the masks of `mask_attempt`.
+    pub(crate) fn has_value(&self, mask_attempt: Attempt, layer: u32) -> bool {
         let certified = self
             .certified
-            .filter(|position| position.attempt == attempt || position.is_result);
-        self.attempt == attempt
-            && (certified.map_or(0, |position| position.layer)..self.layer).contains(&layer)
+            .filter(|position| position.attempt == mask_attempt || position.is_result);
+        (certified.map_or(0, |position| position.layer)..self.layer).contains(&layer)
     }
 }
 

@@ -9,6 +9,7 @@ use super::certificate::CheckVote;
 use super::dealt::{PoolOutput, RecoveryOutput};
 use super::error::AttemptError;
 use super::message::{Body, Piece};
+use super::progress::Position;
 use super::resources::ExecutionId;
 use super::round::Evaluated;
 use super::snapshot::CertifiedSnapshot;
@@ -35,6 +36,8 @@ pub(crate) enum JobOutput {
     Vote(u32, Withheld<CheckVote>),
     /// A snapshot with its certificate, or `None` if the data of the source was invalid.
     Snapshot(SnapshotSource, Option<Box<CertifiedSnapshot>>),
+    /// Whether the snapshot that a retry has kept in memory still matches its certificate.
+    SnapshotCheck(Position, bool),
     /// The answer to a lagging peer, with the layer of its snapshot if it has one.
     Answer(PartyId, Option<u32>, Body, Bytes),
     Recovery(RecoveryOutput),

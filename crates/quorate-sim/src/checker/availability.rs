@@ -73,22 +73,3 @@ pub(super) fn list_unlocatable_periods(history: &History) -> Vec<Range<Duration>
     periods.extend(period_start.map(|start| start..Duration::MAX));
     periods
 }
-
-/// Returns the period of each fault of one of these `kinds`.
-pub(super) fn list_fault_periods(history: &History, kinds: &[FaultKind]) -> Vec<Range<Duration>> {
-    let mut periods = BTreeMap::new();
-    for event in &history.events {
-        match &event.kind {
-            EventKind::FaultStarted { id, kind, .. } if kinds.contains(kind) => {
-                periods.insert(*id, event.time..Duration::MAX);
-            }
-            EventKind::FaultEnded { id } => {
-                periods
-                    .entry(*id)
-                    .and_modify(|period| period.end = event.time);
-            }
-            _ => {}
-        }
-    }
-    periods.into_values().collect()
-}

@@ -1,12 +1,12 @@
 //! P4: a job resumes from its committed layer within 30 seconds of quorum returning.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::availability::{list_fault_periods, list_quorum_periods};
+use super::availability::list_quorum_periods;
 use super::job_record::Jobs;
 use super::timeliness::MAX_SLOWDOWN;
-use crate::history::{EventKind, FaultKind, History};
+use crate::history::{EventKind, History};
 
 /// The time within which a paused job resumes.
 pub const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
@@ -15,7 +15,8 @@ const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     let periods = list_quorum_periods(history, Duration::ZERO);
-    let mut violations = check_committed_layers(history, jobs);
+    let mut violations = check_committed_layers(history);
+    violations.extend(check_reported_commits(history));
     let progress_times = collect_progress_times(history);
     for (id, job) in jobs {
         let Some(due_at) = job.get_due_time(history.parameters.party_count) else {
@@ -63,32 +64,17 @@ fn collect_progress_times(history: &History) -> BTreeMap<&str, Vec<Duration>> {
 }
 
 /// A later status shows at least the layer that an earlier one reported as committed, also after
-/// disks were damaged. A retry after corrupted memory starts from the inputs, which is a known issue. A
-/// history without [`EventKind::RetryStarted`] gets the strict check.
-fn check_committed_layers(history: &History, jobs: &Jobs) -> Vec<String> {
-    let corruption_periods = list_fault_periods(history, &[FaultKind::CorruptedMemory]);
-    let is_corrupted = |job: &str, time: Duration| {
-        let created_at = jobs
-            .get(job)
-            .and_then(|job| job.created_at)
-            .unwrap_or_default();
-        (corruption_periods.iter()).any(|period| period.start <= time && created_at <= period.end)
-    };
+/// disks were damaged or memory was corrupted.
+fn check_committed_layers(history: &History) -> Vec<String> {
     let mut commits: BTreeMap<&str, BTreeMap<u64, Duration>> = BTreeMap::new();
-    let (mut violations, mut retried_jobs) = (Vec::new(), BTreeSet::new());
+    let mut violations = Vec::new();
     for event in &history.events {
-        if let EventKind::RetryStarted { job } = &event.kind
-            && is_corrupted(job, event.time)
-        {
-            retried_jobs.insert(job);
-        }
         if let EventKind::StatusReceived {
             job,
             requested_at,
             layer,
             committed_layer,
         } = &event.kind
-            && !retried_jobs.contains(job)
         {
             let first_seen = commits.entry(job).or_default();
             let mut later_layers = first_seen.range(layer + 1..);
@@ -96,6 +82,31 @@ fn check_committed_layers(history: &History, jobs: &Jobs) -> Vec<String> {
             {
                 violations.push(format!(
                     "job {job} was at layer {layer} at {:?}, after layer {committed} was committed",
+                    event.time
+                ));
+            }
+            first_seen.entry(*committed_layer).or_insert(event.time);
+        }
+    }
+    violations
+}
+
+/// A status with `has_quorum` shows at least the committed layer of every earlier one.
+fn check_reported_commits(history: &History) -> Vec<String> {
+    let mut commits: BTreeMap<&str, BTreeMap<u32, Duration>> = BTreeMap::new();
+    let mut violations = Vec::new();
+    for event in &history.events {
+        if let EventKind::CommitReported {
+            job,
+            requested_at,
+            committed_layer,
+        } = &event.kind
+        {
+            let first_seen = commits.entry(job).or_default();
+            let mut later_layers = first_seen.range(committed_layer + 1..);
+            if let Some((earlier, _)) = later_layers.find(|(_, seen_at)| *seen_at < requested_at) {
+                violations.push(format!(
+                    "the committed layer of job {job} fell from {earlier} to {committed_layer} at {:?}",
                     event.time
                 ));
             }

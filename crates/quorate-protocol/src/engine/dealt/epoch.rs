@@ -85,7 +85,9 @@ impl Epochs {
     pub(crate) fn reset_attempt(&mut self, job: &JobState) {
         self.current = Epoch::default();
         let is_empty = (job.phase.get_run()).is_some_and(|run| run.executor.get_base_layer() == 0);
-        if is_empty && job.numbering.count_epochs(job.attempt) > 0 {
+        let has_decided_base = job.numbering.count_epochs(job.attempt) > 0
+            || job.numbering.may_resume(Attempt::default(), job.attempt);
+        if is_empty && has_decided_base {
             self.current.base = BaseState::Unproposed(None);
         }
     }
@@ -378,7 +380,7 @@ fn is_result_expected(
     holders.len() > context.parameters.threshold
 }
 
-/// Returns the latest snapshot of this retry that t+1 responsive parties hold.
+/// Returns the latest snapshot that t+1 responsive parties hold, and that the attempt may continue from.
 pub(super) fn find_probable_base(context: &JobContext, job: &JobState) -> Option<Position> {
     // An attempt gets a preparation of its own if the bundles that the snapshots need are lost.
     // A snapshot that any party has stored needs none, and may be committed.
@@ -390,8 +392,13 @@ pub(super) fn find_probable_base(context: &JobContext, job: &JobState) -> Option
         !job.reports.find_parties(context, own, has_copy).is_empty()
     };
     list_viable_positions(context, job)
-        .filter(|&base| !base.is_result && (!has_own_preparation || is_stored(base)))
-        .filter(|base| job.numbering.is_same_retry(base.attempt, job.attempt))
+        .filter(|&base| !base.is_result)
+        .filter(
+            |&base| match job.numbering.is_same_retry(base.attempt, job.attempt) {
+                true => !has_own_preparation || is_stored(base),
+                false => job.is_resumable(base),
+            },
+        )
         .max()
 }
 

@@ -39,6 +39,7 @@ use crate::evaluation::{JobRandomness, SegmentLayout};
 
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
     always_has_epochs: true,
+    keeps_masks: false,
     snapshot_slot_count: 2,
     // A member may lack the masks of a stage.
     always_relays: true,
@@ -229,9 +230,7 @@ impl RandomnessMode for DealtMode {
             return Ok(());
         };
         // An undecided base is probably this party's latest snapshot, so dealing overlaps the decision.
-        let latest = (job.commit.get_cache().map(|cache| &cache.snapshot)).filter(|latest| {
-            lacks_base && (job.numbering).is_same_retry(latest.position.attempt, job.attempt)
-        });
+        let latest = (job.commit.get_cache().map(|cache| &cache.snapshot)).filter(|_| lacks_base);
         let base = latest.unwrap_or(executor.get_base()).clone();
         let stage_index = base.checkpoint.revealed.len() as u32;
         if stage_index >= MAX_STAGE_COUNT {

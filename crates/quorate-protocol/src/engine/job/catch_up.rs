@@ -161,7 +161,14 @@ impl CatchUp {
         let missing_layers = (next_layer.max(first_layer)..end_layer)
             .filter(|&layer| layers.get_value(layer).is_none());
         for layer in missing_layers.take(MAX_REQUESTED_LAYER_COUNT) {
-            let sources = (job.reports).find_peers(peers, |peer| peer.has_value(attempt, layer));
+            let sources = (job.reports).find_peers(peers, |peer| {
+                let mask_attempt = match peer.certified {
+                    Some(position) if context.engine.mode.keeps_masks => position.attempt,
+                    _ => peer.attempt,
+                };
+                (peer.attempt, mask_attempt) == (attempt, job.mask_attempt)
+                    && peer.has_value(mask_attempt, layer)
+            });
             let sources: PartySet = (sources.iter())
                 .filter(|&peer| !self.is_excluded(context, peer))
                 .collect();
@@ -182,7 +189,7 @@ impl CatchUp {
         pending_layer: Option<u32>,
     ) -> Option<Attempt> {
         let covers_layer = |position: Position| {
-            position.attempt == job.channel.attempt && Some(position.layer) >= pending_layer
+            position.attempt == job.mask_attempt && Some(position.layer) >= pending_layer
         };
         let is_certified = (job.reports.iter_progress(context.peers))
             .any(|(_, peer)| peer.certified.is_some_and(covers_layer));

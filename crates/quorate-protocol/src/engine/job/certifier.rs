@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 
 use quorate_types::ids::{PartyId, PartySet};
 
-use super::channel::Channel;
 use super::executor::CompletedStage;
 use super::state::JobView;
 use crate::engine::certificate::{Certificate, CheckClaim, CheckVote};
@@ -81,7 +80,7 @@ impl Certifier {
         other: Certificate,
     ) {
         if other.claim.layer > self.get_certified_layer()
-            && other.is_valid(job.assignment, job.channel.attempt, &context.engine.roster)
+            && other.is_valid(job.assignment, job.mask_attempt, &context.engine.roster)
         {
             self.set_certificate(other);
         }
@@ -94,7 +93,7 @@ impl Certifier {
         job: &JobView,
         stage: CompletedStage,
     ) {
-        let Channel { plan, attempt, .. } = job.channel;
+        let (plan, attempt) = (job.channel.plan, job.mask_attempt);
         let claim = CheckClaim {
             layer: stage.snapshot.position.layer,
             digest: stage.snapshot.get_digest(plan),
@@ -144,7 +143,7 @@ impl Certifier {
         claim: CheckClaim,
         vote: CheckVote,
     ) -> Result<(), AttemptError> {
-        let Channel { plan, attempt, .. } = job.channel;
+        let (plan, attempt) = (job.channel.plan, job.mask_attempt);
         if claim.layer <= self.get_certified_layer() {
             return Ok(());
         }

@@ -112,6 +112,13 @@ impl Job {
                 self.finish_snapshot_request(context, source, certified.as_deref());
                 self.notify_mode(context, ModeEvent::Snapshot(source, attempt, certified));
             }
+            JobOutput::SnapshotCheck(position, is_intact) => {
+                if !is_intact && self.state.commit.get_certified() == Some(position) {
+                    self.state.commit.discard_snapshot();
+                    let cause = AttemptError::CorruptedSnapshot;
+                    self.apply_transition(context, Transition::Retry(cause));
+                }
+            }
             JobOutput::Answer(peer, layer, body, payload) => {
                 (self.state.get_channel()).send_catch_up(context, peer, layer, body, payload)
             }

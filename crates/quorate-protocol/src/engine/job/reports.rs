@@ -68,6 +68,10 @@ impl PeerReports {
         (peers.iter()).filter_map(|peer| Some((peer, self.get_progress(peer)?)))
     }
 
+    pub(crate) fn iter_all_progress(&self) -> impl Iterator<Item = Progress> {
+        self.reports.iter().filter_map(|report| report.progress)
+    }
+
     pub(crate) fn find_peers(
         &self,
         peers: PartySet,
@@ -104,8 +108,7 @@ impl PeerReports {
 
     /// Returns whether a recipient waits for a peer that lacks the result.
     pub(crate) fn is_result_awaited(&self) -> bool {
-        (self.reports.iter().filter_map(|report| report.progress))
-            .any(|peer| peer.is_awaited && peer.get_result().is_none())
+        (self.iter_all_progress()).any(|peer| peer.is_awaited && peer.get_result().is_none())
     }
 
     /// Returns whether `peer` reports that the last attempt has failed.

@@ -161,7 +161,7 @@ impl Run {
         (context.engine.catch_up).cancel_requests(|key, _| keys.contains(key));
         let is_skipped = self.executor.get_base_layer() < layer;
         if is_skipped {
-            let base = certified.snapshot.move_to_attempt(job.channel.attempt);
+            let base = certified.snapshot.move_to_attempt(job.mask_attempt);
             self.executor = Executor::new(context, base);
             (self.catch_up).set_missed_layer_count(job.get_leading_layer(context.responsive_peers));
         }

@@ -20,6 +20,7 @@ use crate::engine::error::AttemptError;
 use crate::engine::outcome::OutcomeAgreement;
 use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
+use crate::engine::snapshot::CertifiedSnapshot;
 use crate::evaluation::PreparedMasks;
 use crate::job_order::compute_order_rank;
 
@@ -77,6 +78,9 @@ pub(crate) struct JobView<'a> {
     pub reports: &'a PeerReports,
     pub grant: Option<&'a PreparationGrant>,
     pub channel: Channel,
+    /// The attempt in the labels of the masks and in the certified snapshots. It is that of `channel`,
+    /// unless a retry has kept the masks of an earlier one.
+    pub mask_attempt: Attempt,
     pub progress: Progress,
     pub receivers: PartySet,
     pub serving_members: PartySet,
@@ -147,6 +151,7 @@ impl JobState {
             reports: &self.reports,
             grant: self.grant.as_ref(),
             channel: self.get_channel(),
+            mask_attempt: self.get_mask_attempt(),
             progress: self.get_progress(Readiness::Ready),
             receivers: self.committee.get_receivers(),
             serving_members: self.committee.get_serving_members(),
@@ -302,11 +307,47 @@ impl JobState {
     /// Returns whether taking the snapshot at `position` is faster than computing it.
     pub(crate) fn is_snapshot_needed(&self, position: Position) -> bool {
         match self.phase.get_run() {
-            Some(run) if position.attempt == self.attempt => {
+            Some(run) if position.attempt == self.get_mask_attempt() => {
                 run.is_behind(position) && (position.is_result || self.committee.is_member())
+            }
+            Some(_) if !position.is_result => {
+                self.committee.is_member()
+                    && (position.attempt == self.attempt || self.is_resumable(position))
             }
             _ => position.is_result,
         }
+    }
+
+    /// Returns [`JobView::mask_attempt`].
+    pub(crate) fn get_mask_attempt(&self) -> Attempt {
+        (self.phase.get_run()).map_or(self.attempt, |run| run.executor.get_base().position.attempt)
+    }
+
+    /// Returns whether `certified` is of an earlier retry, and `attempt` may continue from it. A snapshot
+    /// that is not written to disk needs the bundles, which a retry replaces.
+    pub(crate) fn may_resume_from(&self, certified: &CertifiedSnapshot, attempt: Attempt) -> bool {
+        let position = certified.snapshot.position;
+        certified.disk_form.is_some()
+            && !position.is_result
+            && self.numbering.may_resume(position.attempt, attempt)
+    }
+
+    /// Returns whether [`Self::may_resume_from`] holds for the snapshot in memory.
+    pub(crate) fn has_resumable_cache(&self, attempt: Attempt) -> bool {
+        (self.commit.get_cache()).is_some_and(|cache| self.may_resume_from(cache, attempt))
+    }
+
+    /// Returns whether the progress of any party shows that [`Self::may_resume_from`] holds for the
+    /// snapshot at `position` and the current attempt.
+    pub(crate) fn is_resumable(&self, position: Position) -> bool {
+        let is_kept = |party: Progress| {
+            [party.stored, party.retained].contains(&Some(position))
+                || (party.certified == Some(position)
+                    && self.numbering.may_resume(position.attempt, party.attempt))
+        };
+        self.numbering.may_resume(position.attempt, self.attempt)
+            && (is_kept(self.get_progress(Readiness::Ready))
+                || self.reports.iter_all_progress().any(is_kept))
     }
 
     /// Returns the digest of the granted preparation, if the attempt reads its result and lacks it.
@@ -344,7 +385,11 @@ impl JobState {
         check(self.attempt < self.numbering.get_end(), "attempt too large");
         if let Some(run) = self.phase.get_run() {
             let base = run.executor.get_base().position;
-            check(base.attempt == self.attempt, "the base has another attempt");
+            let is_resumed = self.numbering.may_resume(base.attempt, self.attempt);
+            check(
+                base.attempt == self.attempt || is_resumed,
+                "the base has another attempt",
+            );
             check(base.layer <= run.get_opened_count(), "unopened base");
             let is_within_budget = self.is_admitted || !run.executor.is_evaluating();
             check(is_within_budget, "a stage is evaluated without admission");

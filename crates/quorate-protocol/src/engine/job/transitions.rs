@@ -15,7 +15,7 @@ use crate::engine::outcome::Outcome;
 use crate::engine::progress::Progress;
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
-use crate::engine::task::SnapshotSource;
+use crate::engine::task::{JobOutput, SnapshotSource};
 
 impl Job {
     /// Restores a job whose result was committed before the party started.
@@ -192,7 +192,7 @@ impl Job {
         self.apply_transition(context, Transition::Follow(attempt.unwrap_or_default()));
     }
 
-    /// Starts `attempt` from the inputs, or without a base if its mode decides one.
+    /// Starts `attempt` from the inputs. Its mode may then continue from a snapshot, or decide a base.
     pub(super) fn start_from_inputs(&mut self, context: &mut JobContext, attempt: Attempt) {
         let run = Run::from_inputs(context, &self.state.assignment, attempt);
         self.state.attempt = attempt;
@@ -215,15 +215,35 @@ impl Job {
         } else {
             tracing::warn!(?plan, attempt = self.state.attempt.0, %cause, "attempt stopped");
             context.engine.statistics.stopped_attempt_count += 1;
-            self.state.commit.discard_snapshot();
+            if !self.state.has_resumable_cache(attempt) {
+                self.state.commit.discard_snapshot();
+            }
         }
         self.cancel_traffic(context);
         if attempt < numbering.get_end() {
+            let is_retry = !numbering.is_same_retry(attempt, self.state.attempt);
             self.start_from_inputs(context, attempt);
+            if is_retry {
+                self.check_cached_snapshot(context);
+            }
         } else {
             self.state.attempt = self.state.attempt.max(numbering.get_last_retry());
             self.set_phase(context, RunPhase::Failed(cause));
         }
+    }
+
+    /// Verifies the snapshot in memory again, because it may be the corrupted data.
+    fn check_cached_snapshot(&self, context: &mut JobContext) {
+        let Some(certified) = self.state.commit.get_cache().cloned() else {
+            return;
+        };
+        let (assignment, roster) = (self.state.assignment.clone(), context.engine.roster.clone());
+        self.state.get_channel().spawn_task(context, move || {
+            let public = certified.encode_for_peer(false);
+            let data = (assignment.randomness).append_masks(public, &certified.snapshot);
+            let copy = CertifiedSnapshot::decode_verified(&data, &assignment, &roster, None, true);
+            JobOutput::SnapshotCheck(certified.snapshot.position, copy.is_some())
+        });
     }
 
     fn adopt_snapshot(
@@ -236,10 +256,14 @@ impl Job {
         // The votes of the certificate could be sent only with a decided plan.
         self.state.assignment.decided_plan = Some(DecidedPlan::from_decided_digest(plan));
         (self.state.get_channel()).cancel_catch_up(context, position.layer);
-        if position.is_result || position.attempt > self.state.attempt {
+        let has_other_masks =
+            context.engine.mode.keeps_masks && position.attempt != self.state.get_mask_attempt();
+        if position.is_result || position.attempt > self.state.attempt || has_other_masks {
             let phase = self.build_phase(context, &certified);
             self.cancel_traffic(context);
-            self.state.attempt = position.attempt;
+            if position.is_result || position.attempt > self.state.attempt {
+                self.state.attempt = position.attempt;
+            }
             self.set_phase(context, phase);
         }
         let is_from_peer = matches!(source, SnapshotSource::Peer(_));

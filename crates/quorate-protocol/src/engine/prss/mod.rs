@@ -1,5 +1,8 @@
 //! Randomness from PRSS. A party derives any mask at any time, so one copy of a certified snapshot
 //! is all that it needs to continue a job.
+//!
+//! A retry that continues from a snapshot derives the masks of that snapshot's attempt, as a restarted party
+//! does. It opens the same values and certifies the same snapshots, so the parties need no agreement on its base.
 
 mod slot;
 mod source;
@@ -18,6 +21,7 @@ use crate::context::Context;
 
 pub(crate) const PROPERTIES: ModeProperties = ModeProperties {
     always_has_epochs: false,
+    keeps_masks: true,
     snapshot_slot_count: 1,
     always_relays: false,
     interleaves_jobs: true,
@@ -37,13 +41,23 @@ impl RandomnessMode for PrssMode {
     ) -> Option<Transition> {
         match event {
             // The next epoch has another preparation, and starts from the inputs.
-            ModeEvent::EpochEnding => job.commit.discard_snapshot(),
+            ModeEvent::EpochEnding if !job.has_resumable_cache(job.attempt) => {
+                job.commit.discard_snapshot()
+            }
+            ModeEvent::RunChanged if job.phase.get_run()?.executor.get_base_layer() == 0 => {
+                let cache =
+                    (job.commit.get_cache()).filter(|_| job.has_resumable_cache(job.attempt))?;
+                let certified = Box::new((**cache).clone());
+                return Some(Transition::Adopt(SnapshotSource::OwnExecution, certified));
+            }
             ModeEvent::Snapshot(SnapshotSource::Peer(_), _, None) => {
                 job.phase.get_run_mut()?.source.require_whole_snapshots();
             }
             ModeEvent::Snapshot(source, _, Some(certified)) => {
                 let (position, commit) = (certified.snapshot.position, &job.commit);
-                let is_current = position.attempt >= job.attempt && job.is_running();
+                let is_current = job.is_running()
+                    && (position.attempt >= job.attempt
+                        || job.may_resume_from(&certified, job.attempt));
                 let is_reload =
                     commit.get_cache().is_none() && commit.get_stored() == Some(position);
                 let is_new = Some(position) > commit.get_certified() || is_reload;

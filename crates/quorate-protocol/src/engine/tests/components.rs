@@ -23,8 +23,9 @@ use crate::engine::mode::{ModeEvent, Transition};
 use crate::engine::progress::{Position, Progress};
 use crate::engine::resources::{JobContext, Resources};
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
-use crate::engine::task::SnapshotSource;
+use crate::engine::task::{Output, SnapshotSource};
 use crate::engine::{Attempt, Body, DealtSource, PieceKind, RandomnessSource};
+use crate::message::TaskOutput;
 
 const POSITION: Position = Position {
     attempt: Attempt(0),
@@ -141,6 +142,53 @@ fn phase_is_failed_after_the_eighth_retry() {
             job.apply_transition(context, Transition::Retry(AttemptError::WrongMasks));
         }
         assert!(job.state.has_failed() && !job.get_progress().has_failed);
+    });
+}
+
+#[test]
+fn only_the_last_retry_discards_a_snapshot_that_needs_no_dealers() {
+    for needs_dealers in [false, true] {
+        run_test(Mode::Prss, |job, context| {
+            let certified = Box::new(build_snapshot(job, needs_dealers));
+            job.apply_transition(
+                context,
+                Transition::Adopt(SnapshotSource::OwnExecution, certified),
+            );
+            for retry in 1..8 {
+                job.apply_transition(context, Transition::Retry(AttemptError::WrongMasks));
+                let expected = match retry < 7 && !needs_dealers {
+                    true => (POSITION.attempt, POSITION.layer),
+                    false => (job.state.attempt, 0),
+                };
+                assert_eq!(
+                    (job.state.get_mask_attempt(), job.get_progress().layer),
+                    expected
+                );
+                job.state.check_invariants();
+            }
+        });
+    }
+}
+
+#[test]
+fn retry_discards_a_snapshot_that_does_not_match_its_certificate() {
+    run_test(Mode::Prss, |job, context| {
+        let certified = Box::new(build_snapshot(job, false));
+        job.apply_transition(
+            context,
+            Transition::Adopt(SnapshotSource::OwnExecution, certified),
+        );
+        job.apply_transition(context, Transition::Retry(AttemptError::WrongMasks));
+        while let Some(action) = context.outbox.poll_action() {
+            if let Action::Compute(task) = action
+                && let TaskOutput::Engine(output) = (task.run)()
+                && let Output::Job(_, attempt, output) = *output.0
+            {
+                job.handle_output(context, attempt, output);
+            }
+        }
+        let progress = job.get_progress();
+        assert_eq!((progress.certified, progress.layer), (None, 0));
     });
 }
 
