@@ -1,13 +1,14 @@
-# A dealt result with at most t responsive holders is not computed again
+# A dealt result with at most t responsive holders was not computed again
 
-Found by a model testing recovery from lost disks. **Still open.**
+**Found by** a model testing recovery from lost disks.
 
-**How it shows.** All inputs are intact and a quorum responds, but `job result` times out: with fewer than 3t+1 parties and t remaining holders, and with 3t+1
-parties while some are stopped.
+**How it showed.** All inputs were intact and a quorum responded, but `job result` timed out: with fewer than 3t+1 parties and t remaining holders, and with 3t+1 parties while some were stopped.
 
-**Cause.** At most t holders cannot pass on a dealt result. A holder that knows the result as committed joins no epoch, and the other parties are no quorum.
+**Cause.** At most t holders cannot pass on a dealt result. A holder that knew the result as committed joined no epoch, and the other parties were no quorum.
 
-**Attempt.** Such a holder joins the next epoch once its peers' reports show that at most t responsive parties can hold the result. That passed 21 cases. A test that adds
-14 parties and a read from returned holders never ended, for an unknown reason. The reverted commit "Try to compute a stranded dealt result again" has it.
+**Fix.** Such a holder is blocked, and so joins the next epoch, once its peers' reports show that at most t responsive parties can hold the result. Settled peers answer a
+blocked holder, which corrects outdated reports, unless they are blocked themselves. The earlier result stays on disk until the new one is committed.
 
-**Test.** `a_dealt_job_with_intact_inputs_and_at_most_t_results_is_computed_again` is expected to fail.
+**Test.** `a_dealt_job_with_intact_inputs_and_at_most_t_results_is_computed_again` in the scenarios.
+
+**Cost.** A job can be computed again although an unresponsive holder would have returned. An archived result has no inputs, and still needs t+1 holders.

@@ -113,8 +113,11 @@ impl DealtMode {
         }
         if !job.is_running() {
             // Too few parties may hold this party's result to extend it to a quorum.
-            let is_uncommitted = !job.has_failed() && !job.commit.is_result_committed();
-            return is_uncommitted && find_viable_result(context, job).is_none();
+            let lacks_holders =
+                !job.commit.is_result_committed() || job.needs_recomputation(context);
+            return !job.has_failed()
+                && lacks_holders
+                && find_viable_result(context, job).is_none();
         }
         let needs_segment = job.assignment.is_decided() && !self.lacks_base();
         self.handoff.is_target_unobtainable() || (needs_segment && self.pool.is_blocked(context))

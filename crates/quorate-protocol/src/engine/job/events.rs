@@ -9,7 +9,7 @@ use crate::engine::attempt::Attempt;
 use crate::engine::error::AttemptError;
 use crate::engine::message::Body;
 use crate::engine::mode::{ModeEvent, Transition};
-use crate::engine::progress::Progress;
+use crate::engine::progress::{Progress, Readiness};
 use crate::engine::resources::{CatchUpItem, JobContext};
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::{JobOutput, SnapshotSource};
@@ -56,7 +56,11 @@ impl Job {
             commit.count_copies(context, &job, committee);
         }
         let state = &self.state;
-        let is_settled = progress.is_result_committed
+        // A blocked holder may only have outdated reports of the other holders. It is not idle, so it
+        // does not answer in turn.
+        let needs_report = progress.readiness == Readiness::Blocked
+            && self.get_progress().readiness != Readiness::Blocked; // TEMP
+        let is_settled = (progress.is_result_committed && !needs_report)
             || progress.has_failed
             || (state.assignment.is_preparation() && progress.get_result().is_some());
         let is_behind = progress.certified < state.commit.get_certified() && !state.has_failed();

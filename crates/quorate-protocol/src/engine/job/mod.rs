@@ -29,7 +29,7 @@ pub(crate) use self::reports::PeerReports;
 pub(crate) use self::state::JobState;
 use super::memory::MemoryDemand;
 use super::mode::RandomnessMode;
-use super::progress::Progress;
+use super::progress::{Progress, Readiness};
 use super::resources::JobContext;
 use super::snapshot::Snapshot;
 use super::{Assignment, Attempt, RunState, RunStatus};
@@ -86,6 +86,9 @@ impl Job {
         !state.is_running()
             && (state.assignment.is_preparation() || state.commit.is_settled())
             && !self.is_superseded(context)
+            && !state.needs_recomputation(context)
+            // Only a tick ends this state.
+            && (std::env::var_os("TEMP_OLD").is_some() || self.mode.get_readiness(state) != Readiness::Blocked)
     }
 
     /// Returns whether the job only repairs a result for which no recipient waits.

@@ -106,6 +106,19 @@ impl PeerReports {
             > self.parameters.threshold
     }
 
+    /// Returns whether at most t responsive parties can hold the dealt `result`, and a quorum has not
+    /// failed. A peer without a report can hold it, because an idle job is not announced.
+    pub(crate) fn needs_recomputation(&self, context: &Context, result: Position) -> bool {
+        let (peers, parties) = (context.responsive_peers, context.get_responsive_parties());
+        let lacks_result = |peer: &Progress| {
+            peer.readiness != Readiness::Loading && peer.list_positions().all(|own| own != result)
+        };
+        self.parameters.is_dealt
+            && (parties - self.find_peers(peers, lacks_result)).len() <= self.parameters.threshold
+            && (parties - self.find_peers(peers, |peer| peer.has_failed)).len()
+                >= self.parameters.get_quorum_size()
+    }
+
     /// Returns whether a recipient waits for a peer that lacks the result.
     pub(crate) fn is_result_awaited(&self) -> bool {
         (self.iter_all_progress()).any(|peer| peer.is_awaited && peer.get_result().is_none())

@@ -276,6 +276,14 @@ impl JobState {
         self.reports.is_result_committed(context.responsive_peers)
     }
 
+    /// Returns whether this party's stored dealt result has too few responsive holders, and the job can
+    /// be computed again.
+    pub(crate) fn needs_recomputation(&self, context: &Context) -> bool {
+        let result = self.commit.get_stored().filter(|own| own.is_result);
+        !self.is_archived
+            && result.is_some_and(|result| self.reports.needs_recomputation(context, result))
+    }
+
     /// Returns whether the job only serves or checks a committed result, and no recipient waits for
     /// it at any party.
     fn is_spare_copy(&self) -> bool {

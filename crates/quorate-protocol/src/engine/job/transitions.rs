@@ -52,7 +52,7 @@ impl Job {
             }
             Transition::Restart(attempt) => {
                 if !self.state.is_running() {
-                    self.state.commit.discard_snapshot();
+                    self.state.commit.start_recomputation();
                     self.start_from_inputs(context, self.state.attempt);
                 }
                 self.start_attempt(context, attempt, AttemptError::RandomnessLost);

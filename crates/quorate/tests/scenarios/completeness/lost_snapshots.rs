@@ -116,22 +116,72 @@ async fn a_dealt_job_with_a_lost_input_waits_for_holders_with_read_errors() {
     }
 }
 
+/// How the parties that are no holders lose a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ResultLoss {
+    /// All parties stop, and the files are deleted.
+    DeletedFiles,
+    /// The holders keep running, and the files and the engine's records of the others are deleted.
+    DeletedRecords,
+    /// All parties keep running, and the files are deleted.
+    Undetected,
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the result is computed again")]
 async fn a_dealt_job_with_intact_inputs_and_at_most_t_results_is_computed_again() {
-    let parameters = SharingParameters::new(4, 1).unwrap();
-    let parameters = parameters.with_dealt_randomness().unwrap();
-    let cluster = Cluster::start_with_parameters(parameters, Default::default()).await;
-    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
-    cluster.submit_inputs(&job, 0..4, 1).await;
-    cluster.wait_for_total(&job).await;
-    sleep_seconds(5).await;
-    cluster.stop_parties(1..4);
-    for node in &mut cluster.lock_world().nodes[1..] {
-        (node.blobs).retain(|name, _| !matches!(name, BlobName::Checkpoint(_)));
-        (node.stored.records).retain(|key, _| key[0] != b'e');
+    use ResultLoss::*;
+    let mut failures = Vec::new();
+    let clusters = [
+        (3, 1, 1, 0),
+        (3, 1, 0, 0),
+        (4, 1, 1, 0),
+        (4, 1, 1, 1),
+        (5, 2, 2, 0),
+        (6, 2, 2, 0),
+        (7, 2, 4, 2),
+        (14, 5, 6, 1),
+    ];
+    let cases = [DeletedFiles, DeletedRecords, Undetected]
+        .map(|loss| clusters.map(|cluster| (cluster, loss)));
+    for ((party_count, threshold, holder_count, stopped_count), loss) in cases.concat() {
+        let parameters = SharingParameters::new(party_count, threshold).unwrap();
+        let parameters = parameters.with_dealt_randomness().unwrap();
+        let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+        let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+        cluster.submit_inputs(&job, 0..party_count, 1).await;
+        cluster.wait_for_total(&job).await;
+        sleep_seconds(5).await;
+        let restarted = match loss {
+            DeletedFiles => 0..party_count,
+            DeletedRecords => holder_count..party_count,
+            Undetected => 0..0,
+        };
+        cluster.stop_parties(restarted.clone());
+        for node in &mut cluster.lock_world().nodes[holder_count..] {
+            (node.blobs).retain(|name, _| !matches!(name, BlobName::Checkpoint(_)));
+            (node.stored.records).retain(|key, _| loss != DeletedRecords || key[0] != b'e');
+        }
+        cluster.start_parties(restarted);
+        let stopped = match holder_count > threshold {
+            true => 0..stopped_count,
+            false => party_count - stopped_count..party_count,
+        };
+        cluster.stop_parties(stopped.clone());
+        let total = cluster
+            .wait_for_result(&job)
+            .await
+            .map(|result| get_total(&result));
+        let case = (party_count, holder_count, stopped_count, loss);
+        if total.is_ok_and(|total| total == party_count as i128) {
+            cluster.start_parties(stopped);
+            wait_until_complete(cluster).await;
+            // The quorum now needs the returned parties, which may hold the earlier result.
+            cluster.stop_parties(parameters.get_quorum_size()..party_count);
+            assert_eq!(cluster.wait_for_total(&job).await as usize, party_count);
+        } else {
+            failures.push(case);
+        }
+        cluster.stop_parties(0..party_count);
     }
-    cluster.start_parties(1..3);
-    let result = cluster.wait_for_result(&job).await;
-    assert_eq!(get_total(&result.expect("the result is computed again")), 4);
+    assert_eq!(failures, []);
 }

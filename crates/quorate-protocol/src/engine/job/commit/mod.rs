@@ -43,6 +43,8 @@ pub(crate) struct Commit {
     read_errors: [bool; 2],
     /// The greatest position that 2t+1 parties have reported as stored.
     committed: Option<Position>,
+    /// Whether the job is computed again, so that its stored result is neither served nor reported as committed.
+    is_recomputing: bool,
     finished_at: Option<Timestamp>,
     /// The peers that have asked for the snapshot, and whether each holds the job's preparation.
     waiting_peers: BTreeMap<PartyId, bool>,
@@ -65,6 +67,7 @@ impl Commit {
             failed_read_counts: [0; 2],
             read_errors: [false; 2],
             committed: None,
+            is_recomputing: false,
             finished_at: None,
             waiting_peers: BTreeMap::new(),
             waiting_releases: Vec::new(),
@@ -140,7 +143,7 @@ impl Commit {
     /// Returns whether the result on this party's disk is known to be durable at 2t+1 parties.
     pub(crate) fn is_result_committed(&self) -> bool {
         let is_committed = self.slots.covers_position(self.committed, self.stored);
-        self.stored.is_some_and(|position| position.is_result) && is_committed
+        self.stored.is_some_and(|position| position.is_result) && is_committed && !self.is_recomputing
     }
 
     /// Returns whether this party has a result, or `None` until its disk has been read and written.
@@ -172,6 +175,11 @@ impl Commit {
     /// Drops the result from memory, and forgets that it was durable at 2t+1 parties.
     pub(crate) fn revoke_result(&mut self) {
         (self.cache, self.committed) = (None, None);
+    }
+
+    /// Drops the result from memory, and keeps its file, until [`Self::set_cache`] sets another or the same one.
+    pub(crate) fn start_recomputation(&mut self) {
+        (self.cache, self.is_recomputing) = (None, true);
     }
 
     /// Drops the snapshot of an attempt that has stopped.

@@ -79,6 +79,7 @@ impl Commit {
 
     /// Replaces the snapshot in memory. Without `used_at`, a result is evicted once it is committed.
     pub(crate) fn set_cache(&mut self, certified: CertifiedSnapshot, used_at: Option<Timestamp>) {
+        self.is_recomputing &= !certified.snapshot.position.is_result;
         self.cache = Some(Arc::new(certified));
         self.last_used_at = used_at.unwrap_or(self.last_used_at);
     }
