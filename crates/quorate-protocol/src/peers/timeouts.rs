@@ -163,6 +163,9 @@ pub(crate) const LATE_DEALING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A register without a new vote for one to two times this long starts a classic ballot.
 pub(crate) const BALLOT_TIMEOUT: Duration = Duration::from_secs(1);
+/// While fewer than 2t+1 parties have answered its vote, it waits this long times its round instead. That
+/// exceeds two commits of the slowest disk that counts as working.
+pub(crate) const BALLOT_ANSWER_TIMEOUT: Duration = Duration::from_secs(25);
 /// In a large cluster, timeouts are also extended by what `scale_timeout` adds to this time.
 pub(crate) const BALLOT_QUEUEING_TIME: Duration = Duration::from_millis(400);
 /// The period at which one random peer is asked for new entries.

@@ -94,6 +94,22 @@ impl Instance {
         leading_count + silent_voters.len() < quorums.vote_count
     }
 
+    /// Returns whether fewer than 2t+1 parties have answered this party's vote. The others answer once it has
+    /// arrived and their write has ended, and a higher ballot would need them too.
+    pub(crate) fn awaits_votes(&self, quorums: &Quorums) -> bool {
+        let is_answer = |vote: &&Vote| match &self.vote.choice {
+            Choice::Accepted(ballot, _) if *ballot == self.vote.promised => {
+                vote.get_accepted_ballot() >= Some(*ballot)
+            }
+            _ if self.vote.promised != Ballot::default() => vote.promised >= self.vote.promised,
+            _ => vote.choice != Choice::Empty,
+        };
+        // A peer that has missed the endorsements of stopped parties does not endorse a default.
+        let is_optional = self.vote.promised == Ballot::default()
+            && (self.vote.get_endorsement()).is_some_and(|(proposal, _)| proposal.is_default);
+        !is_optional && self.durable_votes.values().filter(is_answer).count() < quorums.vote_count
+    }
+
     fn endorse_candidate(&mut self, quorums: &Quorums, replace_value: &impl Fn(&Bytes) -> Bytes) {
         let recovered = self.vote.get_endorsement();
         if recovered.is_some_and(|(_, state)| state.is_supporting()) {

@@ -18,7 +18,7 @@ use super::vote_delay::{get_standby_delay, list_spared_parties};
 use super::{RegisterEvent, Registers};
 use crate::action::{Delivery, TrafficClass};
 use crate::context::Context;
-use crate::peers::timeouts::{BALLOT_QUEUEING_TIME, BALLOT_TIMEOUT};
+use crate::peers::timeouts::{BALLOT_ANSWER_TIMEOUT, BALLOT_QUEUEING_TIME, BALLOT_TIMEOUT};
 use crate::retry::RetryTimer;
 
 /// Above this number of undecided registers, the caller cannot open another.
@@ -50,6 +50,7 @@ pub(super) struct OpenRegister {
 
 struct Timers {
     retry: RetryTimer,
+    started_at: Timestamp,
     ballot_at: Timestamp,
 }
 
@@ -185,6 +186,7 @@ impl Registers {
                 || context.now + self.entropy.random_range(timeout..timeout * 2);
             let timers = timers.get_or_insert_with(|| Timers {
                 retry: RetryTimer::new(context.now + transfer_time),
+                started_at: context.now,
                 ballot_at: draw_ballot_time(),
             });
             let durable_vote = instance.durable_votes.get(&context.party);
@@ -195,7 +197,10 @@ impl Registers {
             }
             if context.now >= timers.ballot_at {
                 timers.ballot_at = draw_ballot_time();
-                if has_quorum && durable_vote == Some(&instance.vote) {
+                let answer_timeout = BALLOT_ANSWER_TIMEOUT * instance.vote.promised.round.max(1);
+                let is_waiting = context.now - timers.started_at < answer_timeout
+                    && instance.awaits_votes(&self.quorums);
+                if has_quorum && !is_waiting && durable_vote == Some(&instance.vote) {
                     instance.start_ballot(&self.quorums, self.incarnation.nonce);
                     if instance.durable_votes.get(&context.party) != Some(&instance.vote) {
                         self.writer.mark_vote_dirty(key.clone());

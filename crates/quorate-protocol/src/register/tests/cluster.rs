@@ -32,6 +32,8 @@ pub(crate) struct Node {
     pub registers: Option<Registers>,
     pub disk: StoredState,
     pub is_disk_full: bool,
+    /// What this party's disk adds to the time of each write.
+    pub extra_write_ms: u64,
     /// The events of the current process.
     pub events: Vec<RegisterEvent>,
     pub write_count: usize,
@@ -335,7 +337,7 @@ impl Cluster {
             }
             Action::WriteRecords { id, records } => {
                 node.write_count += 1;
-                let delay_ms = self.rng.random_range(self.write_ms.clone());
+                let delay_ms = self.rng.random_range(self.write_ms.clone()) + node.extra_write_ms;
                 self.schedule_event(delay_ms, party, Event::Write(id, records));
             }
             Action::MarkDiskIntact => node.disk.condition = DiskCondition::Intact,

@@ -294,3 +294,22 @@ fn a_lagging_party_catches_up_while_all_parties_delay_votes() {
     cluster.heal_links();
     assert!(cluster.wait_for_decision(0) < 1000);
 }
+
+#[test]
+fn a_quorum_that_needs_a_slow_disk_decides_within_a_few_of_its_writes() {
+    for write_ms in [1000, 4000, 9000] {
+        for (proposer, is_contested) in [(0, false), (1, false), (1, true)] {
+            let mut cluster = Cluster::start_cluster(11, 3);
+            cluster.crash_parties(7..11);
+            cluster.nodes[0].extra_write_ms = write_ms;
+            cluster.propose_value([proposer], 0, INPUT);
+            cluster.propose_value(is_contested.then_some(2), 0, OTHER_INPUT);
+            let write_count = if is_contested { 4 } else { 2 };
+            let time_ms = cluster.wait_for_decision(0);
+            assert!(
+                time_ms <= write_count * write_ms + 10 * HOP_MS,
+                "{time_ms} ms at {write_ms} ms per write, proposer {proposer}, {is_contested}"
+            );
+        }
+    }
+}
