@@ -10,7 +10,9 @@ use quorate_types::ids::{Digest, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use super::amendments::encode_tombstone;
-use super::archive::{ArchiveEntry, PlanSummary, decode_versioned, encode_versioned};
+use super::archive::{
+    ArchiveEntry, PlanSummary, decode_versioned, encode_versioned, find_encoding,
+};
 use super::list_changes::iter_carried_lists;
 use super::{Directory, FailureTimes, Job, JobRegisters};
 use crate::action::CLIENT_PRIORITY;
@@ -87,6 +89,14 @@ impl Directory {
         };
         for blob in entry.iter_blobs() {
             content.add_reference(blob, context.now);
+        }
+        // The entry may come from a backup that lacks the record, and has replaced the registers that it derives from.
+        let digest = entry.record.digest;
+        if !content.is_held(digest)
+            && let Some(record) = self.jobs.get(id).and_then(Job::build_record)
+            && let Some(data) = find_encoding(&record, digest)
+        {
+            content.store_blob_with_priority(context, digest, data, Timestamp::default(), u8::MAX);
         }
         self.history.insert_job(id, entry.summary.opened_at);
         (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());

@@ -313,3 +313,36 @@ async fn a_lost_file_of_an_archived_result_is_repaired_and_expiry_deletes_it() {
         cluster.stop_parties(0..4);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_result_survives_a_backup_that_has_the_entry_of_its_job_without_the_record() {
+    for is_dealt in [false, true] {
+        let parameters = choose_parameters(is_dealt);
+        let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+        let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+        cluster.submit_inputs(&job, 0..4, 1).await;
+        let total = cluster.wait_for_total(&job).await;
+        sleep_seconds(5).await;
+        let backups = Vec::from_iter(
+            (cluster.lock_world().nodes.iter())
+                .map(|node| (node.blobs.clone(), node.stored.records.clone())),
+        );
+        sleep_seconds(INPUT_DELETION_SECONDS).await;
+        assert_eq!(cluster.count_archived_jobs(), [1; 4]);
+        cluster.stop_parties(0..4);
+        for (index, (blobs, records)) in backups.into_iter().enumerate() {
+            let node = &mut cluster.lock_world().nodes[index];
+            node.blobs = blobs;
+            // The backup of party 0 has reached the log after the archiving.
+            if index > 0 {
+                node.stored.records = records;
+            }
+        }
+        cluster.start_parties(0..4);
+        sleep_seconds(5).await;
+        assert_eq!(cluster.count_archived_jobs(), [1; 4]);
+        cluster.start_parties(0..4);
+        assert_eq!(cluster.wait_for_total(&job).await, total);
+        cluster.stop_parties(0..4);
+    }
+}

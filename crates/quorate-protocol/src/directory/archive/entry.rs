@@ -17,6 +17,14 @@ pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
     Bytes::copy_from_slice(&encode_value(&(FORMAT_VERSION, value)))
 }
 
+/// Returns the encoding of `value`, in any version, that has `digest`.
+pub(crate) fn find_encoding(value: &impl Serialize, digest: Digest) -> Option<Bytes> {
+    let mut encodings = (1..=FORMAT_VERSION)
+        .rev()
+        .map(|version| encode_value(&(version, value)));
+    (encodings.find(|data| Digest::from_bytes(data) == digest)).map(Bytes::from)
+}
+
 pub(crate) fn decode_versioned<T: DeserializeOwned>(data: &[u8]) -> Option<T> {
     match data.split_first()? {
         (1..=FORMAT_VERSION, content) => postcard::from_bytes(content).ok(),
