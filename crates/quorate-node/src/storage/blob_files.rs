@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
+use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quorate_protocol::storage::{BlobName, ReadError, ReadResult, WriteError};
 use quorate_types::ids::{Digest, PlanDigest};
 
@@ -31,6 +33,8 @@ pub(super) struct BlobFiles {
     statistics: Arc<StorageStatistics>,
     /// In the order of [`BLOB_KINDS`].
     watches: [DirectoryWatch; 2],
+    /// The blobs whose deletion has failed, and that the party has neither written nor read since.
+    failed_deletions: Mutex<BTreeSet<BlobName>>,
 }
 
 impl BlobFiles {
@@ -67,6 +71,7 @@ impl BlobFiles {
                 config: config.clone(),
                 statistics,
                 watches,
+                failed_deletions: Mutex::default(),
             },
             names,
             listing,
@@ -76,6 +81,7 @@ impl BlobFiles {
     /// Durably creates or replaces a blob.
     pub(super) fn write_blob(&self, name: BlobName, data: &[u8]) -> Result<(), WriteError> {
         let _operation = self.statistics.health.start_operation();
+        self.failed_deletions.lock().remove(&name);
         self.replace_blob(name, data).map_err(|error| {
             tracing::warn!(?name, size_bytes = data.len(), %error, "blob write failed");
             self.statistics
@@ -93,6 +99,7 @@ impl BlobFiles {
     pub(super) fn read_blob(&self, name: BlobName) -> ReadResult {
         let _operation = self.statistics.health.start_operation();
         let first_content = self.read_file(name)?;
+        self.failed_deletions.lock().remove(&name);
         if let Some(data) = verify_content(name, &first_content) {
             return Ok(data);
         }
@@ -119,14 +126,46 @@ impl BlobFiles {
 
     /// Deletes a blob. A power loss may undo the deletion.
     pub(super) fn delete_blob(&self, name: BlobName) {
+        if let Err(error) = self.remove_file(name) {
+            tracing::warn!(?name, %error, "blob deletion failed, and will be repeated");
+            self.failed_deletions.lock().insert(name);
+        }
+    }
+
+    /// Returns up to `max_count` failed deletions after `previous`.
+    pub(super) fn list_failed_deletions(
+        &self,
+        previous: Option<BlobName>,
+        max_count: usize,
+    ) -> Vec<BlobName> {
+        let start = previous.map_or(Bound::Unbounded, Bound::Excluded);
+        let names = self.failed_deletions.lock();
+        Vec::from_iter(
+            names
+                .range((start, Bound::Unbounded))
+                .take(max_count)
+                .copied(),
+        )
+    }
+
+    /// Repeats the failed deletion of a blob, unless the party has used that blob since.
+    pub(super) fn repeat_deletion(&self, name: BlobName) {
+        let has_failed = self.failed_deletions.lock().contains(&name);
+        if has_failed && self.remove_file(name).is_ok() {
+            self.failed_deletions.lock().remove(&name);
+        }
+    }
+
+    fn remove_file(&self, name: BlobName) -> io::Result<()> {
         let _operation = self.statistics.health.start_operation();
         let path = self.get_path(name);
         let size_bytes = get_file_size(&path);
-        match self.get_watch(name).run_deletion(|| fs::remove_file(path)) {
+        match self.get_watch(name).run_deletion(|| fs::remove_file(&path)) {
             Ok(()) => self.release_bytes(size_bytes),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => tracing::warn!(?name, %error, "blob deletion failed"),
+            Err(error) if is_missing(&path, &error) => {}
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 
     /// Records whether a blob could be written now. It writes files and reads them back only after a failed write or read.
@@ -172,13 +211,9 @@ impl BlobFiles {
 
     fn read_file(&self, name: BlobName) -> ReadResult {
         let path = self.get_path(name);
-        // Without the directory, the volume may only be unmounted.
-        let has_directory = || path.parent().is_some_and(Path::is_dir);
         match fs::read(&path) {
             Ok(content) => Ok(content.into()),
-            Err(error) if error.kind() == io::ErrorKind::NotFound && has_directory() => {
-                Err(ReadError::Missing)
-            }
+            Err(error) if is_missing(&path, &error) => Err(ReadError::Missing),
             Err(error) => Err(self.record_read_failure(name, error.to_string())),
         }
     }
@@ -290,6 +325,11 @@ fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64, Duration)>> {
     // A killed process may have renamed a file without syncing the directory.
     fs::File::open(directory)?.sync_all()?;
     Ok(blobs)
+}
+
+/// Returns whether `error` shows that no file is at `path`. Without its directory, the volume may only be unmounted.
+fn is_missing(path: &Path, error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound && path.parent().is_some_and(Path::is_dir)
 }
 
 fn build_full_error(message: String) -> io::Error {

@@ -21,6 +21,8 @@ const READ_THREAD_COUNT: usize = 2;
 const WRITE_THREAD_COUNT: usize = 4;
 /// A write is refused while this much data of its kind waits for the disk.
 const MAX_QUEUED_BYTES: usize = 2 << 30;
+/// Each probe repeats this many failed deletions.
+const MAX_REPEATED_DELETION_COUNT: usize = 256;
 
 /// An operation on one blob.
 pub(super) enum BlobOperation {
@@ -31,6 +33,7 @@ pub(super) enum BlobOperation {
     },
     Read,
     Delete,
+    RepeatDeletion,
 }
 
 /// The queued operations and their threads.
@@ -39,6 +42,8 @@ pub(super) struct BlobQueue {
     sink: EventSink,
     /// Has an entry for each name with a started operation: the operations that wait for it.
     waiting: Mutex<BTreeMap<BlobName, VecDeque<BlobOperation>>>,
+    /// The failed deletion after which the next probe continues.
+    last_repeated_deletion: Mutex<Option<BlobName>>,
     readers: PriorityPool,
     content_writers: Writers,
     checkpoint_writers: Writers,
@@ -63,6 +68,7 @@ impl BlobQueue {
             files,
             sink,
             waiting: Mutex::default(),
+            last_repeated_deletion: Mutex::default(),
             readers: PriorityPool::new("blob-read", READ_THREAD_COUNT)?,
             content_writers: start_writers("blob-content")?,
             checkpoint_writers: start_writers("blob-checkpoint")?,
@@ -88,17 +94,34 @@ impl BlobQueue {
         }
     }
 
-    /// Tests in the background whether a blob could be written.
+    /// Tests in the background whether a blob could be written, and repeats failed deletions.
     pub(super) fn start_probe(self: &Arc<Self>) {
         let queue = Arc::clone(self);
-        (self.content_writers.pool).spawn_task(0, move || queue.files.probe_directory());
+        (self.content_writers.pool).spawn_task(0, move || {
+            queue.repeat_deletions();
+            queue.files.probe_directory()
+        });
+    }
+
+    fn repeat_deletions(self: &Arc<Self>) {
+        let mut previous = self.last_repeated_deletion.lock();
+        let names = (self.files).list_failed_deletions(*previous, MAX_REPEATED_DELETION_COUNT);
+        *previous = names.get(MAX_REPEATED_DELETION_COUNT - 1).copied();
+        for name in names {
+            if let Entry::Vacant(entry) = self.waiting.lock().entry(name) {
+                entry.insert(VecDeque::new());
+                self.start_operation(name, BlobOperation::RepeatDeletion);
+            }
+        }
     }
 
     fn start_operation(self: &Arc<Self>, name: BlobName, operation: BlobOperation) {
         let (pool, priority) = match operation {
             BlobOperation::Read => (&self.readers, 0),
             // Deletions go first, because they free the space that writes may need.
-            BlobOperation::Delete => (&self.get_writers(name).pool, 0),
+            BlobOperation::Delete | BlobOperation::RepeatDeletion => {
+                (&self.get_writers(name).pool, 0)
+            }
             BlobOperation::Write { priority, .. } => {
                 (&self.get_writers(name).pool, 1 + u64::from(priority))
             }
@@ -127,6 +150,7 @@ impl BlobQueue {
                 (self.sink)(StorageEvent::Read(name, self.files.read_blob(name)))
             }
             BlobOperation::Delete => self.files.delete_blob(name),
+            BlobOperation::RepeatDeletion => self.files.repeat_deletion(name),
         }
     }
 

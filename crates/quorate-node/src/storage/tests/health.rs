@@ -1,5 +1,6 @@
 //! What the storage reports about a disk that hangs, fails and recovers.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -240,4 +241,26 @@ fn a_replaced_record_log_is_an_error() {
     run.write_record("vote", "b");
     let error = run_probe(&run).expect("the replacement is reported");
     assert!(error.contains("records.log"), "{error}");
+}
+
+#[test]
+fn a_failed_deletion_is_repeated_unless_the_blob_is_written_again() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    let names = write_blobs(&run, 2);
+    let (directory, moved_path) = (&disk.config.data_directory, disk.root.path().join("moved"));
+    fs::rename(directory, &moved_path).unwrap();
+    for name in names {
+        run.storage.delete_blob(name);
+        run.storage.read_blob(name);
+        run.receive_event();
+    }
+    fs::rename(&moved_path, directory).unwrap();
+    let kept_names = BTreeSet::from_iter(write_blobs(&run, 1));
+    let count_files = |name| fs::read_dir(directory.join(name)).unwrap().count();
+    wait_until("the deletions are repeated", || {
+        run_probe(&run).is_none() && ["content", "checkpoints"].map(count_files) == [1, 1]
+    });
+    drop(run);
+    assert_eq!(disk.open_storage().stored.blobs, kept_names);
 }

@@ -143,7 +143,9 @@ impl Commit {
     /// Returns whether the result on this party's disk is known to be durable at 2t+1 parties.
     pub(crate) fn is_result_committed(&self) -> bool {
         let is_committed = self.slots.covers_position(self.committed, self.stored);
-        self.stored.is_some_and(|position| position.is_result) && is_committed && !self.is_recomputing
+        self.stored.is_some_and(|position| position.is_result)
+            && is_committed
+            && !self.is_recomputing
     }
 
     /// Returns whether this party has a result, or `None` until its disk has been read and written.
