@@ -7,7 +7,11 @@
 **Cause.** At most t holders cannot pass on a dealt result. A holder that knew the result as committed joined no epoch, and the other parties were no quorum.
 
 **Fix.** Such a holder is blocked, and so joins the next epoch, once its peers' reports show that at most t responsive parties can hold the result. Settled peers answer a
-blocked holder, which corrects outdated reports, unless they are blocked themselves. The earlier result stays on disk until the new one is committed.
+blocked holder, which corrects outdated reports. The holder first reads which file has its result, keeps that file until the new result is committed, and returns to it if other holders return.
+Both results follow from one plan, so they are equal, and a recipient accepts shares of only one attempt.
+
+**The first attempt never ended.** A returned holder with a waiting recipient read its earlier result, did not load it because the new one was its target, and read it again. It fetched nothing
+while it read. Such a party now reads nothing until it has the target.
 
 **Test.** `a_dealt_job_with_intact_inputs_and_at_most_t_results_is_computed_again` in the scenarios.
 

@@ -58,8 +58,7 @@ impl Job {
         let state = &self.state;
         // A blocked holder may only have outdated reports of the other holders. It is not idle, so it
         // does not answer in turn.
-        let needs_report = progress.readiness == Readiness::Blocked
-            && self.get_progress().readiness != Readiness::Blocked; // TEMP
+        let needs_report = progress.readiness == Readiness::Blocked;
         let is_settled = (progress.is_result_committed && !needs_report)
             || progress.has_failed
             || (state.assignment.is_preparation() && progress.get_result().is_some());
@@ -258,8 +257,11 @@ impl Job {
             self.apply_transition(context, Transition::Retry(cause));
         }
         self.advance_outcome(context);
+        // A result that another one replaces would be read without end, since it does not enter the memory.
+        let is_read_needed = self.state.commit.is_requested()
+            && !(context.parameters.is_dealt && self.is_superseded(context));
         let (job, _, commit, committee) = self.state.borrow_components(context);
-        commit.advance_state(context, &job, committee);
+        commit.advance_state(context, &job, committee, is_read_needed);
     }
 
     fn advance_attempt(&mut self, context: &mut JobContext) -> Result<(), AttemptError> {

@@ -88,7 +88,7 @@ impl Job {
             && !self.is_superseded(context)
             && !state.needs_recomputation(context)
             // Only a tick ends this state.
-            && (std::env::var_os("TEMP_OLD").is_some() || self.mode.get_readiness(state) != Readiness::Blocked)
+            && self.mode.get_readiness(state) != Readiness::Blocked
     }
 
     /// Returns whether the job only repairs a result for which no recipient waits.

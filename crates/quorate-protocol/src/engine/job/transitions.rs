@@ -52,7 +52,7 @@ impl Job {
             }
             Transition::Restart(attempt) => {
                 if !self.state.is_running() {
-                    self.state.commit.start_recomputation();
+                    (self.state.commit).start_recomputation(context, self.state.assignment.plan);
                     self.start_from_inputs(context, self.state.attempt);
                 }
                 self.start_attempt(context, attempt, AttemptError::RandomnessLost);

@@ -179,11 +179,6 @@ impl Commit {
         (self.cache, self.committed) = (None, None);
     }
 
-    /// Drops the result from memory, and keeps its file, until [`Self::set_cache`] sets another or the same one.
-    pub(crate) fn start_recomputation(&mut self) {
-        (self.cache, self.is_recomputing) = (None, true);
-    }
-
     /// Drops the snapshot of an attempt that has stopped.
     pub(crate) fn discard_snapshot(&mut self) {
         self.cache = None;

@@ -43,6 +43,15 @@ impl Commit {
         }
     }
 
+    /// Drops the result from memory, and keeps its file, until [`Self::set_cache`] sets another or the same one.
+    pub(crate) fn start_recomputation(&mut self, context: &mut Context, plan: PlanDigest) {
+        // The summary of a result does not name its slot, which must not be overwritten.
+        if self.is_result_committed() {
+            self.start_read(context, plan);
+        }
+        (self.cache, self.is_recomputing) = (None, true);
+    }
+
     /// Returns whether `result` ends the read of `slot`. A failed read is followed by further results.
     pub(crate) fn record_read(&mut self, slot: usize, result: &ReadResult) -> bool {
         let failure_count = &mut self.failed_read_counts[slot];

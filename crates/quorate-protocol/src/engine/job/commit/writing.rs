@@ -83,6 +83,7 @@ impl Commit {
         context: &mut JobContext,
         job: &JobView,
         members: &Committee,
+        is_read_needed: bool,
     ) {
         let (now, plan) = (context.now, job.channel.plan);
         let is_due = |write: &mut _| matches!(*write, SummaryWrite::Failed(time) if now >= time);
@@ -90,7 +91,7 @@ impl Commit {
             self.write_summary(context, job, members);
         }
         let Some(certified) = self.cache.clone() else {
-            if self.is_requested() && self.get_certified().is_some() {
+            if is_read_needed && self.get_certified().is_some() {
                 self.start_read(context, plan);
             }
             return;
