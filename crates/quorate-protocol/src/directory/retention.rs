@@ -250,6 +250,8 @@ fn has_unknown_references(directory: &Directory) -> bool {
                 register,
                 JobRegister::Definition | JobRegister::Amendment { .. }
             )
+            // The end of a chain names no blob, and stays undecided for good if its series has ended before.
+            && !directory.registers.has_endorsed_default(key)
     };
     // An archive entry names the tables of its job.
     let lacks_program =

@@ -95,6 +95,13 @@ impl Registers {
             .map(|(key, _)| key)
     }
 
+    /// Returns whether this party's vote in the undecided register `key` is the endorsement of a default.
+    pub(crate) fn has_endorsed_default(&self, key: &RegisterKey) -> bool {
+        (self.open_registers.get(key))
+            .and_then(|register| register.instance.vote.get_endorsement())
+            .is_some_and(|(proposal, _)| proposal.is_default)
+    }
+
     /// Reports the durably retired ones among `epochs` as unused, and returns those that 2t peers have
     /// reported too. No decision or archive entry of this party may name one of `epochs`, and no key of
     /// [`Self::iter_voted_keys`] may be that of a register whose values name epochs.

@@ -1,6 +1,7 @@
 //! A party deletes no blob because it is unaware of the job that needs it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::request::RequestBody;
@@ -107,6 +108,39 @@ async fn party_that_cannot_catch_up_keeps_the_content_of_a_job_that_it_does_not_
             hold_back_job,
         )
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn party_that_is_cut_off_while_a_series_ends_still_deletes_unused_content() {
+    let cluster = &Cluster::start_default().await;
+    let mut parameters = build_parameters("series");
+    parameters.deadline = Duration::from_secs(20);
+    parameters.set_period(Duration::from_secs(30), None);
+    cluster.create_job(&parameters).await.unwrap();
+    let end_series = async {
+        cluster.lock_world().nodes[0].ignores_clients = true;
+        let cancellation = cluster
+            .desk
+            .cancel_job(&parameters.id, cluster.get_deadline());
+        cancellation.await.unwrap();
+        sleep_seconds(70).await;
+        cluster.lock_world().nodes[0].ignores_clients = false;
+    };
+    cluster
+        .run_with_drops(
+            |sender, receiver, _| sender == 0 || receiver == 0,
+            end_series,
+        )
+        .await;
+    let data = Bytes::from_static(b"program");
+    let name = BlobName::Content(Digest::from_bytes(&data));
+    cluster
+        .send_request(DESK, RequestBody::StoreContent(vec![data]))
+        .await;
+    sleep_seconds(1).await;
+    assert!(list_blobs(cluster, 0).contains(&name));
+    sleep_seconds(CREATION_PIN_SECONDS + DELETION_SECONDS).await;
+    assert!(!list_blobs(cluster, 0).contains(&name));
 }
 
 fn is_proposal(body: &RequestBody) -> bool {
