@@ -29,7 +29,7 @@ use crate::creation::store_blobs;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
-use crate::job::{Job, download_job};
+use crate::job::{Job, download_job, read_instance, read_schedule};
 use crate::options::split_names;
 
 /// The options of `quorate job amend`. The series keeps what they omit.
@@ -96,7 +96,14 @@ pub(crate) async fn amend_series<E: Environment>(
         let (current, amended) = match prepared.take() {
             Some(pair) if pair.0.instance.definition == instance.definition => pair,
             _ => {
-                let current = download_job(client, party, instance.clone(), deadline).await?;
+                let download_current = || download_job(client, party, instance.clone(), deadline);
+                let current = match download_current().await {
+                    Err(ClientError::Refused(Refusal::ContentMissing)) => {
+                        restore_content(client, &changes, &instance, deadline).await?;
+                        download_current().await?
+                    }
+                    outcome => outcome?,
+                };
                 let amended = prepare_amendment(client, &changes, &current, deadline).await?;
                 (current, amended)
             }
@@ -171,21 +178,71 @@ async fn read_register<E: Environment>(
         .ok_or_else(|| exchange.build_timeout_error())
 }
 
-/// Applies `changes` to `current`, and stores the content at a quorum if the result differs.
+/// Applies `changes` to `current`, and stores the content at a quorum, which may have lost it.
 async fn prepare_amendment<E: Environment>(
     client: &Client<E>,
     changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
     current: &Job,
     deadline: Timestamp,
 ) -> Result<AmendedJob, ClientError> {
+    let amended = apply_changes(client, changes, current).await?;
+    store_blobs(client, &amended.blobs, deadline).await?;
+    Ok(amended)
+}
+
+/// Stores the lost program or list of `instance`, if `changes` give it when they are applied to the
+/// occurrence before its amendment, or to the definition that created the series.
+async fn restore_content<E: Environment>(
+    client: &Client<E>,
+    changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
+    instance: &JobInstance,
+    deadline: Timestamp,
+) -> Result<(), ClientError> {
+    let (id, lost) = (instance.get_id(), instance.get_specification());
+    let first_occurrence = lost
+        .get_amendment()
+        .map_or(1, |amendment| amendment.first_occurrence);
+    let mut bases = vec![read_schedule(client, &id, false, deadline).await];
+    if first_occurrence > 1 {
+        let previous_id = id.with_occurrence(Some(first_occurrence - 1));
+        bases.push(read_instance(client, &previous_id, false, deadline).await);
+    }
+    for base in bases.into_iter().rev() {
+        let rebuild_content = async {
+            let (party, base) = base?;
+            apply_changes(
+                client,
+                changes,
+                &download_job(client, party, base, deadline).await?,
+            )
+            .await
+        };
+        match rebuild_content.await {
+            Ok(AmendedJob {
+                specification,
+                blobs,
+                ..
+            }) if (specification.program, specification.counterparties)
+                == (lost.program, lost.counterparties) =>
+            {
+                return store_blobs(client, &blobs, deadline).await;
+            }
+            Err(error @ ClientError::Timeout { .. }) => return Err(error),
+            _ => {}
+        }
+    }
+    Err(Refusal::ContentMissing.into())
+}
+
+async fn apply_changes<E: Environment>(
+    client: &Client<E>,
+    changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
+    current: &Job,
+) -> Result<AmendedJob, ClientError> {
     let (roster, policy) = (client.roster.clone(), client.policy.clone());
     let (changes, job) = (changes.clone(), current.clone());
     let build = move || (changes.0).apply_to(&roster, &policy, &job, changes.1.as_ref());
-    let amended = client.environment.run_blocking(build).await?;
-    if amended.specification != *current.instance.get_specification() {
-        store_blobs(client, &amended.blobs, deadline).await?;
-    }
-    Ok(amended)
+    client.environment.run_blocking(build).await
 }
 
 fn list_tables(program: &Program) -> Vec<ContentId> {

@@ -1,6 +1,7 @@
 //! A party repairs whatever it must keep, and counts it as missing until it has it.
 
 mod conflicts;
+mod lost_amendments;
 mod lost_content;
 mod lost_snapshots;
 mod old_results;

@@ -21,7 +21,7 @@ async fn create_open_job(cluster: &Cluster) -> (JobParameters, Job) {
 }
 
 /// Deletes the blobs for which `is_lost` holds from every disk, and waits for the proof of their loss.
-async fn lose_blobs(cluster: &Cluster, is_lost: impl Fn(&BlobName) -> bool) {
+pub(super) async fn lose_blobs(cluster: &Cluster, is_lost: impl Fn(&BlobName) -> bool) {
     sleep_seconds(1).await;
     cluster.stop_parties(0..4);
     for node in &mut cluster.lock_world().nodes {
