@@ -21,7 +21,7 @@ impl StorageOutage {
     }
 
     pub fn record_end(&self, time: Duration) {
-        (self.0.lock().iter_mut()).for_each(|period| period.end = time);
+        (self.0.lock().iter_mut()).for_each(|period| period.end = period.end.min(time));
     }
 
     fn overlaps_call(&self, call: Range<Duration>) -> bool {
