@@ -85,8 +85,11 @@ pub(crate) async fn get_previous_result<E: Environment>(
     };
     while let Some(id) = find_last_occurrence(client, filter.clone(), deadline).await? {
         match get_comparable_result(client, &id, name, deadline).await {
-            // A party that lags can list an occurrence that has failed or was deleted.
-            Err(ClientError::JobFailed(..) | ClientError::Refused(Refusal::DeletedJob(_))) => {}
+            // A party that lags can list an occurrence that has failed or was deleted, and a result can be lost.
+            Err(
+                ClientError::JobFailed(..)
+                | ClientError::Refused(Refusal::DeletedJob(_) | Refusal::ContentMissing),
+            ) => {}
             outcome => return outcome,
         }
         // An amendment does not change the opening times.
@@ -159,6 +162,15 @@ pub(crate) async fn wait_for_next_result<E: Environment + Clone>(
             Ok(None) => cursor.advance_job(),
             Err(ClientError::Unfinished(_) | ClientError::Timeout { .. }) => {}
             Err(ClientError::Refused(Refusal::UnknownJob(_))) => break,
+            // The program or the list is lost, and an amendment can store another.
+            Err(ClientError::Refused(refusal @ Refusal::ContentMissing)) => {
+                cursor.advance_job();
+                return Ok(Some(Err(FailedJob {
+                    job_id: instance.get_id(),
+                    report: None,
+                    failure: refusal.to_string(),
+                })));
+            }
             outcome => return outcome,
         }
     }
@@ -193,6 +205,9 @@ async fn fetch_next_result<E: Environment>(
         Ok(result) => (name, Ok(result)),
         Err(ClientError::JobFailed(_, failure @ JobFailure::Execution(_))) => {
             (name, Err(failure.to_string()))
+        }
+        Err(ClientError::Refused(refusal @ Refusal::ContentMissing)) => {
+            (name, Err(refusal.to_string()))
         }
         Err(ClientError::JobFailed(_, failure)) => (None, Err(failure.to_string())),
         // An amendment has removed the report, and a later one can add it again.

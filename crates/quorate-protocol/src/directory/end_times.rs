@@ -63,12 +63,20 @@ impl Directory {
         let seen_at = context.wall_clock.offset.to_wall_time(job.get_end_time()?);
         let local_time = (self.failure_times.get_time(&id).filter(|_| has_failed))
             .or((!context.wall_clock.is_unconfirmed).then_some(seen_at));
-        let key = id.with_report(None).to_register_key(JobRegister::EndTime);
-        let decided_time = (self.registers.get_decision(&key))
-            .and_then(|value| postcard::from_bytes::<EndTime>(value).ok())
+        let decided_time = (self.get_decided_end(&id))
             .filter(|end| end.has_failed == has_failed)
             .map(|end| end.time);
         local_time.into_iter().chain(decided_time).min()
+    }
+
+    /// Returns whether a party has recorded that it had every committed result of the job `id`, or of its set.
+    pub(crate) fn has_recorded_success(&self, id: &JobId) -> bool {
+        self.get_decided_end(id).is_some_and(|end| !end.has_failed)
+    }
+
+    fn get_decided_end(&self, id: &JobId) -> Option<EndTime> {
+        let key = id.with_report(None).to_register_key(JobRegister::EndTime);
+        postcard::from_bytes(self.registers.get_decision(&key)?).ok()
     }
 
     /// Proposes the end times that no other party has. `get_result_time` returns when this party

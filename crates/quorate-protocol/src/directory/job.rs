@@ -52,6 +52,8 @@ struct ProgramState {
     was_deferred: bool,
     /// Whether the due job has reached the part of the job order that gets its programs.
     is_admitted: bool,
+    /// Whether the job has finished by its stored result, without the program. It runs again with that.
+    is_outcome_provisional: bool,
 }
 
 pub(crate) struct Job {
@@ -419,6 +421,16 @@ impl Job {
 
     pub(super) fn set_program(&mut self, program: Arc<Program>, prepared: Option<PreparedProgram>) {
         self.program = Some((program, prepared));
+        if std::mem::take(&mut self.program_state.is_outcome_provisional)
+            && let JobPhase::Ended(plan, _) = &self.phase
+        {
+            self.phase = JobPhase::Running(plan.clone());
+        }
+    }
+
+    /// Returns whether the job has finished without its program, so that the engine does not have it.
+    pub(crate) fn is_outcome_provisional(&self) -> bool {
+        self.program_state.is_outcome_provisional
     }
 
     pub(super) fn reject_program(&mut self, cause: String) {
@@ -430,7 +442,9 @@ impl Job {
         self.failure = failure;
         if let JobPhase::Running(plan) = &self.phase {
             self.phase = JobPhase::Ended(plan.clone(), now);
+            self.program_state.is_outcome_provisional = self.program.is_none();
         }
+        self.program_state.is_outcome_provisional &= self.failure.is_none();
     }
 
     pub(super) fn release_blobs(mut self, context: &mut Context, content: &mut Content) {

@@ -60,7 +60,9 @@ impl Runs {
         id: &JobId,
     ) -> Option<()> {
         let job = resources.directory.get_job(id)?;
-        if job.is_collecting() || job.has_ended() || self.get_started_decision(id).is_some() {
+        // A failure that is decided later replaces a provisional outcome.
+        let has_ended = job.has_ended() && !job.is_outcome_provisional();
+        if job.is_collecting() || has_ended || self.get_started_decision(id).is_some() {
             return None;
         }
         let plan = (job.get_plan().cloned()).or_else(|| {

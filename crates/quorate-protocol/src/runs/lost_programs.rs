@@ -1,4 +1,4 @@
-//! Agrees on the failure of jobs whose program no party holds, and which the engine thus never gets.
+//! Ends the jobs whose program no party holds, and which the engine thus never gets.
 
 use std::collections::BTreeSet;
 
@@ -34,6 +34,40 @@ pub(super) fn find_decided_failure(directory: &Directory, job: &Job) -> Option<J
     })
 }
 
+/// Returns whether this party has the committed result of `job`, or of a report that it may have.
+fn has_any_result(resources: &Resources, job: &Job) -> bool {
+    let mut reports = (0..MAX_REPORT_COUNT as u8).map(Some).chain([None]);
+    job.get_plan().is_some_and(|plan| {
+        reports
+            .any(|index| (resources.engine).has_committed_result(plan.digest.derive_report(index)))
+    })
+}
+
+/// Ends those of the unended jobs `ids` that had finished before their program became unavailable.
+pub(super) fn end_stored_jobs<'a>(
+    now: Timestamp,
+    resources: &mut Resources,
+    ids: impl Iterator<Item = &'a JobId>,
+) {
+    for id in ids {
+        let (directory, engine) = (&resources.directory, &resources.engine);
+        // Only the program tells how many reports a set has, so its stored results prove nothing.
+        let has_finished = |job: &Job| {
+            job.get_program().is_none()
+                && job.get_failure().is_none()
+                && (resources.content).is_unavailable(job.get_program_blob().digest)
+                && (job.get_plan()).is_some_and(|plan| {
+                    engine.has_committed_result(plan.digest)
+                        || (directory.has_recorded_success(id) && has_any_result(resources, job))
+                })
+        };
+        if directory.get_job(id).is_some_and(has_finished) {
+            resources.directory.record_outcome(now, id, None);
+            resources.directory.mark_changed([id.clone()]);
+        }
+    }
+}
+
 /// The jobs that each peer can neither run nor serve.
 #[derive(Default)]
 pub(super) struct LostPrograms(Announcements<JobId>);
@@ -44,7 +78,7 @@ impl LostPrograms {
     }
 
     /// Announces those of the unended jobs `ids` whose program is lost, and proposes the failure of
-    /// those that 2t peers have announced too. A job with a stored result waits for its program instead.
+    /// those that 2t peers have announced too. A job with a stored result is left to [`end_stored_jobs`].
     pub(super) fn propose_failures<'a>(
         &self,
         context: &mut Context,
@@ -52,16 +86,10 @@ impl LostPrograms {
         ids: impl Iterator<Item = &'a JobId>,
     ) {
         let is_lost = |job: &Job| {
-            let mut reports = (0..MAX_REPORT_COUNT as u8).map(Some).chain([None]);
             job.get_program().is_none()
                 && resources.content.is_lost(job.get_program_blob().digest)
-                && job.get_plan().is_some_and(|plan| {
-                    !reports.any(|index| {
-                        resources
-                            .engine
-                            .has_committed_result(plan.digest.derive_report(index))
-                    })
-                })
+                && job.get_plan().is_some()
+                && !has_any_result(resources, job)
         };
         let lost = ids.filter(|id| resources.directory.get_job(id).is_some_and(is_lost));
         let lost = BTreeSet::from_iter(lost.take(MAX_ANNOUNCED_ITEM_COUNT).cloned());

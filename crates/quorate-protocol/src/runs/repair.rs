@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Resources;
 use super::backlog::Backlog;
-use super::lost_programs::LostPrograms;
+use super::lost_programs::{LostPrograms, end_stored_jobs};
 use crate::action::Delivery;
 use crate::context::Context;
 use crate::directory::{Directory, Job};
@@ -125,6 +125,7 @@ impl RepairOrder {
                 .iter()
                 .take(MAX_SCANNED_JOB_COUNT)
                 .map(|(_, id)| id);
+            end_stored_jobs(context.now, resources, ids.clone());
             self.lost_programs.propose_failures(context, resources, ids);
         }
     }

@@ -91,7 +91,8 @@ fn is_progress_unknown(resources: &Resources, job: &Job) -> bool {
 fn has_committed_results(resources: &Resources, job: &Job) -> bool {
     let directory = &resources.directory;
     let mut reports = directory.iter_reports(&job.get_id()).peekable();
-    let single_job = reports.peek().is_none().then_some(job);
+    // A set without its program has no reports, and no result of its own.
+    let single_job = (reports.peek().is_none() && !job.is_outcome_provisional()).then_some(job);
     (reports.chain(single_job).filter_map(Job::get_plan))
         .all(|plan| resources.engine.has_committed_result(plan.digest))
 }

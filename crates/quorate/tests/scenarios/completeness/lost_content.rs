@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::get_table_id;
 use quorate_circuit::Program;
-use quorate_client::{Job, JobOptions, JobParameters, JobState};
+use quorate_client::{Job, JobOptions, JobParameters, JobState, ResultCursor};
 use quorate_protocol::storage::BlobName;
 
-use super::start_archiving_cluster;
+use super::{run_job, start_archiving_cluster};
 use crate::amendments::{REPORTS, submit_input};
 use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
 
@@ -61,8 +62,8 @@ async fn a_lost_list_is_an_error_until_the_creation_is_repeated() {
     get_job().await.unwrap();
 }
 
-/// Finishes `set@1`, and deletes the table of its report `parents` from every disk.
-async fn finish_set_and_lose_table(cluster: &Cluster) -> Job {
+/// Finishes `set@1`. Returns it with the name of the table of its report `parents`.
+async fn finish_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
     let mut options = JobOptions {
         top: Some(3),
         every: Some(Duration::from_secs(3600)),
@@ -70,8 +71,8 @@ async fn finish_set_and_lose_table(cluster: &Cluster) -> Job {
         ..JobOptions::default()
     };
     let list = options.parse_list("list", b"counterparty_id,parent\nC1,P\nC2,P\nC3,Q\nC4,R\n");
-    let parameters = options.build_report("set".parse().unwrap(), list.unwrap());
-    let job = cluster.create_job(&parameters.unwrap()).await.unwrap();
+    let parameters = (options.build_report("set".parse().unwrap(), list.unwrap())).unwrap();
+    let job = cluster.create_job(&parameters).await.unwrap();
     for bank in 0..4 {
         submit_input(cluster, &job, bank, 1).await.unwrap();
     }
@@ -81,17 +82,80 @@ async fn finish_set_and_lose_table(cluster: &Cluster) -> Job {
     };
     let report = set.reports.iter().find(|report| report.name == "parents");
     let table = BlobName::Content(get_table_id(report.unwrap()).digest);
-    lose_blobs(cluster, |name| *name == table).await;
-    job
+    (parameters, job, table)
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "reading the job's status")]
-async fn a_finished_set_keeps_its_status_after_a_table_is_lost() {
-    let cluster = &start_archiving_cluster(false, 3600).await;
-    let id = finish_set_and_lose_table(cluster).await.get_id();
-    let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
+fn get_program_name(job: &Job) -> BlobName {
+    BlobName::Content(job.instance.get_specification().program.digest)
+}
+
+async fn assert_finished(cluster: &Cluster, id: &JobId) {
+    let status = cluster.desk.get_status(id, cluster.get_deadline()).await;
     let status = status.unwrap();
     assert_eq!(status.state, JobState::Finished);
     assert!(status.has_quorum && status.finished_at.is_some());
+}
+
+async fn fetch_report(cluster: &Cluster, id: &JobId, name: &str) -> Vec<u8> {
+    let result = (cluster.desk).get_named_result(id, Some(name), true, cluster.get_deadline());
+    result.await.unwrap().output.to_vec()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_finished_set_keeps_its_status_after_a_table_is_lost() {
+    for (is_dealt, is_table) in [(false, true), (true, true), (false, false), (true, false)] {
+        let cluster = &start_archiving_cluster(is_dealt, 3600).await;
+        let (parameters, job, table) = finish_set(cluster).await;
+        let id = job.get_id();
+        let expected = fetch_report(cluster, &id, "parents").await;
+        let lost_blob = if is_table {
+            table
+        } else {
+            get_program_name(&job)
+        };
+        lose_blobs(cluster, |name| *name == lost_blob).await;
+        assert_finished(cluster, &id).await;
+        let last_id = (cluster.desk).find_last_finished(&parameters.id, cluster.get_deadline());
+        assert_eq!(last_id.await.unwrap(), id);
+
+        cluster.create_job(&parameters).await.unwrap();
+        assert_eq!(fetch_report(cluster, &id, "parents").await, expected);
+        assert_finished(cluster, &id).await;
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_finished_job_keeps_its_status_while_only_a_stopped_party_has_its_program() {
+    for is_dealt in [false, true] {
+        let cluster = &start_archiving_cluster(is_dealt, 3600).await;
+        let job = run_job(cluster, "daily").await;
+        sleep_seconds(1).await;
+        cluster.stop_parties(0..4);
+        for node in &mut cluster.lock_world().nodes[..3] {
+            node.blobs.remove(&get_program_name(&job)).unwrap();
+        }
+        cluster.start_parties(0..3);
+        sleep_seconds(30).await;
+        assert_finished(cluster, &job.get_id()).await;
+        cluster.start_parties(3..4);
+        assert_eq!(cluster.wait_for_total(&job).await, 4);
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_continues_after_a_report_whose_table_is_lost() {
+    let cluster = &start_archiving_cluster(false, 3600).await;
+    let (_, job, table) = finish_set(cluster).await;
+    lose_blobs(cluster, |name| *name == table).await;
+    let mut cursor = ResultCursor::new(job.get_id(), None);
+    let mut get_next = async || {
+        let outcome = (cluster.desk).wait_for_next_result(&mut cursor, Duration::from_secs(10));
+        outcome.await.unwrap().unwrap()
+    };
+    assert_eq!(get_next().await.unwrap().get_report_name(), Some("all"));
+    let failed = get_next().await.unwrap_err();
+    assert_eq!(failed.report.as_deref(), Some("parents"));
+    assert_eq!(failed.failure, Refusal::ContentMissing.to_string());
 }
