@@ -24,7 +24,7 @@ pub struct ClusterStatus {
     /// The number of parties that are ready.
     pub ready_count: usize,
     /// How many more parties can become unresponsive. Below quorum it is negative: minus the number
-    /// of parties that must return or recover.
+    /// of parties that must return or recover. A faulty party does not raise it above 0.
     pub slack: isize,
     /// All parties, in roster order.
     pub parties: Vec<PartyHealth>,
@@ -44,7 +44,7 @@ pub struct PartyHealth {
     pub disk_error: Option<String>,
     /// Whether t+1 parties exclude it, because it has sent corrupted shares.
     pub is_faulty: bool,
-    /// Whether 2t+1 other parties are ready, hold every input and reach each other without it.
+    /// Whether 2t+1 other parties are ready and not faulty, hold every input and reach each other without it.
     pub is_safe_to_stop: bool,
     /// The number of such other parties minus 2t+1.
     pub slack_after_stop: isize,
@@ -110,16 +110,24 @@ pub(crate) async fn get_cluster_status<E: Environment>(
             || (is_paused && status.is_ready && available_parties.contains(*party))
     });
     let ready_parties: PartySet = ready.clone().map(|(party, _)| *party).collect();
+    let is_faulty = |party: &PartyId| {
+        let reports =
+            (answers.iter()).filter(|(_, (status, _))| status.faulty_parties.contains(*party));
+        reports.count() > client.roster.get_parameters().threshold
+    };
+    let faulty_parties: PartySet = parties.iter().filter(is_faulty).collect();
     let find_complete_links = |max_age| -> BTreeMap<PartyId, PartySet> {
         (ready.clone())
+            .filter(|(party, _)| !faulty_parties.contains(*party))
             .filter(|(_, (status, _))| status.complete_age.is_some_and(|age| age <= max_age))
             .map(|(party, (status, _))| (*party, status.links.direct_peers))
             .collect()
     };
     let complete_links = find_complete_links(Duration::ZERO);
     let lagging_links = find_complete_links(started_at - waiting_since.unwrap_or(started_at));
-    let available_count = ready_parties
-        .len()
+    // A job that needs a faulty party waits while the fault persists, which the status cannot know.
+    let available_count = ((ready_parties - faulty_parties).len())
+        .max(ready_parties.len().min(quorum_size))
         .max(available_parties.len().min(quorum_size - 1));
     let build_health = |party: PartyId| {
         let answer = answers.iter().find(|(other, _)| *other == party);
@@ -140,15 +148,12 @@ pub(crate) async fn get_cluster_status<E: Environment>(
         let peers = status
             .map(|status| status.responsive_peers)
             .unwrap_or_default();
-        let fault_reports = answers
-            .iter()
-            .filter(|(_, (status, _))| status.faulty_parties.contains(party));
         PartyHealth {
             name: get_member_name(&client.roster, party.into()),
             is_responsive: status.is_some(),
             is_ready: ready_parties.contains(party),
             disk_error: status.and_then(|status| Some(status.disk_error.as_ref()?.to_string())),
-            is_faulty: fault_reports.count() > client.roster.get_parameters().threshold,
+            is_faulty: faulty_parties.contains(party),
             is_safe_to_stop: slack_after_stop >= 0,
             slack_after_stop,
             response_time_milliseconds: response_time.map(|time| time.as_millis() as u64),

@@ -13,17 +13,22 @@ use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::repair::{PARTY_COUNT, start_cluster};
 use crate::world::{LATENCY, Packet};
 
-#[tokio::test(start_paused = true)]
-async fn a_party_is_named_as_faulty_only_after_t_plus_one_reports() {
-    let cluster = Cluster::start_default().await;
+/// Lets `reporter` tell its peers that the last of four parties has sent wrong shares.
+async fn report_fault(cluster: &Cluster, reporter: PartyId) {
     let report = Message::Engine(engine::Message::FaultReport(PartySet::from_iter([
         PartyId(3),
     ])));
+    let packets = (PartySet::with_all(4).without_party(reporter).iter())
+        .map(|receiver| Packet::Message(reporter, receiver, report.clone()));
+    cluster.lock_world().packets.extend(packets);
+    sleep_seconds(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_party_is_named_as_faulty_only_after_t_plus_one_reports() {
+    let cluster = Cluster::start_default().await;
     for (reporter, is_named) in [(PartyId(0), false), (PartyId(1), true)] {
-        let packets = (PartySet::with_all(4).without_party(reporter).iter())
-            .map(|receiver| Packet::Message(reporter, receiver, report.clone()));
-        cluster.lock_world().packets.extend(packets);
-        sleep_seconds(1).await;
+        report_fault(&cluster, reporter).await;
         let status = cluster
             .desk
             .get_cluster_status(cluster.get_deadline())
@@ -32,6 +37,26 @@ async fn a_party_is_named_as_faulty_only_after_t_plus_one_reports() {
         let flags = Vec::from_iter(status.parties.iter().map(|party| party.is_faulty));
         assert_eq!(flags, [false, false, false, is_named]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_faulty_party_adds_no_slack_and_makes_no_other_party_safe_to_stop() {
+    let cluster = Cluster::start_default().await;
+    let get_slacks = async || {
+        let status = cluster.desk.get_cluster_status(cluster.get_deadline());
+        let status = status.await.unwrap();
+        let flags = status.parties.iter().map(|party| party.is_safe_to_stop);
+        (status.slack, Vec::from_iter(flags))
+    };
+    sleep_seconds(5).await;
+    assert_eq!(get_slacks().await, (1, vec![true; 4]));
+    for reporter in PartySet::with_all(3).iter() {
+        report_fault(&cluster, reporter).await;
+    }
+    assert_eq!(get_slacks().await, (0, vec![false, false, false, true]));
+    // A quorum that needs the faulty party still runs the jobs that the fault spares.
+    cluster.stop_parties(2..3);
+    assert_eq!(get_slacks().await, (0, vec![false; 4]));
 }
 
 /// Changes the explicit input shares of the last party, as a client can before it signs them.
