@@ -4,14 +4,18 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
-use quorate_client::{JobOptions, format_time};
+use quorate_client::{Job, JobOptions, JobState, NetworkClient, format_time};
 use quorate_files::{FileError, ReportDefinition, parse_file};
+use quorate_types::time::Timestamp;
 
 use super::connection::ConnectionOptions;
 use super::file_options::join_columns;
 use super::file_reading::read_within_timeout;
 use super::output::print_progress;
 use super::program::read_program;
+
+/// The limit for the status of a job that exists, which only adds to the message of a success.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The arguments of `job create`.
 #[derive(clap::Args)]
@@ -132,17 +136,29 @@ impl CreateCommand {
             })
         })?;
         self.connection.run_with_client(async |client, deadline| {
+            let started_at = client.get_wall_time();
             let job = client.create_job(&parameters, deadline).await?;
+            let created_at = job.instance.definition.value.created_at;
+            let is_new = (started_at..=client.get_wall_time()).contains(&created_at);
             let kind = if self.every.is_some() {
                 "Series"
             } else {
                 "Job"
             };
             print_progress(format_args!(
-                "{kind} {} is created; it needs the inputs of at least {} banks",
+                "{kind} {} {}; it needs the inputs of at least {} banks",
                 self.id,
+                if is_new {
+                    "is created"
+                } else {
+                    "already exists"
+                },
                 job.instance.get_specification().min_bank_count
             ));
+            if !is_new && let Some(cause) = describe_closing(client, &job, deadline).await {
+                print_progress(format_args!("{} accepts no inputs: {cause}", job.get_id()));
+                return Ok(());
+            }
             let numbers = job.instance.occurrence.into_iter();
             let numbers = numbers.flat_map(|number| [number, number.saturating_add(1)]);
             for job in numbers.filter_map(|number| job.with_occurrence(number)) {
@@ -157,5 +173,21 @@ impl CreateCommand {
             }
             Ok(())
         })
+    }
+}
+
+/// Returns why `job` has stopped collecting inputs, if its status says that it has.
+async fn describe_closing(
+    client: &NetworkClient,
+    job: &Job,
+    deadline: Timestamp,
+) -> Option<String> {
+    let deadline = deadline.min(client.compute_deadline(STATUS_TIMEOUT));
+    let status = client.get_status(&job.get_id(), deadline).await.ok()?;
+    match status.state {
+        JobState::Collecting => None,
+        JobState::Running | JobState::Paused => Some("the job is due".to_owned()),
+        JobState::Finished => Some("the job has finished".to_owned()),
+        JobState::Failed => status.failure,
     }
 }

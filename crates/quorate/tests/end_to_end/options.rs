@@ -219,6 +219,38 @@ fn receipts_and_certificates_verify_offline_and_alterations_do_not() {
 }
 
 #[test]
+fn a_repeated_creation_does_not_present_a_cancelled_job_as_new() {
+    let cluster = start_cluster();
+    let start_at = format_future_time(0);
+    for (id, cancelled_id, options) in [
+        ("single", "single", String::new()),
+        (
+            "hourly",
+            "hourly@1",
+            format!("--every 1h --start-at {start_at}"),
+        ),
+    ] {
+        let command = format!("job create {id} --counterparties list.csv {options}");
+        let create_job = || {
+            cluster
+                .run_as(RISK_DESK, command.trim())
+                .expect_success()
+                .stderr
+        };
+        assert!(create_job().contains("is created"));
+        (cluster.run_as(RISK_DESK, &format!("job cancel {cancelled_id}"))).expect_success();
+        let text = create_job();
+        assert!(text.contains(&format!("{id} already exists")), "{text}");
+        let expected = format!("{cancelled_id} accepts no inputs: the job was cancelled");
+        assert!(text.contains(&expected), "{text}");
+        assert!(
+            !text.contains(&format!("{cancelled_id} accepts inputs")),
+            "{text}"
+        );
+    }
+}
+
+#[test]
 fn only_the_creator_cancels_and_the_list_shows_it() {
     let cluster = start_cluster();
     run_job(&cluster, "due", "list.csv");
