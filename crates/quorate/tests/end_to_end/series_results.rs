@@ -174,6 +174,21 @@ fn following_yields_each_report_once_and_ends_with_the_series() {
 }
 
 #[test]
+fn following_over_http_starts_although_the_list_outlasts_the_timeout() {
+    let cluster = TestCluster::start_cluster("--parties 4 --latency-ms 0");
+    cluster.create_generated_job("large", 40_000, "");
+    (cluster.run_as(RISK_DESK, "job cancel large")).expect_success();
+    let _ = std::fs::remove_dir_all(cluster.get_directory().join(RISK_DESK).join("cache"));
+    for party in 1..=4 {
+        let command = format!("cluster link cluster --party {party} --bandwidth-mbit 0.3");
+        cluster.run_quorate(&command).expect_success();
+    }
+    let server = TestServer::start_server(&cluster, RISK_DESK);
+    let reply = server.call_api("GET /v1/jobs/large/results?timeout=5s", "");
+    assert!(reply.expect_success().body.contains("cancelled"));
+}
+
+#[test]
 fn followed_rows_match_their_header_after_a_report_becomes_a_set() {
     let cluster = TestCluster::start_cluster("--parties 4");
     cluster.write_file("list.csv", "counterparty_id,limit\nA,5\n");
