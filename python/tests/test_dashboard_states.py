@@ -86,6 +86,18 @@ def test_a_lost_input_is_not_shown_as_saved(page, cluster, clients):
         page.unroute_all(behavior="ignoreErrors")
 
 
+def test_an_unavailable_input_is_not_shown_as_saved(page, cluster, clients):
+    desk, first_bank, *_ = clients
+    desk.create_report("unavailable", list(AMOUNTS))
+    submit_inputs([first_bank], "unavailable")
+    override_status(page, "unavailable", {"unavailable_banks": ["bank-01"]})
+    with cluster.start_server("bank-01") as server:
+        open_job(page, server, "unavailable")
+        expect(get_own_input(page, "unavailable")).to_contain_text("too few responsive parties")
+        expect(get_detail(page, "Unavailable inputs")).to_have_text("bank-01")
+        page.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_specification_of_an_open_job_is_read_again(page, cluster, clients):
     def answer_before_amendment(route):
         specification = route.fetch().json()

@@ -16,6 +16,7 @@ function createInputBadge(job, bank) {
   if (job.lost_banks.includes(bank)) {
     return createBadge("bad", job.state === "collecting" ? "lost; submit it again with --replace" : "lost");
   }
+  if (job.unavailable_banks.includes(bank)) return createBadge("warning", "unavailable: too few responsive parties hold it");
   if (job.submitted_banks.includes(bank)) return createBadge("good", "saved");
   if (isAwaitingOpening(job)) return createBadge("neutral", "not open yet");
   if (job.has_quorum === false) return createBadge("warning", "unknown: no quorum");

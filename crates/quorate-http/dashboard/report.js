@@ -31,6 +31,7 @@ function renderDetails({ job, newerJob, specification }) {
   const bankFields = [
     ["Carried forward", job.stale_banks.join(", ")],
     ["Lost inputs", job.lost_banks.join(", ")],
+    ["Unavailable inputs", job.unavailable_banks.filter((bank) => !job.lost_banks.includes(bank)).join(", ")],
     [job.state === "collecting" ? "Waiting for" : "Absent", job.absent_banks.join(", ")],
   ];
   const fields = [
