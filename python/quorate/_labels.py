@@ -24,6 +24,19 @@ def get_axes(values: object) -> list[Any]:
     return axes if isinstance(axes, list) else list(getattr(values, "indexes", {}).values())
 
 
+def require_column_values(frame: Any) -> None:
+    """Refuses a table that names its columns but yields no values for them, as a query does."""
+    try:
+        has_values = all(hasattr(frame[label], "to_list") for label in frame.columns)
+    except TypeError:
+        has_values = False
+    if not has_values:
+        raise InvalidInputError(
+            f"a {type(frame).__name__} is not a data frame of pandas or Polars; convert it, as "
+            "with to_pandas() of Arrow, df() of DuckDB or collect() of a LazyFrame"
+        )
+
+
 def require_positional(name: str, values: object) -> None:
     """Refuses `values` if they, or any nested element, have labels other than 0, 1, 2, ..."""
     if isinstance(values, list | tuple):

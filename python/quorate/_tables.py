@@ -11,7 +11,7 @@ from quorate import _native
 from quorate._cells import convert_amount, convert_cell, convert_id, iter_values
 from quorate._deadline import iter_until_deadline
 from quorate._iterators import read_iterator
-from quorate._labels import get_axes, require_positional_rows
+from quorate._labels import get_axes, require_column_values, require_positional_rows
 from quorate.errors import InvalidInputError
 from quorate.records import Counterparty
 
@@ -70,7 +70,9 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
         return table
     if isinstance(table, np.ndarray) and table.ndim == 1:
         return None, _collect_cells(map(convert_amount, table))
-    if _is_series(table) and table.index.nlevels > 1:
+    if _is_series(table) and _has_level(table, "exposure") and _has_name(table.name, _ID_COLUMN):
+        table = table.to_frame()
+    elif _is_series(table) and table.index.nlevels > 1:
         table = table.to_frame("exposure")
     elif _is_series(table) and _may_be_row_numbers(table.index):
         raise InvalidInputError(
@@ -100,11 +102,16 @@ def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
         if not table.index.is_unique:
             raise InvalidInputError("the Series has a label twice")
         return dict(zip(table.index, iter_values(table), strict=True))
+    if not hasattr(table, "columns"):
+        raise InvalidInputError(
+            f"the arrays are a {type(table).__name__}, expected a mapping from the input names "
+            f"{names} to values, or a data frame"
+        )
+    columns = _list_columns(table)
     other_columns = [
         label for label in table.columns if not any(_has_name(label, name) for name in names)
     ]
     require_positional_rows(table, other_columns)
-    columns = _list_columns(table)
     return {name: list(iter_until_deadline(_find_column(columns, name))) for name in names}
 
 
@@ -157,32 +164,58 @@ def _has_name(label: object, name: str) -> bool:
     return _native.matches_column(str(label), name)
 
 
+def _has_level(series: Any, name: str) -> bool:
+    return any(_has_name(label, name) for label in series.index.names)
+
+
 def _convert_list_series(series: Any) -> Any:
-    """Returns a Series of IDs, or of names by ID, as a data frame."""
+    """Returns a Series of IDs, or of names or groups by ID, as a data frame with the same index."""
     has_default_index = _may_be_row_numbers(series.index)
+    has_id_index = _has_level(series, _ID_COLUMN)
+    # Under an index of groups or names, the values of an unnamed Series may be the IDs.
+    may_hold_ids = not has_id_index and any(_has_level(series, key) for key in ("group_id", "name"))
+    holds_names = _has_name(series.name, "name") or (series.name is None and not may_hold_ids)
     if series.name is None and has_default_index:
         if series.index.to_list() == list(range(len(series))):
             return series.to_frame(_ID_COLUMN)
-    elif _has_name(series.name, _ID_COLUMN):
-        return series.reset_index(drop=True).to_frame()
-    elif not has_default_index and (series.name is None or _has_name(series.name, "name")):
+    elif _has_name(series.name, _ID_COLUMN) or (
+        _has_name(series.name, "group_id") and has_id_index
+    ):
+        return series.to_frame()
+    elif holds_names and not has_default_index:
         frame = series.to_frame("name")
         return frame if series.index.nlevels > 1 else frame.rename_axis(_ID_COLUMN)
     raise InvalidInputError(
         "the Series is ambiguous: its index or its values may be the IDs; pass series.to_list() "
-        "for IDs, or series.to_dict() for names by ID"
+        "for IDs, series.to_dict() for names by ID, or a data frame with the columns "
+        f"{_ID_COLUMN} and group_id for groups"
     )
 
 
 def _list_columns(frame: Any) -> Columns:
-    """Returns the columns, and the named levels of a pandas index."""
+    """Returns the columns, and the named levels of a pandas index that are no copy of one."""
     if not get_axes(frame):
+        require_column_values(frame)
         return [(str(label), iter_values(frame[label])) for label in frame.columns]
+    if frame.columns.nlevels > 1:
+        raise InvalidInputError(
+            f"the data frame has {frame.columns.nlevels} levels of headings, expected 1; "
+            "remove the others, as with frame.droplevel(1, axis=1)"
+        )
     columns: Columns = [(str(label), iter_values(column)) for label, column in frame.items()]
     for level, name in enumerate(frame.index.names):
-        if name is not None and name not in frame.columns:
-            columns.append((str(name), iter_values(frame.index.get_level_values(level))))
+        if name is None:
+            continue
+        labels = frame.index.get_level_values(level)
+        namesakes = (column for label, column in frame.items() if _has_name(label, str(name)))
+        if not any(_has_equal_cells(column, labels) for column in namesakes):
+            columns.append((str(name), iter_values(labels)))
     return columns
+
+
+def _has_equal_cells(first: Any, second: Any) -> bool:
+    pairs = iter_until_deadline(zip(iter_values(first), iter_values(second), strict=True))
+    return all(convert_cell(left)[0] == convert_cell(right)[0] for left, right in pairs)
 
 
 def _find_column(columns: Columns, name: str) -> Iterable[Any]:

@@ -98,3 +98,90 @@ def test_exposures_are_aligned_by_their_labels(clients):
         bank.submit_exposures("labels-exposures", table)
     rows = desk.get_report("labels-exposures").rows
     assert [(row[1], str(row[3])) for row in rows] == [("1", "20.00"), ("0", "1.20")]
+
+
+FAMILY = pd.DataFrame({"counterparty_id": ["P", "S"], "group_id": "P", "name": ["Parent", "Sub"]})
+
+
+@pytest.mark.parametrize(
+    ("levels", "column"),
+    [
+        (["group_id"], "counterparty_id"),
+        (["name"], "counterparty_id"),
+        (["group_id", "name"], "counterparty_id"),
+        (["counterparty_id"], "group_id"),
+        (["counterparty_id", "name"], "group_id"),
+    ],
+)
+def test_a_list_series_keeps_its_named_index(clients, levels, column):
+    desk, job_id = clients[0], "-".join(["labels", *levels, column])
+    desk.create_report(job_id, FAMILY.set_index(levels)[column])
+    desk.create_report(f"{job_id}-frame", FAMILY[[*levels, column]])
+    assert desk.get_counterparties(job_id) == desk.get_counterparties(f"{job_id}-frame")
+
+
+@pytest.mark.parametrize(
+    ("table", "cause"),
+    [
+        (pd.Series(["A", "B"], index=pd.Index(["G", "H"], name="group_id")), "ambiguous"),
+        (pd.Series(["A", "B"], index=pd.Index(["Acme", "Bolt"], name="name")), "ambiguous"),
+        (FAMILY.groupby("counterparty_id").agg({"group_id": ["first"]}), "levels of headings"),
+        (FAMILY.set_index("group_id").assign(group_id="Q"), "group_id"),
+    ],
+)
+def test_a_list_whose_labels_would_be_misread_is_refused(clients, table, cause):
+    with pytest.raises(InvalidInputError, match=cause):
+        clients[0].create_report("labels-misread", table)
+
+
+def test_an_index_of_exposures_is_not_shadowed(clients):
+    desk, *banks = clients
+    desk.create_report("labels-shadowed", [1, 2])
+    book = pd.DataFrame({"counterparty_id": [1, 2, 1], "exposure": [2, 1, 2], "limit": 9})
+    for table in (
+        book.groupby("counterparty_id").agg({"counterparty_id": "count", "exposure": "sum"}),
+        book.set_index(["counterparty_id", "exposure"])["limit"],
+    ):
+        with pytest.raises(InvalidInputError, match=r"counterparty_id twice|exposure, found 2"):
+            banks[0].submit_exposures("labels-shadowed", table)
+    tables = [
+        book.set_index("exposure")["counterparty_id"],
+        book.set_index(["exposure", "limit"])["counterparty_id"],
+        book.set_index("counterparty_id", drop=False),
+        book.set_index("counterparty_id", drop=False).astype({"counterparty_id": str}),
+    ]
+    for bank, table in zip(banks, tables, strict=True):
+        bank.submit_exposures("labels-shadowed", table)
+    rows = desk.get_report("labels-shadowed").rows
+    assert [(row[1], str(row[3])) for row in rows] == [("1", "16.00"), ("2", "4.00")]
+
+
+class LazyTable:
+    """Names its columns but has no subscript, like a LazyFrame of Polars."""
+
+    columns = ("counterparty_id", "exposure")
+
+
+class Relation(LazyTable):
+    """Each column is another relation, as in DuckDB."""
+
+    def __getitem__(self, name):
+        return self
+
+
+@pytest.mark.parametrize("table", [LazyTable(), Relation()])
+def test_a_table_without_column_values_is_refused_with_its_conversion(clients, table):
+    program = start_program(["a"], 2)[0].build_program()
+    for use_table in (
+        lambda: clients[0].create_report("labels-lazy", table),
+        lambda: clients[1].submit_exposures("labels-lazy", table),
+        lambda: program.evaluate_outputs({"a": table}),
+        lambda: program.evaluate_outputs({"a": {"exposure": table}}),
+    ):
+        with pytest.raises(InvalidInputError, match="to_pandas"):
+            use_table()
+
+
+def test_the_arrays_of_a_program_must_be_a_mapping_or_a_data_frame():
+    with pytest.raises(InvalidInputError, match="expected a mapping"):
+        start_program(["a"], 2)[0].build_program().evaluate_outputs({"a": [1, 2]})
