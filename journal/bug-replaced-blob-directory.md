@@ -11,6 +11,10 @@ with 0 missing blobs, although it had 2 of 12 results. `--safe-to-stop` approved
 tests whether its open file is still `records.log`. After such a change the party is not ready, and names the cause, until a restart has listed and checked its files.
 It does not restart by itself, because the restore may still be running. Single deleted or overwritten files remain the task of the periodic reads.
 
-**Tests.** `a_replaced_or_emptied_blob_directory_is_an_error_until_the_next_start`, `a_replaced_record_log_is_an_error` and `a_blob_directory_that_the_party_itself_empties_is_no_error`.
+**The first fix had two gaps,** which another model found. A running job wrote its snapshot again before the next probe, so one listed file still existed. The party now
+allows for as many files as it has written since. A log that was overwritten in place, truncated or renamed kept its inode and its link. The record thread now also reads the checksum of its last commit back, and looks for the path.
 
-**Cost.** Four partial directory listings a second, two `stat` calls per commit, and a restart after such a change.
+**Tests.** `an_emptied_blob_directory_is_an_error_although_the_party_writes_a_file_again`, `a_record_log_that_is_overwritten_truncated_or_renamed_is_an_error`,
+`a_replaced_or_emptied_blob_directory_is_an_error_until_the_next_start`, `a_replaced_record_log_is_an_error` and `a_blob_directory_that_the_party_itself_empties_is_no_error`.
+
+**Cost.** Four partial directory listings a second, two `stat` calls and a read of 32 bytes per commit, and a restart after such a change.

@@ -162,7 +162,7 @@ impl BlobFiles {
         let size_bytes = get_file_size(&path);
         match self.get_watch(name).run_deletion(|| fs::remove_file(&path)) {
             Ok(()) => self.release_bytes(size_bytes),
-            Err(error) if is_missing(&path, &error) => {}
+            Err(error) if files::is_missing(&path, &error) => {}
             Err(error) => return Err(error),
         }
         Ok(())
@@ -213,7 +213,7 @@ impl BlobFiles {
         let path = self.get_path(name);
         match fs::read(&path) {
             Ok(content) => Ok(content.into()),
-            Err(error) if is_missing(&path, &error) => Err(ReadError::Missing),
+            Err(error) if files::is_missing(&path, &error) => Err(ReadError::Missing),
             Err(error) => Err(self.record_read_failure(name, error.to_string())),
         }
     }
@@ -237,8 +237,8 @@ impl BlobFiles {
         let old_size_bytes = get_file_size(&path);
         let size_bytes = (HEADER_SIZE_BYTES + data.len()) as u64;
         self.reserve_bytes(size_bytes, old_size_bytes)?;
-        files::replace_file(&path, &[&encode_header(checksum), data])
-            .inspect_err(|_| self.release_bytes(size_bytes))?;
+        let write = || files::replace_file(&path, &[&encode_header(checksum), data]);
+        (self.get_watch(name).run_write(write)).inspect_err(|_| self.release_bytes(size_bytes))?;
         self.get_watch(name).record_blob();
         self.release_bytes(old_size_bytes);
         self.statistics
@@ -325,11 +325,6 @@ fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64, Duration)>> {
     // A killed process may have renamed a file without syncing the directory.
     fs::File::open(directory)?.sync_all()?;
     Ok(blobs)
-}
-
-/// Returns whether `error` shows that no file is at `path`. Without its directory, the volume may only be unmounted.
-fn is_missing(path: &Path, error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::NotFound && path.parent().is_some_and(Path::is_dir)
 }
 
 fn build_full_error(message: String) -> io::Error {

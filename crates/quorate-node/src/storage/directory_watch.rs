@@ -20,16 +20,42 @@ const MIN_LOST_FILE_COUNT: usize = 4;
 pub(super) struct DirectoryWatch {
     path: PathBuf,
     has_held_blobs: AtomicBool,
-    started_deletion_count: AtomicUsize,
-    finished_deletion_count: AtomicUsize,
+    deletions: OperationCounter,
+    writes: OperationCounter,
     sample: Mutex<Option<Sample>>,
+}
+
+/// The party's own operations of one kind.
+#[derive(Default)]
+struct OperationCounter {
+    started_count: AtomicUsize,
+    finished_count: AtomicUsize,
+}
+
+impl OperationCounter {
+    fn run_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
+        self.started_count.fetch_add(1, Ordering::SeqCst);
+        let result = operation();
+        self.finished_count.fetch_add(1, Ordering::SeqCst);
+        result
+    }
+
+    fn get_finished_count(&self) -> usize {
+        self.finished_count.load(Ordering::SeqCst)
+    }
+
+    /// Returns how many operations may have taken effect after the first `finished_count`.
+    fn count_later_operations(&self, finished_count: usize) -> usize {
+        self.started_count.load(Ordering::SeqCst) - finished_count
+    }
 }
 
 struct Sample {
     directory: DirectoryId,
     file_names: Vec<OsString>,
-    /// The party's own deletions that had finished before the files were listed.
+    /// The party's own deletions and writes that had finished before the files were listed.
     deletion_count: usize,
+    write_count: usize,
 }
 
 impl DirectoryWatch {
@@ -37,8 +63,8 @@ impl DirectoryWatch {
         Self {
             path,
             has_held_blobs: AtomicBool::new(false),
-            started_deletion_count: AtomicUsize::new(0),
-            finished_deletion_count: AtomicUsize::new(0),
+            deletions: OperationCounter::default(),
+            writes: OperationCounter::default(),
             sample: Mutex::default(),
         }
     }
@@ -50,10 +76,12 @@ impl DirectoryWatch {
 
     /// Runs `delete`, with which the party itself removes one file.
     pub(super) fn run_deletion<T>(&self, delete: impl FnOnce() -> T) -> T {
-        self.started_deletion_count.fetch_add(1, Ordering::SeqCst);
-        let result = delete();
-        self.finished_deletion_count.fetch_add(1, Ordering::SeqCst);
-        result
+        self.deletions.run_operation(delete)
+    }
+
+    /// Runs `write`, with which the party itself creates or replaces one file.
+    pub(super) fn run_write<T>(&self, write: impl FnOnce() -> T) -> T {
+        self.writes.run_operation(write)
     }
 
     /// Returns whether the directory was replaced or emptied since the last successful call.
@@ -70,7 +98,8 @@ impl DirectoryWatch {
         {
             return Ok(true);
         }
-        let deletion_count = self.finished_deletion_count.load(Ordering::SeqCst);
+        let deletion_count = self.deletions.get_finished_count();
+        let write_count = self.writes.get_finished_count();
         let mut file_names = Vec::new();
         for entry in fs::read_dir(&self.path)?.take(MAX_SAMPLE_SIZE) {
             let entry = entry?;
@@ -82,20 +111,24 @@ impl DirectoryWatch {
             directory,
             file_names,
             deletion_count,
+            write_count,
         });
         Ok(false)
     }
 
-    /// Returns whether every file of `sample` is gone, and the party's own deletions do not explain that.
+    /// Returns whether no more files of `sample` exist than the party may have written again, and its own
+    /// deletions do not explain that.
     fn is_emptied(&self, sample: &Sample) -> io::Result<bool> {
+        let mut existing_count = 0;
         for name in &sample.file_names {
-            if self.path.join(name).try_exists()? {
+            existing_count += usize::from(self.path.join(name).try_exists()?);
+            if existing_count > self.writes.count_later_operations(sample.write_count) {
                 return Ok(false);
             }
         }
         // Without the directory, the volume may only be unmounted.
         fs::metadata(&self.path)?;
-        let own_count = self.started_deletion_count.load(Ordering::SeqCst) - sample.deletion_count;
-        Ok(sample.file_names.len() >= own_count + MIN_LOST_FILE_COUNT)
+        let own_count = self.deletions.count_later_operations(sample.deletion_count);
+        Ok(sample.file_names.len() - existing_count >= own_count + MIN_LOST_FILE_COUNT)
     }
 }

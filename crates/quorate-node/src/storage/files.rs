@@ -64,6 +64,11 @@ pub(super) fn probe_file(file: &File) -> io::Result<()> {
     file.sync_all()
 }
 
+/// Returns whether `error` shows that no file is at `path`. Without its directory, the volume may only be unmounted.
+pub(super) fn is_missing(path: &Path, error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound && path.parent().is_some_and(Path::is_dir)
+}
+
 /// Atomically replaces `path` with the concatenation of `pieces`, and returns the open file.
 ///
 /// The replacement is durable after [`sync_parent`]. On an error `path` is unchanged.

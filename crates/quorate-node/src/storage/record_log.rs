@@ -4,7 +4,7 @@
 //! the exact state after some earlier commit, and its position says after which.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
@@ -194,19 +194,22 @@ impl RecordLog {
         Some(tail.inspect(|tail| self.count_written_bytes(tail.used_bytes as usize)))
     }
 
-    /// Returns whether another program has deleted the open file, or put another one at its path.
+    /// Returns whether the file at the log's path is not the open one, or has lost its last commit.
     pub(super) fn is_replaced(&self) -> bool {
-        let metadata = self
-            .tail
-            .as_ref()
-            .and_then(|tail| tail.file.metadata().ok());
-        metadata.is_some_and(|own| {
-            own.nlink() == 0
-                || self
-                    .path
-                    .metadata()
-                    .is_ok_and(|other| other.ino() != own.ino())
-        })
+        let Some(tail) = &self.tail else {
+            return false;
+        };
+        let is_moved = |own: Metadata| match self.path.metadata() {
+            Ok(other) => other.ino() != own.ino(),
+            Err(error) => own.nlink() == 0 || files::is_missing(&self.path, &error),
+        };
+        let mut checksum = Checksum::default();
+        let offset = tail.used_bytes - checksum.len() as u64;
+        let is_overwritten = match tail.file.read_exact_at(&mut checksum, offset) {
+            Ok(()) => checksum != tail.chain,
+            Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
+        };
+        is_overwritten || tail.file.metadata().is_ok_and(is_moved)
     }
 
     /// Tests whether the file's volume accepts writes.

@@ -132,7 +132,7 @@ impl RecordStore {
             };
             let _operation = statistics.health.start_operation();
             if self.log.is_replaced() {
-                let change = format!("replaced or deleted `{LOG_FILE_NAME}`");
+                let change = format!("replaced, changed or deleted `{LOG_FILE_NAME}`");
                 statistics.health.record_foreign_change(&change);
             }
             // After an error, only a commit shows whether the disk accepts writes again.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
@@ -263,4 +264,40 @@ fn a_failed_deletion_is_repeated_unless_the_blob_is_written_again() {
     });
     drop(run);
     assert_eq!(disk.open_storage().stored.blobs, kept_names);
+}
+
+#[test]
+fn an_emptied_blob_directory_is_an_error_although_the_party_writes_a_file_again() {
+    let disk = Disk::new();
+    let run = disk.open_storage();
+    write_blobs(&run, 8);
+    assert_eq!(run_probe(&run), None);
+    for entry in fs::read_dir(disk.config.data_directory.join("checkpoints")).unwrap() {
+        fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    write_blobs(&run, 2);
+    let error = run_probe(&run).expect("the loss is reported");
+    assert!(error.contains("checkpoints"), "{error}");
+}
+
+#[test]
+fn a_record_log_that_is_overwritten_truncated_or_renamed_is_an_error() {
+    let changes: [fn(&Path, &[u8]); 4] = [
+        |path, backup| fs::write(path, backup).unwrap(),
+        |path, backup| fs::write(path, backup.repeat(4)).unwrap(),
+        |path, _| fs::write(path, []).unwrap(),
+        |path, _| fs::rename(path, path.with_extension("old")).unwrap(),
+    ];
+    for change_log in changes {
+        let disk = Disk::new();
+        let run = disk.open_storage();
+        run.write_record("vote", "a");
+        let backup = fs::read(disk.get_log_path()).unwrap();
+        run.write_record("vote", "b");
+        assert_eq!(run_probe(&run), None);
+        change_log(&disk.get_log_path(), &backup);
+        run.write_record("vote", "c");
+        let error = run_probe(&run).expect("the change is reported");
+        assert!(error.contains("records.log"), "{error}");
+    }
 }
