@@ -251,6 +251,11 @@ pub enum FileErrorKind {
     /// A quoted cell runs into the following lines.
     #[error("a quoted cell has no matching closing quote")]
     UnclosedQuote,
+    /// Two quotes enclose either a cell of several lines or the end and the start of two rows.
+    #[error(
+        "a quote after a space may start a cell of several lines, or be text; remove the space before it, or remove the quote"
+    )]
+    AmbiguousQuote,
     /// A cell has bytes that are not valid in the file's encoding.
     #[error("{0} is not valid UTF-8; save the file as CSV UTF-8 or as xlsx")]
     InvalidEncoding(&'static str),

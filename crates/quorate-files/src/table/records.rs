@@ -107,9 +107,14 @@ impl<'a> RecordReader<'a> {
     fn read_quoted_record(&mut self) -> Result<Record<'_>, FileErrorKind> {
         let (source, line) = (self.remaining_text, self.line);
         let (mut read_bytes, mut source_start, mut start, mut end) = (0, 0, 0, 0);
+        // The most separators within a cell of several lines whose quote follows a space.
+        let mut enclosed_separator_count = None;
         loop {
             if read_bytes == source_start {
-                read_bytes += count_spaces_before_quote(&source[read_bytes..]);
+                let (space_bytes, separator_count) =
+                    measure_spaced_quote(&source[read_bytes..], self.separator.into());
+                enclosed_separator_count = enclosed_separator_count.max(separator_count);
+                read_bytes += space_bytes;
                 source_start = read_bytes;
             }
             if end == self.unquoted_bytes.len() {
@@ -154,6 +159,10 @@ impl<'a> RecordReader<'a> {
                 break;
             }
         }
+        // Stray quotes in one column of two rows enclose the separators of a whole row.
+        if enclosed_separator_count.is_some_and(|count| count + 1 >= self.cell_ranges.len()) {
+            return Err(FileErrorKind::AmbiguousQuote);
+        }
         self.skip_bytes(read_bytes);
         let text = str::from_utf8(&self.unquoted_bytes[..end])
             .expect("the parser removes whole characters");
@@ -181,36 +190,57 @@ fn check_line_length(size_bytes: usize) -> Result<(), FileErrorKind> {
     check_limit("the line length in bytes", size_bytes, MAX_LINE_BYTES)
 }
 
-/// Returns the number of spaces that `text` starts with, if a quote follows that its line closes.
-fn count_spaces_before_quote(text: &str) -> usize {
-    let cell = text.trim_start_matches(' ');
-    let is_quoted = cell.len() < text.len()
-        && cell.strip_prefix('"').is_some_and(|rest| {
-            let bytes = rest.as_bytes();
-            memchr::memchr3(b'\n', b'\r', b'"', bytes).is_some_and(|index| bytes[index] == b'"')
-        });
-    if is_quoted {
-        text.len() - cell.len()
-    } else {
-        0
+/// Returns the size of the spaces that `text` starts with, if a quoted cell follows them, and the
+/// number of separators within that cell if it has several lines. A quote is text if the next one
+/// is missing or starts a cell of a later line.
+fn measure_spaced_quote(text: &str, separator: char) -> (usize, Option<usize>) {
+    let is_space = |character: char| {
+        character.is_whitespace() && ![separator, '\r', '\n'].contains(&character)
+    };
+    let cell = text.trim_start_matches(is_space);
+    let space_bytes = text.len() - cell.len();
+    let Some(content) = cell.strip_prefix('"').filter(|_| space_bytes > 0) else {
+        return (0, None);
+    };
+    let Some(end) = find_closing_quote(content) else {
+        return (0, None);
+    };
+    let (content, rest) = (&content[..end], &content[end + 1..]);
+    if !has_line_break(content) {
+        return (space_bytes, None);
     }
+    let is_boundary = |character: Option<char>| {
+        character.is_none_or(|character| [separator, '\r', '\n'].contains(&character))
+    };
+    if is_boundary(content.trim_end_matches(is_space).chars().next_back())
+        && !is_boundary(rest.trim_start_matches(is_space).chars().next())
+    {
+        return (0, None);
+    }
+    (space_bytes, Some(content.matches(separator).count()))
+}
+
+/// Returns the offset of the first quote of `content` that is not doubled.
+fn find_closing_quote(content: &str) -> Option<usize> {
+    let mut end = content.find('"')?;
+    while content[end + 1..].starts_with('"') {
+        end += 2 + content[end + 2..].find('"')?;
+    }
+    Some(end)
 }
 
 /// Returns whether the source of a cell continues after its closing quote. Refuses a quote that the
 /// file does not close, or that only a later row seems to close.
 fn has_text_after_quote(cell_source: &str) -> Result<bool, FileErrorKind> {
-    let Some(mut rest) = cell_source.strip_prefix('"') else {
+    let Some(content) = cell_source.strip_prefix('"') else {
         return Ok(false);
     };
-    loop {
-        (_, rest) = rest.split_once('"').ok_or(FileErrorKind::UnclosedQuote)?;
-        match rest.strip_prefix('"') {
-            Some(after_escaped_quote) => rest = after_escaped_quote,
-            None if trim_padding(rest).is_empty() => return Ok(false),
-            None if has_line_break(cell_source) => return Err(FileErrorKind::UnclosedQuote),
-            None => return Ok(true),
-        }
+    let end = find_closing_quote(content).ok_or(FileErrorKind::UnclosedQuote)?;
+    let has_text = !trim_padding(&content[end + 1..]).is_empty();
+    if has_text && has_line_break(cell_source) {
+        return Err(FileErrorKind::UnclosedQuote);
     }
+    Ok(has_text)
 }
 
 fn has_line_break(text: &str) -> bool {

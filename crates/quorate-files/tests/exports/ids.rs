@@ -172,8 +172,26 @@ fn a_quoted_cell_may_follow_a_space() {
         ),
         (
             "name,exposure\nA, \"Acme,5\nB, Bolt\",7\n",
-            "[A 5.00, B 7.00]",
+            "line 2: a quote after a space may",
         ),
         ("name,exposure\nA, \"Acme\" AG,5\n", "[A 5.00]"),
     ]);
+}
+
+#[test]
+fn a_quoted_cell_after_a_space_may_have_a_line_break() {
+    let cases = [
+        ("\"A\", \"Acme\nHoldings\", \"G\"", "[G]"),
+        ("A, \"Acme, Inc.\r\nHoldings\" , G", "[G]"),
+        ("A, \"Acme\n\"\"Holdings\"\"\", G", "[G]"),
+        ("A,\t\"Acme\nHoldings\",\u{a0}\"G\"", "[G]"),
+        ("A, \"Acme, G\nC, \"Cobalt\", G", "[G]"),
+        ("A, \"Acme, G\nC, Cobalt\", G", "a quote after a space may"),
+        ("A, \"Acme\nHoldings\" AG, G", "no matching closing quote"),
+    ];
+    assert_cases(&cases, |row| {
+        read_groups(format!(
+            "counterparty_id, name, group_id\n{row}\nB, Beta, G\n"
+        ))
+    });
 }

@@ -16,6 +16,7 @@ mod open_misreads;
 mod pairs;
 mod qualifiers;
 mod sum_rows;
+mod text_formulas;
 mod totals;
 mod workbook_cells;
 

@@ -15,11 +15,12 @@ use crate::table::cell::is_any_of;
 /// Spreadsheets allow 64 levels of functions.
 const MAX_DEPTH: usize = 64;
 
-/// Returns the value of `formula`, whose references must be resolved. It is NaN if the formula gives an error.
+/// Returns the value of `formula`, whose references must be resolved. It is NaN if the formula gives an error,
+/// and 0 if it gives an empty cell.
 pub(super) fn evaluate_formula(
     formula: &str,
     read_range: RangeReader<'_>,
-) -> Result<f64, EvaluationError> {
+) -> Result<CellValue, EvaluationError> {
     let tokens = Vec::from_iter(iter_tokens(formula).filter(|token| !token.trim().is_empty()));
     let empty_cell_count = &Cell::new(0);
     let mut parser = Parser {
@@ -34,9 +35,14 @@ pub(super) fn evaluate_formula(
         error: EvaluationError::Unsupported,
     };
     parser.take_token("=");
-    let value = parser.evaluate_sum(0).filter(|_| parser.tokens.is_empty());
-    (Some(value.ok_or(parser.error)?).filter(|value| !value.is_infinite()))
-        .ok_or(EvaluationError::Indeterminate)
+    let result = (parser.evaluate_comparison(0)).filter(|_| parser.tokens.is_empty());
+    let value = result.and_then(|result| parser.read_scalar(&result));
+    match value.ok_or(parser.error)? {
+        Some(CellValue::Number(number)) if number.is_infinite() => {
+            Err(EvaluationError::Indeterminate)
+        }
+        value => Ok(value.unwrap_or(CellValue::Number(0.0))),
+    }
 }
 
 struct Parser<'a, 'b> {
@@ -59,6 +65,15 @@ impl Parser<'_, '_> {
             self.error = EvaluationError::Indeterminate;
         }
         value
+    }
+
+    /// Returns the value of `argument`, which is `None` inside for an empty cell.
+    fn read_scalar(&mut self, argument: &Argument) -> Option<Option<CellValue>> {
+        if matches!(argument, Argument::Range(range) if range.first != range.last) {
+            return None;
+        }
+        let value = argument.read_value(self.read_range);
+        self.require_determinate(value)
     }
 
     fn evaluate_sum(&mut self, depth: usize) -> Option<f64> {
@@ -103,41 +118,26 @@ impl Parser<'_, '_> {
 
     fn evaluate_factor(&mut self, depth: usize) -> Option<f64> {
         let depth = Some(depth + 1).filter(|&depth| depth <= MAX_DEPTH)?;
-        if let Some((range, rest)) = parse_range(self.tokens) {
-            self.tokens = rest;
-            let cell = Argument::Range(Some(range).filter(|range| range.first == range.last)?);
-            let value = cell.read_number(self.read_range);
+        let operand = match (parse_range(self.tokens), self.tokens) {
+            (Some((range, rest)), _) => {
+                self.tokens = rest;
+                Some(Argument::Range(range))
+            }
+            (None, ["+" | "-", ..]) => None,
+            (None, ["(", ..] | [_, "(", ..]) => Some(self.evaluate_call(depth)?),
+            _ => None,
+        };
+        if let Some(operand) = operand {
+            if matches!(&operand, Argument::Range(range) if range.first != range.last) {
+                return None;
+            }
+            let value = operand.read_number(self.read_range);
             let value = self.require_determinate(value)?;
             return Some(self.apply_percent_sign(value));
         }
         let value = match *self.tokens.split_off_first()? {
             "+" => self.evaluate_factor(depth)?,
             "-" => -self.evaluate_factor(depth)?,
-            "(" => match self.take_text_comparison() {
-                Some(is_true) => self.require_determinate(is_true).map(f64::from),
-                None => self.evaluate_comparison(depth),
-            }
-            .filter(|_| self.take_token(")"))?,
-            function if self.take_token("(") => {
-                let is_omission_zero = is_any_of(
-                    &["if", "iferror", "vlookup", "match", "round", "sum"],
-                    function,
-                );
-                let (arguments, empty_flags) = self.evaluate_arguments(depth, is_omission_zero)?;
-                let mut value = apply_function(function, &arguments, self.read_range);
-                // These functions ignore a reference to an empty cell, which `INDEX` or `IF` can return.
-                if empty_flags.contains(&true)
-                    && is_any_of(&["min", "max", "average", "product", "and", "or"], function)
-                {
-                    let others = (arguments.into_iter().zip(empty_flags))
-                        .filter_map(|(argument, may_be_empty)| (!may_be_empty).then_some(argument));
-                    if apply_function(function, &Vec::from_iter(others), self.read_range) != value {
-                        value = Err(EvaluationError::Indeterminate);
-                    }
-                }
-                self.error = value.err().unwrap_or(self.error);
-                value.ok()?
-            }
             number if number.starts_with(char::is_alphabetic) => return None,
             // The sign of an exponent is a token of its own.
             mantissa if mantissa.ends_with(['E', 'e']) => {
@@ -157,38 +157,61 @@ impl Parser<'_, '_> {
         }
     }
 
-    /// Returns the arguments, and whether each may be a computed reference to an empty cell.
+    /// Evaluates one call, or one expression in parentheses.
+    fn evaluate_call(&mut self, depth: usize) -> Option<Argument> {
+        if self.take_token("(") {
+            return (self.evaluate_comparison(depth)).filter(|_| self.take_token(")"));
+        }
+        let function = self.tokens.split_off(..2)?[0];
+        let (arguments, empty_flags) = self.evaluate_arguments(depth, function)?;
+        let mut result = apply_function(function, &arguments, self.read_range);
+        // These functions ignore a reference to an empty cell, which `INDEX` or `IF` can return.
+        if empty_flags.contains(&true)
+            && is_any_of(&["min", "max", "average", "product", "and", "or"], function)
+        {
+            let others = (arguments.into_iter().zip(empty_flags))
+                .filter_map(|(argument, may_be_empty)| (!may_be_empty).then_some(argument));
+            if apply_function(function, &Vec::from_iter(others), self.read_range) != result {
+                result = Err(EvaluationError::Indeterminate);
+            }
+        }
+        result.inspect_err(|&error| self.error = error).ok()
+    }
+
+    /// Returns the arguments of `function`, and whether each may be a computed reference to an empty cell.
     fn evaluate_arguments(
         &mut self,
         depth: usize,
-        is_omission_zero: bool,
+        function: &str,
     ) -> Option<(Vec<Argument>, Vec<bool>)> {
+        let is_omission_zero = is_any_of(
+            &["if", "iferror", "vlookup", "match", "round", "sum"],
+            function,
+        );
+        let has_branches = is_any_of(&["if", "iferror"], function);
         let (mut arguments, mut empty_flags) = (Vec::new(), Vec::new());
         loop {
             let (tokens, empty_cell_count) = (self.tokens, self.empty_cell_count.get());
-            let argument = match self.take_text_comparison() {
-                Some(is_true) => {
-                    Argument::Value(CellValue::Number(self.require_determinate(is_true)?.into()))
+            let (source, rest) = tokens.split_at(measure_argument(tokens));
+            let is_call = is_one_call(source);
+            // An omitted argument, as in `VLOOKUP(A2,C:D,2,)`, is 0.
+            let argument = if source.is_empty() && !arguments.is_empty() && is_omission_zero {
+                Some(Argument::from_number(0.0))
+            } else {
+                self.evaluate_argument(depth, is_call)
+            };
+            let argument = match argument {
+                // The value of a branch matters only if it is taken.
+                None if has_branches && self.error == EvaluationError::Indeterminate => {
+                    (self.tokens, self.error) = (rest, EvaluationError::Unsupported);
+                    Argument::Value(CellValue::Unknown)
                 }
-                // An omitted argument, as in `VLOOKUP(A2,C:D,2,)`, is 0.
-                None if !arguments.is_empty()
-                    && matches!(self.tokens, ["," | ")", ..])
-                    && is_omission_zero =>
-                {
-                    Argument::Value(CellValue::Number(0.0))
-                }
-                None => match parse_operand(self.tokens) {
-                    Some((argument, rest @ ["," | ")", ..])) => {
-                        self.tokens = rest;
-                        argument
-                    }
-                    _ => Argument::Value(CellValue::Number(self.evaluate_comparison(depth)?)),
-                },
+                argument => argument?,
             };
             empty_flags.push(
                 matches!(argument, Argument::Value(CellValue::Number(0.0)))
                     && self.empty_cell_count.get() > empty_cell_count
-                    && is_one_call(&tokens[..tokens.len() - self.tokens.len()]),
+                    && is_call,
             );
             arguments.push(argument);
             if !self.take_token(",") {
@@ -197,71 +220,124 @@ impl Parser<'_, '_> {
         }
     }
 
-    /// Takes an argument like `C2="USD"` that compares a label. Returns whether it holds, if that is certain.
-    fn take_text_comparison(&mut self) -> Option<Option<bool>> {
-        let (left, is_equal, rest) = match parse_operand(self.tokens)? {
-            (left, ["=", rest @ ..]) => (left, true, rest),
-            (left, ["<", ">", rest @ ..]) => (left, false, rest),
-            _ => return None,
-        };
-        if let ["\"\"", rest @ ..] = rest
-            && let ["," | ")", ..] = rest
-        {
-            let is_empty = match left.read_value(self.read_range)? {
-                None => Some(true),
-                // Either may be spaces, or an empty result of a formula.
-                Some(CellValue::EmptyText | CellValue::Unknown) => None,
-                Some(CellValue::Number(number)) if number.is_nan() => None,
-                Some(_) => Some(false),
-            };
-            self.tokens = rest;
-            return Some(is_empty.map(|is_empty| is_empty == is_equal));
+    /// Spreadsheets disagree on whether a call passes on a reference, so its cell becomes a value.
+    fn evaluate_argument(&mut self, depth: usize, is_call: bool) -> Option<Argument> {
+        let argument = self.evaluate_comparison(depth)?;
+        if !(is_call && matches!(argument, Argument::Range(_))) {
+            return Some(argument);
         }
-        let (right, rest @ ["," | ")", ..]) = parse_operand(rest)? else {
-            return None;
-        };
-        let [left, right] = [left, right].map(|operand| operand.read_value(self.read_range));
-        let (left, right) = (left?, right?);
-        let is_number = |value| matches!(value, None | Some(CellValue::Number(_)));
-        if is_number(left) && is_number(right) {
-            return None;
-        }
-        self.tokens = rest;
-        let is_match = right.and_then(|right| {
-            left.unwrap_or(CellValue::EmptyText)
-                .matches_key(right)
-                .filter(|_| left.is_some() || matches!(right, CellValue::Label(_)))
-        });
-        Some(is_match.map(|is_match| is_match == is_equal))
+        let value = (self.read_scalar(&argument)?).unwrap_or(CellValue::Number(0.0));
+        let is_certain = !matches!(value, CellValue::Boolean(_));
+        self.require_determinate(is_certain.then_some(Argument::Value(value)))
     }
 
-    /// Returns a sum, or 1 or 0 for a comparison of two.
-    fn evaluate_comparison(&mut self, depth: usize) -> Option<f64> {
-        let left = self.evaluate_sum(depth)?;
+    /// Returns one side of a comparison. Only an operand or a call without any operator can be text.
+    fn evaluate_term(&mut self, depth: usize) -> Option<Argument> {
+        // A leading `+` leaves text as it is.
+        self.take_token("+");
+        let is_term_end = |rest: &[&str]| matches!(rest, [] | ["," | ")" | "<" | ">" | "=", ..]);
+        if let Some((operand, rest)) = parse_operand(self.tokens)
+            && is_term_end(rest)
+        {
+            self.tokens = rest;
+            return Some(operand);
+        }
+        match measure_call(self.tokens) {
+            Some(token_count) if is_term_end(&self.tokens[token_count..]) => {
+                self.evaluate_call(Some(depth + 1).filter(|&depth| depth <= MAX_DEPTH)?)
+            }
+            _ => self.evaluate_sum(depth).map(Argument::from_number),
+        }
+    }
+
+    /// Returns a term, or 1 or 0 for a comparison of two.
+    fn evaluate_comparison(&mut self, depth: usize) -> Option<Argument> {
+        let left = self.evaluate_term(depth)?;
         let [is_less, is_greater, is_equal] = ["<", ">", "="].map(|token| self.take_token(token));
         if !(is_less || is_greater || is_equal) {
             return Some(left);
         }
-        let right = self.evaluate_sum(depth)?;
-        let is_true =
-            is_less && left < right || is_greater && left > right || is_equal && left == right;
-        let is_certain =
-            left == right || (left - right).abs() > COMPARISON_MARGIN * left.abs().max(1.0);
-        self.require_determinate(is_certain.then_some(f64::from(is_true)))
+        let is_empty_test = self.tokens.first() == Some(&"\"\"");
+        let right = self.evaluate_term(depth)?;
+        // The order of text depends on the locale.
+        let is_text = |term: &Argument| {
+            !matches!(
+                term,
+                Argument::Range(_) | Argument::Value(CellValue::Number(_))
+            )
+        };
+        if is_less != is_greater && (is_text(&left) || is_text(&right)) {
+            return None;
+        }
+        // A call may have turned an empty cell into 0.
+        let may_be_empty = left == Argument::from_number(0.0);
+        let (left, right) = (self.read_scalar(&left)?, self.read_scalar(&right)?);
+        let numbers = [left, right].map(|value| match value {
+            None => Some(0.0),
+            Some(CellValue::Number(number)) => Some(number),
+            Some(_) => None,
+        });
+        let is_true = match numbers {
+            [Some(left), Some(right)] => (left == right
+                || (left - right).abs() > COMPARISON_MARGIN * left.abs().max(1.0))
+            .then_some(
+                is_less && left < right || is_greater && left > right || is_equal && left == right,
+            ),
+            _ if is_less != is_greater
+                || numbers.iter().flatten().any(|number| number.is_nan()) =>
+            {
+                None
+            }
+            _ if is_empty_test => match left {
+                None => Some(is_equal),
+                // Either may be spaces, or an empty result of a formula.
+                Some(CellValue::EmptyText | CellValue::Unknown) => None,
+                Some(_) => (!may_be_empty).then_some(!is_equal),
+            },
+            _ => right
+                .and_then(|right| {
+                    (left.unwrap_or(CellValue::EmptyText).matches_key(right))
+                        .filter(|_| left.is_some() || matches!(right, CellValue::Label(_)))
+                })
+                .map(|is_match| is_match == is_equal),
+        };
+        self.require_determinate(is_true.map(|is_true| Argument::from_number(is_true.into())))
+    }
+}
+
+/// Returns the number of `tokens` before the comma or the parenthesis that ends their first argument.
+fn measure_argument(tokens: &[&str]) -> usize {
+    let mut depth = 0usize;
+    let end = tokens.iter().position(|token| {
+        match *token {
+            "," | ")" if depth == 0 => return true,
+            "(" | "{" => depth += 1,
+            ")" | "}" => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        false
+    });
+    end.unwrap_or(tokens.len())
+}
+
+/// Returns the number of tokens of the call, or the expression in parentheses, that `tokens` start with.
+fn measure_call(tokens: &[&str]) -> Option<usize> {
+    let mut end = match tokens {
+        ["(", ..] => 0,
+        [name, "(", ..] if !matches!(*name, "+" | "-") => 1,
+        _ => return None,
+    };
+    loop {
+        end += 1 + measure_argument(&tokens[end + 1..]);
+        if *tokens.get(end)? == ")" {
+            return Some(end + 1);
+        }
     }
 }
 
 /// Returns whether `tokens` are one call or one expression in parentheses.
 fn is_one_call(tokens: &[&str]) -> bool {
-    let (["(", inner @ .., ")"] | [_, "(", inner @ .., ")"]) = tokens else {
-        return false;
-    };
-    let final_depth = inner.iter().try_fold(0usize, |depth, token| match *token {
-        "(" => Some(depth + 1),
-        ")" => depth.checked_sub(1),
-        _ => Some(depth),
-    });
-    final_depth == Some(0)
+    measure_call(tokens) == Some(tokens.len())
 }
 
 /// Returns the range, the text or the Boolean that `tokens` start with, and the other tokens.
@@ -273,7 +349,7 @@ fn parse_operand<'a>(tokens: &'a [&'a str]) -> Option<(Argument, &'a [&'a str])>
         [name @ ("FALSE" | "TRUE"), "(", ")", rest @ ..]
         | [name @ ("FALSE" | "TRUE"), rest @ ..] => (CellValue::Boolean(*name == "TRUE"), rest),
         [text, rest @ ..] if text.starts_with('"') => {
-            let text = text.trim_matches('"');
+            let text = &text[1..].strip_suffix('"')?.replace("\"\"", "\"");
             if let Some(criterion) = Argument::parse_criterion(text) {
                 return Some((criterion, rest));
             }

@@ -23,7 +23,7 @@ pub(super) enum EvaluationError {
 }
 
 /// A rectangle of cells.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct CellRange {
     /// The name of its sheet, unless that is the sheet of the formula.
     pub(super) sheet_name: Option<String>,
@@ -39,6 +39,11 @@ impl CellRange {
             let position = (self.first.0 + offset.0, self.first.1 + offset.1);
             Argument::Range(self.select_cells(position, position))
         })
+    }
+
+    pub(super) fn count_cells(&self) -> usize {
+        let size = self.get_size();
+        (size.0 + 1).saturating_mul(size.1.saturating_add(1))
     }
 
     /// Returns whether the range is one row or one column.
@@ -63,6 +68,7 @@ impl CellRange {
 pub(super) type RangeReader<'a> =
     &'a mut dyn FnMut(&CellRange) -> Option<Vec<(Position, CellValue)>>;
 
+#[derive(Clone, PartialEq)]
 pub(super) enum Argument {
     Range(CellRange),
     Value(CellValue),
@@ -71,6 +77,10 @@ pub(super) enum Argument {
 }
 
 impl Argument {
+    pub(super) fn from_number(number: f64) -> Self {
+        Self::Value(CellValue::Number(number))
+    }
+
     pub(super) fn parse_criterion(text: &str) -> Option<Self> {
         let operator = ["<=", ">=", "<", ">"]
             .into_iter()
@@ -106,18 +116,95 @@ impl Argument {
     }
 }
 
-/// Returns the value of the function `name`.
+/// Returns the result of the function `name`, which is a cell or an argument if it selects one.
 pub(super) fn apply_function(
     name: &str,
     arguments: &[Argument],
     read_range: RangeReader<'_>,
-) -> Result<f64, EvaluationError> {
+) -> Result<Argument, EvaluationError> {
     let mut error = EvaluationError::Indeterminate;
     let name = name.to_ascii_uppercase();
     let read_finite = |argument: &Argument, read_range: RangeReader<'_>| {
         (argument.read_number(read_range)).filter(|number| number.is_finite())
     };
-    let mut compute_value = || match (name.trim_start_matches("_XLFN."), arguments) {
+    let mut select_result = || match (name.trim_start_matches("_XLFN."), arguments) {
+        ("IFERROR" | "IFNA", [value, default]) => match value.read_value(read_range)? {
+            Some(CellValue::Unknown) => None,
+            Some(CellValue::Number(error)) if error.is_nan() => Some(default.clone()),
+            Some(_) => Some(value.clone()),
+            None => Some(Argument::from_number(0.0)),
+        },
+        ("IF", [condition, if_true, if_false @ ..]) if if_false.len() <= 1 => {
+            Some(match (read_finite(condition, read_range)?, if_false) {
+                (0.0, [if_false]) => if_false.clone(),
+                (0.0, _) => Argument::from_number(0.0),
+                _ => if_true.clone(),
+            })
+        }
+        ("VLOOKUP", [key, Argument::Range(table), column, mode @ ..]) if mode.len() <= 1 => {
+            let offset = (column.read_number(read_range)? as usize).checked_sub(1)?;
+            let keys = table.select_cells(table.first, (table.first.0, table.last.1));
+            let is_exact = match mode {
+                [mode] => read_finite(mode, read_range)? == 0.0,
+                _ => false,
+            };
+            let found_offset = match is_exact {
+                true => find_matches(&keys, key, read_range)?.first().copied(),
+                false => Some(find_lower_bound(&keys, key, read_range)?),
+            };
+            let Some((_, line_offset)) = found_offset else {
+                return Some(Argument::from_number(f64::NAN));
+            };
+            table.select_cell((offset, line_offset))
+        }
+        (
+            "XLOOKUP",
+            [
+                key,
+                Argument::Range(keys),
+                Argument::Range(values),
+                default @ ..,
+            ],
+        ) if default.len() <= 1 && keys.is_vector() && keys.get_size() == values.get_size() => {
+            match (find_matches(keys, key, read_range)?.first(), default) {
+                (Some(&offset), _) => values.select_cell(offset),
+                (None, [default]) => Some(default.clone()),
+                (None, _) => Some(Argument::from_number(f64::NAN)),
+            }
+        }
+        ("INDEX", [Argument::Range(table), numbers @ ..])
+            if numbers.len() == 2 || numbers.len() == 1 && table.is_vector() =>
+        {
+            if (numbers.iter())
+                .any(|number| number.read_number(read_range).is_some_and(f64::is_nan))
+            {
+                return Some(Argument::from_number(f64::NAN));
+            }
+            let offsets = (numbers.iter())
+                .map(|number| (read_finite(number, read_range)? as usize).checked_sub(1));
+            let offset = match offsets.collect::<Option<Vec<_>>>()?[..] {
+                [line, column] => (column, line),
+                [line] if table.get_size().0 == 0 => (0, line),
+                ref offsets => (offsets[0], 0),
+            };
+            table.select_cell(offset)
+        }
+        (name, _) => compute_number(name, arguments, read_range)
+            .map(Argument::from_number)
+            .inspect_err(|&cause| error = cause)
+            .ok(),
+    };
+    select_result().ok_or(error)
+}
+
+/// Returns the value of a function that always gives a number. `name` is in upper case.
+fn compute_number(
+    name: &str,
+    arguments: &[Argument],
+    read_range: RangeReader<'_>,
+) -> Result<f64, EvaluationError> {
+    let mut error = EvaluationError::Indeterminate;
+    let mut compute_value = || match (name, arguments) {
         ("SUM", _) => Some(read_numbers(arguments, read_range)?.iter().sum()),
         ("PRODUCT", _) => (read_numbers(arguments, read_range)?.into_iter())
             .reduce(|product, number| product * number),
@@ -132,20 +219,8 @@ pub(super) fn apply_function(
             .into_iter()
             .reduce(f64::max),
         ("ABS", [number]) => Some(number.read_number(read_range)?.abs()),
-        ("IFERROR" | "IFNA", [number, default]) => match number.read_number(read_range)? {
-            error if error.is_nan() => default.read_number(read_range),
-            number => Some(number),
-        },
         // Rows that are hidden or filtered may or may not count.
         ("SUBTOTAL", _) => None,
-        ("IF", [condition, if_true, if_false]) => {
-            let condition = read_finite(condition, read_range)?;
-            if condition == 0.0 { if_false } else { if_true }.read_number(read_range)
-        }
-        ("IF", [condition, if_true]) => match read_finite(condition, read_range)? {
-            0.0 => Some(0.0),
-            _ => if_true.read_number(read_range),
-        },
         (name @ ("AND" | "OR"), _) => {
             let conditions = read_numbers(arguments, read_range)?.into_iter();
             let combine = |left, right| {
@@ -179,37 +254,6 @@ pub(super) fn apply_function(
         ("SUMPRODUCT", [Argument::Range(first), others @ ..]) => {
             sum_products(first, others, read_range)
         }
-        ("VLOOKUP", [key, Argument::Range(table), column, mode @ ..]) if mode.len() <= 1 => {
-            let offset = (column.read_number(read_range)? as usize).checked_sub(1)?;
-            let keys = table.select_cells(table.first, (table.first.0, table.last.1));
-            let is_exact = match mode {
-                [mode] => read_finite(mode, read_range)? == 0.0,
-                _ => false,
-            };
-            let found_offset = match is_exact {
-                true => find_matches(&keys, key, read_range)?.first().copied(),
-                false => Some(find_lower_bound(&keys, key, read_range)?),
-            };
-            let Some((_, line_offset)) = found_offset else {
-                return Some(f64::NAN);
-            };
-            (table.select_cell((offset, line_offset))?).read_number(read_range)
-        }
-        (
-            "XLOOKUP",
-            [
-                key,
-                Argument::Range(keys),
-                Argument::Range(values),
-                default @ ..,
-            ],
-        ) if default.len() <= 1 && keys.is_vector() && keys.get_size() == values.get_size() => {
-            match (find_matches(keys, key, read_range)?.first(), default) {
-                (Some(&offset), _) => values.select_cell(offset)?.read_number(read_range),
-                (None, [default]) => default.read_number(read_range),
-                (None, _) => Some(f64::NAN),
-            }
-        }
         (
             "MATCH",
             [
@@ -224,23 +268,6 @@ pub(super) fn apply_function(
                     .first()
                     .map_or(f64::NAN, |offset| (offset.0 + offset.1 + 1) as f64),
             )
-        }
-        ("INDEX", [Argument::Range(table), numbers @ ..])
-            if numbers.len() == 2 || numbers.len() == 1 && table.is_vector() =>
-        {
-            if (numbers.iter())
-                .any(|number| number.read_number(read_range).is_some_and(f64::is_nan))
-            {
-                return Some(f64::NAN);
-            }
-            let offsets = (numbers.iter())
-                .map(|number| (read_finite(number, read_range)? as usize).checked_sub(1));
-            let offset = match offsets.collect::<Option<Vec<_>>>()?[..] {
-                [line, column] => (column, line),
-                [line] if table.get_size().0 == 0 => (0, line),
-                ref offsets => (offsets[0], 0),
-            };
-            table.select_cell(offset)?.read_number(read_range)
         }
         _ => {
             error = EvaluationError::Unsupported;

@@ -90,16 +90,14 @@ pub(super) fn read_sheets<const N: usize>(
     if !is_readable(sheet) {
         return Err(FileErrorKind::HiddenSheet(sheet.name.clone()).into());
     }
-    if let Some(position) = schema.find_number_column() {
-        let column_name = schema.columns[position].name;
-        check_saved_values(
-            &mut package,
-            workbook,
-            sheet,
-            column_name,
-            formula_positions,
-        )?;
-    }
+    check_saved_values(
+        &mut package,
+        workbook,
+        sheet,
+        schema,
+        &header,
+        formula_positions,
+    )?;
     let mut summary = header.into_summary(outside_rows);
     let names = workbook.sheets.iter().map(|sheet| sheet.name.clone());
     summary.layout.ignored_sheets = names.filter(|name| *name != sheet.name).collect();

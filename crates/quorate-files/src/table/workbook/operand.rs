@@ -22,7 +22,7 @@ pub(super) enum CellValue {
     /// Text without visible characters. Unlike an empty cell, it is not 0 in arithmetic.
     EmptyText,
     /// Text without letters that a spreadsheet may read as a number or a date, such as `1/2/2027`.
-    Numeral,
+    Numeral(TextKey),
     /// An error, a missing value, or other text that a spreadsheet may convert.
     Unknown,
 }
@@ -75,6 +75,7 @@ impl CellValue {
             return Self::Label(key);
         }
         match text.parse::<f64>() {
+            _ if text.is_empty() => Self::EmptyText,
             Ok(number) if text.bytes().all(|byte| byte.is_ascii_digit()) => {
                 Self::Digits(number, key)
             }
@@ -88,9 +89,39 @@ impl CellValue {
                 Self::Label(key)
             }
             _ if text.contains(char::is_numeric) && !text.contains(char::is_alphabetic) => {
-                Self::Numeral
+                Self::Numeral(key)
             }
             _ => Self::Unknown,
+        }
+    }
+
+    /// Returns whether no spreadsheet saves this value for a formula that gives `computed`.
+    /// Numbers may differ by the `compute_tolerance` of the saved one.
+    pub(super) fn contradicts_result(
+        self,
+        computed: Self,
+        compute_tolerance: impl Fn(f64) -> f64,
+    ) -> bool {
+        use CellValue::{Boolean, Digits, EmptyText, Label, Number, Numeral, Unknown};
+        match (self, computed) {
+            (Unknown, _) | (_, Unknown) | (EmptyText, EmptyText) => false,
+            (_, Number(number)) if number.is_nan() => true,
+            (
+                Label(saved) | Digits(_, saved) | Numeral(saved),
+                Label(text) | Digits(_, text) | Numeral(text),
+            ) => saved.folded_hash != text.folded_hash,
+            // A library may save the digits of a number as text, or the reverse.
+            (Number(saved) | Digits(saved, _), Number(number) | Digits(number, _)) => {
+                (number - saved).abs() > compute_tolerance(saved)
+            }
+            (Number(_), Numeral(_)) | (Numeral(_), Number(_)) => false,
+            (Boolean(saved), Boolean(value)) => saved != value,
+            (Boolean(value), Number(number)) | (Number(number), Boolean(value)) => {
+                value != (number != 0.0)
+            }
+            // A reference to an empty cell gives 0 or empty text, depending on the spreadsheet.
+            (EmptyText, Number(number)) | (Number(number), EmptyText) => number != 0.0,
+            _ => true,
         }
     }
 
@@ -100,8 +131,8 @@ impl CellValue {
         match (self, key) {
             (Unknown, _) | (_, Unknown | EmptyText) => None,
             (_, Label(key)) if key.is_pattern => None,
-            (Numeral, Label(key)) if !key.may_be_value => Some(false),
-            (Numeral, _) | (_, Numeral) => None,
+            (Numeral(_), Label(key)) if !key.may_be_value => Some(false),
+            (Numeral(_), _) | (_, Numeral(_)) => None,
             (_, Number(key)) if key.is_nan() => None,
             (Label(text) | Digits(_, text), Label(key) | Digits(_, key))
                 if text.is_identical(key) =>

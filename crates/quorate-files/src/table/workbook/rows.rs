@@ -108,7 +108,7 @@ pub(super) struct SheetTable<'a, const N: usize> {
 
 impl<const N: usize> SheetTable<'_, N> {
     /// Visits the remaining rows of `reader`. Returns the number of totals that it skipped, and
-    /// appends the position of each number that a formula gives to `formula_positions`.
+    /// appends the position of each formula in a selected column to `formula_positions`.
     pub(super) fn read_rows(
         &self,
         mut reader: SheetReader<'_>,
@@ -164,12 +164,8 @@ impl<const N: usize> SheetTable<'_, N> {
                 continue;
             }
             surplus.check_row(line, &cells)?;
-            let number_cell = self
-                .schema
-                .find_number_column()
-                .and_then(|position| selected[position]);
-            let formula_cell = number_cell.filter(|cell| cell.formula.is_some());
-            formula_positions.extend(formula_cell.map(|cell| (cell.column_index, line)));
+            let formula_cells = (selected.iter().flatten()).filter(|cell| cell.formula.is_some());
+            formula_positions.extend(formula_cells.map(|cell| (cell.column_index, line)));
             let mut values: [Value; N] = std::array::from_fn(|_| Value::default());
             for (position, column) in self.schema.columns.iter().enumerate() {
                 let cell = selected[position];
@@ -216,6 +212,10 @@ impl<const N: usize> SheetTable<'_, N> {
             previous_id = std::mem::take(&mut values[0].0);
             leading_total.take_if(|(_, id)| normalize_id(id) == normalize_id(&previous_id));
         }
+        // The spare rows of a template have content once the cells that they read have.
+        formula_positions.extend(reader.empty_formula_positions.iter().filter(|position| {
+            position.1 > self.header.line && self.header.indices.contains(&Some(position.0))
+        }));
         if let Some(((line, _), position)) = leading_total.zip(self.schema.find_number_column()) {
             return Err(
                 FileErrorKind::DependentFormula(self.schema.columns[position].name)

@@ -15,9 +15,14 @@ use super::references::{Formula, FormulaResolver, Position, format_position};
 use super::sheet::{Origin, SheetReader};
 use super::xml::XmlReader;
 use crate::error::{FileErrorKind, LineError};
+use crate::table::ColumnType;
+use crate::table::header::{Header, Schema};
 
 /// Overlapping ranges are evaluated until each cell has been read this many times on average.
 const MAX_READS_PER_CELL: usize = 64;
+
+/// A range of up to this many cells is read regardless of that limit.
+const SMALL_RANGE_CELL_COUNT: usize = 8;
 
 /// The error of floating point, relative to the largest operand or to the result.
 const RELATIVE_TOLERANCE: f64 = 1e-11;
@@ -26,6 +31,7 @@ struct SavedCell {
     value: CellValue,
     formula: Option<Formula>,
     is_uncalculated: bool,
+    is_error: bool,
 }
 
 /// The cells of the sheets that formulas have read.
@@ -40,27 +46,28 @@ struct SavedCells<'a, 'b> {
     /// The sheet index and the position of each formula that an operand has led to.
     reached: HashSet<(usize, Position)>,
     /// The sheet index and the column index of the amounts.
-    amount_column: (usize, usize),
+    amount_column: Option<(usize, usize)>,
     /// By the index of the sheet, the first other column with a formula.
     first_formula_columns: HashMap<usize, usize>,
 }
 
 /// Checks the formulas at `positions` of `sheet`, and those whose values they read.
-pub(super) fn check_saved_values(
+pub(super) fn check_saved_values<const N: usize>(
     package: &mut Package<'_>,
     workbook: &Workbook,
     sheet: &SheetEntry,
-    column_name: &'static str,
-    positions: Vec<Position>,
+    schema: &Schema<'_, N>,
+    header: &Header<N>,
+    mut positions: Vec<Position>,
 ) -> Result<(), LineError> {
-    let sheet_index = workbook
-        .sheets
-        .iter()
-        .position(|other| other.path == sheet.path);
-    let Some(amount_column) = sheet_index.zip(positions.first().map(|position| position.0)) else {
+    let Some(sheet_index) = (workbook.sheets.iter()).position(|other| other.path == sheet.path)
+    else {
         return Ok(());
     };
-    let sheet_index = amount_column.0;
+    let amount_index = (schema.find_number_column()).and_then(|position| header.indices[position]);
+    // The lookups of other columns must not exhaust the reads before the amounts are checked.
+    positions.sort_by_key(|&(column_index, line)| (Some(column_index) != amount_index, line));
+    let amount_column = amount_index.map(|column_index| (sheet_index, column_index));
     package.reset_budget();
     let mut cells = SavedCells {
         package,
@@ -74,27 +81,33 @@ pub(super) fn check_saved_values(
     };
     let mut resolver = FormulaResolver::new(workbook);
     for root in positions {
+        let Some((column, _)) =
+            (schema.columns.iter().zip(header.indices)).find(|(_, index)| *index == Some(root.0))
+        else {
+            continue;
+        };
         let mut pending = vec![(sheet_index, root)];
         while let Some((index, position)) = pending.pop() {
-            let Some(SavedCell {
+            let Some(&SavedCell {
                 value: saved,
-                formula: Some(formula),
+                formula: Some(ref formula),
                 is_uncalculated,
+                is_error,
             }) = cells
                 .load_sheet(index)
                 .and_then(|sheet| sheet.get(&position))
             else {
                 continue;
             };
+            let is_root = (index, position) == (sheet_index, root);
             // An amount without a trusted value is a 0 that a library may have saved instead of calculating.
-            let (saved, needs_proof) = match *saved {
-                CellValue::Number(saved) => (saved, false),
-                _ if *is_uncalculated && (index, position) == (sheet_index, root) => (0.0, true),
-                _ => continue,
-            };
+            let needs_proof = is_uncalculated;
+            if is_uncalculated && !is_root {
+                continue;
+            }
             let sheet = &workbook.sheets[index];
             let text = resolver.resolve_formula(formula, sheet, position)?;
-            let (mut magnitude, mut has_spill_operand) = (saved.abs(), false);
+            let (mut magnitude, mut has_spill_operand) = (0f64, false);
             let value = evaluate_formula(&text, &mut |range| {
                 let operands = cells.read_range(index, range, &mut pending)?;
                 has_spill_operand |=
@@ -106,15 +119,24 @@ pub(super) fn check_saved_values(
                 }
                 Some(operands)
             });
-            if has_spill_operand || needs_proof && value != Ok(0.0) {
-                return Err(FileErrorKind::UncalculatedFormula(column_name).attach_line(root.1));
+            if has_spill_operand || needs_proof && value != Ok(CellValue::Number(0.0)) {
+                return Err(FileErrorKind::UncalculatedFormula(column.name).attach_line(root.1));
             }
+            let is_id =
+                is_root && matches!(column.column_type, ColumnType::Id | ColumnType::Category);
+            let is_contradicted = |value| match value {
+                // The evaluator has one value for all errors, and `IFNA` passes on all but one.
+                _ if is_error && text.contains("IFNA(") => false,
+                CellValue::Number(number) if is_error => !number.is_nan(),
+                _ if is_error => value != CellValue::Unknown,
+                // Consecutive IDs differ by 1, however large they are.
+                _ if is_id => saved.contradicts_result(value, |saved| {
+                    compute_tolerance(saved, magnitude).min(0.5)
+                }),
+                _ => saved.contradicts_result(value, |saved| compute_tolerance(saved, magnitude)),
+            };
             let build_error = match value {
-                Ok(value)
-                    if (value.is_nan()
-                        || (value - saved).abs() > compute_tolerance(saved, magnitude))
-                        && !workbook.has_inexact_formulas =>
-                {
+                Ok(value) if is_contradicted(value) && !workbook.has_inexact_formulas => {
                     FileErrorKind::OutdatedFormula
                 }
                 // No recalculation of this workbook changes a value of another, as in `[1]Sheet1!A1`.
@@ -139,7 +161,8 @@ fn compute_tolerance(saved: f64, magnitude: f64) -> f64 {
         .to_string()
         .split_once('.')
         .map_or(0, |(_, fraction)| fraction.len());
-    0.5 * 0.1f64.powi(place_count.clamp(2, 6) as i32) + RELATIVE_TOLERANCE * magnitude
+    0.5 * 0.1f64.powi(place_count.clamp(2, 6) as i32)
+        + RELATIVE_TOLERANCE * magnitude.max(saved.abs())
 }
 
 impl SavedCells<'_, '_> {
@@ -163,13 +186,14 @@ impl SavedCells<'_, '_> {
                     let saved_cell = SavedCell {
                         value: cell.get_operand(),
                         is_uncalculated: cell.origin == Origin::UncalculatedFormula,
+                        is_error: cell.is_error(),
                         formula: cell.formula,
                     };
                     ((cell.column_index, line), saved_cell)
                 }));
             }
             let first_formula = (cells.iter()).find(|(position, cell)| {
-                cell.formula.is_some() && (index, position.0) != self.amount_column
+                cell.formula.is_some() && Some((index, position.0)) != self.amount_column
             });
             self.first_formula_columns
                 .extend(first_formula.map(|(position, _)| (index, position.0)));
@@ -190,11 +214,10 @@ impl SavedCells<'_, '_> {
     /// Returns whether a calculation may fill an empty cell of `range`, which has `cell_count` other
     /// cells. A library cannot save how far a formula spills to the right and downward.
     fn may_receive_spill(&self, index: usize, range: &CellRange, cell_count: usize) -> bool {
-        let area = (range.last.0 - range.first.0 + 1)
-            .saturating_mul((range.last.1 - range.first.1).saturating_add(1));
         let first_column = (self.find_sheet_index(index, range))
             .and_then(|index| self.first_formula_columns.get(&index));
-        cell_count < area && first_column.is_some_and(|&column| column <= range.last.0)
+        cell_count < range.count_cells()
+            && first_column.is_some_and(|&column| column <= range.last.0)
     }
 
     /// Returns the cells of `range` for a formula of the sheet at `index`, and appends the formulas
@@ -208,12 +231,13 @@ impl SavedCells<'_, '_> {
         let index = self.find_sheet_index(index, range)?;
         self.load_sheet(index)?;
         let (sheet, mut operands) = (self.sheets[&index].as_ref()?, Vec::new());
+        let read_cost = usize::from(range.count_cells() > SMALL_RANGE_CELL_COUNT);
         for column_index in range.first.0..=range.last.0 {
-            self.remaining_read_count = self.remaining_read_count.checked_sub(1)?;
+            self.remaining_read_count = self.remaining_read_count.checked_sub(read_cost)?;
             for (&position, cell) in
                 sheet.range((column_index, range.first.1)..=(column_index, range.last.1))
             {
-                self.remaining_read_count = self.remaining_read_count.checked_sub(1)?;
+                self.remaining_read_count = self.remaining_read_count.checked_sub(read_cost)?;
                 if cell.formula.is_some() && self.reached.insert((index, position)) {
                     pending.push((index, position));
                 }

@@ -12,8 +12,8 @@ use super::formula::{parse_corners, parse_reference};
 use super::number_format::NumberFormat;
 use super::operand::CellValue;
 use super::package::{Calculation, Workbook};
-use super::references::Formula;
-use super::xml::{Element, XmlReader};
+use super::references::{Formula, Position};
+use super::xml::{Element, XmlReader, decode_text};
 use crate::amount::{SIGNIFICANT_DIGIT_COUNT, is_numeric, round_significant_digits};
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
 use crate::table::cell::{trim_decimal_zeros, trim_padding};
@@ -49,6 +49,8 @@ pub(super) struct SheetCell<'a> {
     /// Whether the saved text has padding, which a lookup compares too.
     is_trimmed: bool,
     is_boolean: bool,
+    /// Whether the text is a date or a time in ISO 8601, which formulas read as a number.
+    is_date: bool,
     value_type: ValueType<'a>,
     pub(super) origin: Origin,
     pub(super) formula: Option<Formula>,
@@ -74,6 +76,11 @@ impl<'a> SheetCell<'a> {
         matches!(self.value_type, ValueType::Number(_))
     }
 
+    /// Returns whether the cell is saved as an error value.
+    pub(super) fn is_error(&self) -> bool {
+        matches!(self.value_type, ValueType::Error)
+    }
+
     /// Returns the value that the cell has for other formulas.
     pub(super) fn get_operand(&self) -> CellValue {
         match self.value_type {
@@ -85,6 +92,9 @@ impl<'a> SheetCell<'a> {
             ValueType::Error => CellValue::Unknown,
             ValueType::Text if self.text.is_empty() => CellValue::EmptyText,
             ValueType::Text if self.is_boolean => CellValue::Boolean(self.text == "true"),
+            ValueType::Text if self.is_date => {
+                CellValue::from_text(self.text.split('T').next().unwrap_or_default(), false)
+            }
             ValueType::Text => CellValue::from_text(&self.text, self.is_trimmed),
         }
     }
@@ -191,6 +201,8 @@ pub(super) struct SheetReader<'a> {
     has_more_rows: bool,
     /// Whether a cell with empty text counts as content, as it does for a formula that reads it.
     pub(super) keeps_empty_text: bool,
+    /// The formulas that have been omitted from their rows, because their saved value is empty text.
+    pub(super) empty_formula_positions: Vec<Position>,
     line: usize,
     /// Each formula that several cells share, by its index.
     shared_formulas: HashMap<u32, Formula>,
@@ -206,6 +218,7 @@ impl<'a> SheetReader<'a> {
             workbook,
             has_more_rows,
             keeps_empty_text: false,
+            empty_formula_positions: Vec::new(),
             line: 0,
             shared_formulas: HashMap::default(),
             arrays: ArrayRanges::default(),
@@ -247,6 +260,8 @@ impl<'a> SheetReader<'a> {
                     || self.keeps_empty_text && matches!(cell.value_type, ValueType::Text)
                 {
                     cells.push(cell);
+                } else if cell.formula.is_some() {
+                    self.empty_formula_positions.push((index, line));
                 }
             }
             if !cells.is_empty() {
@@ -274,7 +289,7 @@ impl<'a> SheetReader<'a> {
         while let Some(child) = self.reader.find_child(&["v", "is", "f"])? {
             has_value |= child.get_name() != "f";
             match child.get_name() {
-                "v" if text.is_empty() => text = self.reader.read_text()?,
+                "v" if text.is_empty() => text = decode_text(self.reader.read_text()?),
                 "v" => self.reader.leave_element()?,
                 "is" => text = self.reader.read_rich_text()?,
                 _ => {
@@ -354,6 +369,7 @@ impl<'a> SheetReader<'a> {
             text,
             is_trimmed,
             is_boolean: type_name.as_deref() == Some("b"),
+            is_date: type_name.as_deref() == Some("d"),
             value_type,
             origin,
             formula,

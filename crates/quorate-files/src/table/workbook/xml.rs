@@ -140,11 +140,7 @@ impl<'a> XmlReader<'a> {
                 text += self.read_text()?;
             }
         }
-        Ok(if text.contains("_x") {
-            decode_character_escapes(&text).into()
-        } else {
-            text
-        })
+        Ok(decode_text(text))
     }
 
     fn read_inner_event(&mut self) -> Result<Event<'a>, FileErrorKind> {
@@ -152,6 +148,15 @@ impl<'a> XmlReader<'a> {
             Event::Eof => Err(build_workbook_error("a part is truncated")),
             event => Ok(event),
         }
+    }
+}
+
+/// Returns the text that a string or the saved value of a formula stands for.
+pub(super) fn decode_text(text: Cow<'_, str>) -> Cow<'_, str> {
+    if text.contains("_x") {
+        decode_character_escapes(&text).into()
+    } else {
+        text
     }
 }
 

@@ -1,0 +1,127 @@
+//! Formulas whose saved or computed value is no number, and formulas outside the column of amounts.
+
+use super::*;
+
+const OUTDATED_REFUSAL: &str = "is outdated";
+
+/// Returns a workbook that does not ask to be recalculated. The saved value `empty` is empty text.
+fn build_calculated_workbook(sheets: &[&str]) -> Vec<u8> {
+    edit_parts(&build_workbook(sheets), |text| {
+        (text.replace("<v>empty</v>", "<v></v>")).replace(r#" fullCalcOnLoad="1""#, "")
+    })
+}
+
+#[test]
+fn an_outdated_id_is_refused() {
+    for formula in [
+        "Sheet2!B2",
+        "VLOOKUP(C2,Sheet2!A:B,2,FALSE)",
+        "INDEX(Sheet2!B:B,MATCH(C2,Sheet2!A:A,0))",
+        "_xlfn.XLOOKUP(C2,Sheet2!A:A,Sheet2!B:B,\"\")",
+        "IFERROR(VLOOKUP(C2,Sheet2!A:B,2,FALSE),\"\")",
+        "IFERROR(VLOOKUP(\"k9\",Sheet2!A:B,2,FALSE),\"B\")",
+        "IF(VLOOKUP(C2,Sheet2!A:B,2,0)=\"\",C2,(VLOOKUP(C2,Sheet2!A:B,2,0)))",
+        "VLOOKUP(INDEX(Sheet2!A:A,2),Sheet2!A:B,2,FALSE)",
+        "IF(C2=\"k2\",\"B\",C2*2)",
+    ] {
+        let cases = [
+            ("B", "[B 9.00]"),
+            ("A", "\"Sheet1!A2\" is outdated"),
+            ("4711", OUTDATED_REFUSAL),
+            ("TRUE", OUTDATED_REFUSAL),
+        ];
+        for build_bytes in [build_workbook, build_calculated_workbook] {
+            assert_cases(&cases, |id| {
+                let sheet = format!("counterparty_id|exposure|key\n={formula}->{id}|9|k2");
+                let bytes = build_bytes(&[&sheet, "k1|A\nk2|B"]);
+                read_amounts(bytes, json!({"sheet": "Sheet1"}))
+            });
+        }
+    }
+}
+
+#[test]
+fn an_outdated_group_or_currency_is_refused() {
+    let cases = [
+        ("=C2->G|G", "[G]"),
+        ("=C2->G| G ", "[G]"),
+        ("=C2->G\r|G\r|", "[G]"),
+        ("=\"G\"\"s\"->G\"s", "[G\"s]"),
+        ("=C2->G|H", OUTDATED_REFUSAL),
+        ("=C2->G|", OUTDATED_REFUSAL),
+        ("=C2->empty|", "[A]"),
+        ("=C2->empty|G", OUTDATED_REFUSAL),
+        ("=C2->12-34|12-34", "[12-34]"),
+        ("=C2->12-34|12-35", OUTDATED_REFUSAL),
+        ("=C2->1234567890123|1234567890123", "[1234567890123]"),
+        ("=C2->1234567890123|1234567890124", OUTDATED_REFUSAL),
+        ("=LEFT(C2,1)->G|GH", "[G]"),
+    ];
+    assert_cases(&cases, |cells| {
+        let sheet = format!("counterparty_id|group_id|a\nA|{cells}");
+        read_groups(build_calculated_workbook(&[&sheet]))
+    });
+    assert_sheet_cases(&[
+        ("exposure|ccy|a\nA|5|=D2->EUR|EUR", "[A 5.00]"),
+        ("exposure|ccy|a\nA|5|=D2->EUR|JPY", OUTDATED_REFUSAL),
+        (
+            "exposure|ccy|a\nA|5|=LEFT(D2,3)->EUR|JPY",
+            "asks to be recalculated",
+        ),
+    ]);
+}
+
+#[test]
+fn an_amount_is_refused_if_it_has_changed_between_text_and_a_number() {
+    let cases = [
+        ("0|-", "[]"),
+        ("9|18", "[A 18.00]"),
+        ("9|-", OUTDATED_REFUSAL),
+        ("0|18", OUTDATED_REFUSAL),
+    ];
+    assert_cases(&cases, |cells| {
+        let (nominal, value) = cells.split_once('|').unwrap();
+        let sheet =
+            format!("counterparty_id|exposure|a\nA|=IF(C2=0,\"-\",C2*2)->{value}|{nominal}");
+        read_amounts(build_workbook(&[&sheet]), json!({}))
+    });
+}
+
+#[test]
+fn a_spare_row_is_refused_once_its_formulas_give_values() {
+    let cases = [
+        ("A|17", "[A 17.00]"),
+        ("A|17\nB|0", "[A 17.00]"),
+        ("A|17\nB|900", "line 3: the saved value of the formula"),
+        ("A|0", "line 2: the saved value of the formula"),
+    ];
+    assert_cases(&cases, |data| {
+        let rows = [(1, "A", "17"), (2, "empty", "empty")].map(|(line, id, amount)| {
+            let condition = format!("=IF(Sheet2!B{line}>0,Sheet2!");
+            format!("{condition}A{line},\"\")->{id}|{condition}B{line},\"\")->{amount}")
+        });
+        let sheet = format!("counterparty_id|exposure\n{}", rows.join("\n"));
+        let bytes = build_calculated_workbook(&[&sheet, data]);
+        read_amounts(bytes, json!({"sheet": "Sheet1"}))
+    });
+}
+
+#[test]
+fn an_outdated_operand_is_refused_whatever_its_type() {
+    let refusal = "\"Sheet1!C2\" is outdated";
+    let cases = [
+        ("=IF(C2=\"x\",5,1)->5|=D2->x|x", "[A 5.00]"),
+        ("=IF(C2=\"x\",5,1)->5|=D2->x|y", refusal),
+        ("=SUM(C2,5)->5|=IF(D2>0,D2,\"\")->empty|0", "[A 5.00]"),
+        ("=SUM(C2,5)->5|=IF(D2>0,D2,\"\")->empty|3", refusal),
+        ("=IF(C2,5,1)->5|=D2>0->TRUE|3", "[A 5.00]"),
+        ("=IF(C2,5,1)->5|=D2>0->TRUE|0", refusal),
+        ("=IFERROR(C2,5)->5|=1/D2->#DIV/0!|0", "[A 5.00]"),
+        ("=IFERROR(C2,5)->5|=IFNA(1/D2,1)->#DIV/0!|0", "[A 5.00]"),
+        ("=IFERROR(C2,5)->5|=1/D2->#DIV/0!|2", refusal),
+    ];
+    assert_cases(&cases, |cells| {
+        let sheet = format!("counterparty_id|exposure|a|b\nA|{cells}");
+        read_amounts(build_calculated_workbook(&[&sheet]), json!({}))
+    });
+}
