@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use quorate_api::transfer::TransferId;
+use quorate_types::ids::PartyId;
 use quorate_types::time::Timestamp;
 
 use super::incoming::Incoming;
@@ -21,6 +23,19 @@ pub(super) struct BankTransfers {
     pub received_bytes: u64,
     /// Decays so that it is about what arrived in the last second.
     pub recent_bytes: u64,
+}
+
+impl BankTransfers {
+    /// Returns the payload of `id` if `party` should verify and store it now. A forwarded bundle waits while
+    /// the disk lags behind a quorum, so that its memory can be freed without the disk.
+    pub(super) fn start_verification(&mut self, id: &TransferId, party: PartyId) -> Option<Bytes> {
+        if self.transfers.get(id)?.is_forwarded()
+            && self.transfers.values().any(Incoming::is_unwritten)
+        {
+            return None;
+        }
+        self.transfers.get_mut(id)?.start_verification(party)
+    }
 }
 
 /// The memory that bundles in transit may take, with all their copies.
@@ -46,9 +61,41 @@ impl TransferLimits {
         (self.guaranteed_bytes / bank_count as u64).max(MIN_SHARE_BYTES)
     }
 
+    fn sum_share_bytes(self, bank_count: usize) -> u64 {
+        self.get_share_bytes(bank_count) * bank_count as u64
+    }
+
+    /// Drops the oldest evictable transfers except `waiting_id`, until the others fit the shares of all banks.
+    pub(super) fn evict_stalled_transfers(
+        self,
+        now: Timestamp,
+        banks: &mut [BankTransfers],
+        waiting_id: &TransferId,
+    ) {
+        let mut candidates: Vec<_> = (banks.iter().flat_map(|bank| &bank.transfers))
+            .filter(|&(id, transfer)| transfer.is_evictable(now) && id != waiting_id)
+            .map(|(id, transfer)| {
+                (
+                    transfer.get_contact_time(),
+                    transfer.get_buffered_bytes(),
+                    id.clone(),
+                )
+            })
+            .collect();
+        candidates.sort();
+        let mut total_bytes: u64 = candidates.iter().map(|(_, size_bytes, _)| size_bytes).sum();
+        for (_, size_bytes, id) in candidates {
+            if total_bytes <= self.sum_share_bytes(banks.len()) {
+                return;
+            }
+            banks[id.bank.to_index()].transfers.remove(&id);
+            total_bytes -= size_bytes;
+        }
+    }
+
     /// Returns the limit for the copies that a sender keeps for slower parties after the receipts.
     pub(super) fn get_lingering_bytes(self, bank_count: usize) -> u64 {
-        (self.get_share_bytes(bank_count) * bank_count as u64).max(self.available_bytes)
+        self.sum_share_bytes(bank_count).max(self.available_bytes)
     }
 
     /// Returns whether the transfer `id` fits. At any size, a bank gets one transfer that this party

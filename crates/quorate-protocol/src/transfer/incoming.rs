@@ -8,6 +8,7 @@ use quorate_api::transfer::{RateSample, StorageOutcome, TransferRange, TransferS
 use quorate_types::ids::{ClientId, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
+use super::admission::COPY_COUNT;
 use super::assembly::Assembly;
 use super::receiver::Upstream;
 use crate::peers::timeouts::{TRANSFER_EVICTION_TIMEOUT, TRANSFER_TURN_TIMEOUT};
@@ -29,6 +30,8 @@ enum State {
     Queued(Timestamp),
     Receiving(Assembly),
     Complete(Bytes),
+    /// A quorum of other parties stores the bundle. Only its unpacked copy remains, until it is written.
+    Unwritten,
     /// The payload is no longer needed.
     Released,
 }
@@ -86,7 +89,7 @@ impl Incoming {
 
     /// Returns whether further data needs a reservation.
     pub(super) fn needs_admission(&self, now: Timestamp) -> bool {
-        !self.is_active(now) && !matches!(self.state, State::Released)
+        !self.is_active(now) && !matches!(self.state, State::Unwritten | State::Released)
     }
 
     /// Returns whether the transfer has targets, or a client that may name some.
@@ -111,7 +114,7 @@ impl Incoming {
         match &self.state {
             State::Announced | State::Queued(_) => 0,
             State::Receiving(assembly) => assembly.get_received_bytes(),
-            State::Complete(_) | State::Released => self.size_bytes,
+            State::Complete(_) | State::Unwritten | State::Released => self.size_bytes,
         }
     }
 
@@ -119,10 +122,11 @@ impl Incoming {
         self.size_bytes - self.get_received_bytes()
     }
 
-    /// Returns the size of the payload that is in memory.
+    /// Returns the size that is in memory, averaged over the [`COPY_COUNT`] copies.
     pub(super) fn get_buffered_bytes(&self) -> u64 {
         match self.state {
             State::Released => 0,
+            State::Unwritten => self.size_bytes / COPY_COUNT,
             _ => self.get_received_bytes(),
         }
     }
@@ -144,7 +148,10 @@ impl Incoming {
 
     /// Returns whether a client may be waiting for the transfer.
     pub(super) fn is_pending(&self) -> bool {
-        !matches!(self.state, State::Announced | State::Released)
+        !matches!(
+            self.state,
+            State::Announced | State::Unwritten | State::Released
+        )
     }
 
     pub(super) fn is_expired(&self, now: Timestamp) -> bool {
@@ -157,8 +164,10 @@ impl Incoming {
             }
     }
 
+    /// Returns whether the transfer is incomplete, has stalled, and has no sender that waits for admission.
     pub(super) fn is_evictable(&self, now: Timestamp) -> bool {
         matches!(self.state, State::Receiving(_))
+            && self.get_queue_time(now).is_none()
             && now - self.progressed_at > TRANSFER_EVICTION_TIMEOUT
     }
 
@@ -186,7 +195,7 @@ impl Incoming {
             self.upstreams.insert(upstream);
         }
         self.requested_targets = self.requested_targets | range.targets;
-        if matches!(self.state, State::Released) && self.has_new_targets() {
+        if matches!(self.state, State::Unwritten | State::Released) && self.has_new_targets() {
             self.state = State::Announced;
         }
         if matches!(self.state, State::Announced) && range.awaits_admission {
@@ -238,6 +247,40 @@ impl Incoming {
     /// Makes the verification due again.
     pub(super) fn postpone_verification(&mut self) {
         self.is_verifying = false;
+        if self.is_unwritten() {
+            self.state = State::Announced;
+        }
+    }
+
+    /// Returns whether only this party's disk keeps the bundle in memory.
+    pub(super) fn is_unwritten(&self) -> bool {
+        matches!(self.state, State::Unwritten)
+    }
+
+    /// Returns whether this party has started to forward the bundle.
+    pub(super) fn is_forwarded(&self) -> bool {
+        !self.started_targets.is_empty()
+    }
+
+    /// Drops the payload if `quorum_size` parties store the bundle, and `party` has no outcome yet. Unless
+    /// its verification has started, `party` then lacks the bundle, and takes it from any sender.
+    pub(super) fn release_replicated_payload(&mut self, party: PartyId, quorum_size: usize) {
+        if matches!(self.state, State::Complete(_))
+            && !self.outcomes.contains_key(&party)
+            && self.outcomes.values().flatten().count() >= quorum_size
+        {
+            self.state = match self.is_verifying {
+                true => State::Unwritten,
+                false => State::Announced,
+            };
+        }
+    }
+
+    /// Frees the memory of the unpacked copy, once this party has its outcome.
+    pub(super) fn finish_verification(&mut self) {
+        if self.is_unwritten() {
+            self.state = State::Released;
+        }
     }
 
     /// Returns the payload and all of its targets, if there are new ones.
@@ -278,7 +321,7 @@ impl Incoming {
 
     /// Returns the status, without outcomes and without what depends on other transfers.
     pub(super) fn build_status(&self, forwarded_fraction: Option<f64>) -> TransferStatus {
-        let fraction = forwarded_fraction.unwrap_or(f64::from(!self.started_targets.is_empty()));
+        let fraction = forwarded_fraction.unwrap_or(f64::from(self.is_forwarded()));
         TransferStatus {
             received_bytes: self.get_received_bytes(),
             rate: self.rate,

@@ -119,7 +119,10 @@ impl Receiver {
         outcome: Option<StorageOutcome>,
     ) {
         match (outcome, self.get_transfer(id)) {
-            (Some(outcome), _) => {
+            (Some(outcome), transfer) => {
+                if let Some(transfer) = transfer {
+                    transfer.finish_verification();
+                }
                 let party = self.party;
                 self.get_sender(id)
                     .record_outcome(context.now, party, id, &outcome);
@@ -346,17 +349,16 @@ impl Receiver {
         .is_some()
     }
 
-    /// Drops the evictable transfers except `waiting_id`, and leaves the bundles that have their
-    /// receipts to the senders, which have a limit of their own.
+    /// Evicts stalled transfers except `waiting_id`, and leaves the bundles that have their receipts to
+    /// the senders, which have a limit of their own.
     fn reclaim_memory(&mut self, context: &Context, waiting_id: &TransferId) {
+        (self.limits).evict_stalled_transfers(context.now, &mut self.banks, waiting_id);
         let mut lingering_ids = Vec::new();
-        for bank in &mut self.banks {
-            bank.transfers.retain(|id, transfer| {
-                if transfer.is_lingering(context.party) {
-                    lingering_ids.push(id.clone());
-                }
-                !transfer.is_evictable(context.now) || id == waiting_id
-            });
+        for (id, transfer) in self.banks.iter_mut().flat_map(|bank| &mut bank.transfers) {
+            transfer.release_replicated_payload(context.party, self.quorum_size);
+            if transfer.is_lingering(context.party) {
+                lingering_ids.push(id.clone());
+            }
         }
         for id in lingering_ids {
             if !self.get_sender(&id).lacks_receipts(&id)
@@ -406,7 +408,8 @@ impl Receiver {
         } else {
             &mut self.foreign_sender
         };
-        let Some(transfer) = self.banks[id.bank.to_index()].transfers.get_mut(id) else {
+        let bank = &mut self.banks[id.bank.to_index()];
+        let Some(transfer) = bank.transfers.get_mut(id) else {
             return;
         };
         if let Some((payload, targets)) = transfer.start_forwarding()
@@ -430,7 +433,7 @@ impl Receiver {
         if sender.is_delivered(id, context.responsive_peers) {
             transfer.release_payload(now, party);
         }
-        match (transfer.start_verification(party)).map(|payload| BundleData::from_payload(&payload))
+        match (bank.start_verification(id, party)).map(|payload| BundleData::from_payload(&payload))
         {
             Some(Some(bundle)) => self.complete_bundles.push_back((id.clone(), bundle)),
             Some(None) => {

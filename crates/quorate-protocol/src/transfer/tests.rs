@@ -539,3 +539,115 @@ fn a_frozen_sender_blocks_no_other_bank_and_its_own_only_until_the_turn_timeout(
     network.run_for(crate::peers::timeouts::TRANSFER_TURN_TIMEOUT);
     assert_eq!(send_range(&mut network, 0, 0, 100..200), 200);
 }
+
+#[test]
+fn a_blocked_disk_at_the_own_party_does_not_delay_the_uploads_of_its_bank() {
+    for limit_bytes in [0, 3 << 20] {
+        let mut network = Network::new(FAST_MBIT);
+        network.nodes[0].is_disk_blocked = true;
+        network.nodes[0].receiver.set_limits(TransferLimits {
+            available_bytes: limit_bytes,
+            ..NO_MEMORY
+        });
+        for index in 0..20 {
+            let range = TransferRange {
+                targets: PartySet::with_all(PARTY_COUNT),
+                ..build_range(index)
+            };
+            network.send_from_client(index, range);
+            let (_, status) = network.statuses.last().unwrap();
+            assert!(
+                status.is_admitted,
+                "limit_bytes={limit_bytes}, index={index}"
+            );
+            network.run_for(Duration::from_millis(400));
+        }
+        assert_eq!(network.list_stored_transfers(QUORUM_SIZE).len(), 20);
+        // One bundle is forwarded at any limit, and one more may wait for the disk.
+        let max_bytes = limit_bytes + 3 * build_range(19).size_bytes + 1;
+        let node = &mut network.nodes[0];
+        assert!(node.peak_buffered_bytes <= max_bytes);
+        let unwritten_count = std::iter::from_fn(|| node.receiver.poll_bundle()).count();
+        assert!((1..=max_bytes as usize / PART_BYTES).contains(&unwritten_count));
+    }
+}
+
+#[test]
+fn a_party_stores_a_repeated_bundle_that_it_had_only_forwarded() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[0].is_disk_blocked = true;
+    network.nodes[0].receiver.set_limits(NO_MEMORY);
+    for count in 1..=3 {
+        network.start_transfers(count);
+        network.run_for(Duration::from_millis(400));
+    }
+    network.nodes[0].is_disk_blocked = false;
+    network.run_for(Duration::from_secs(3));
+    let has_own_receipt = |network: &Network, index| {
+        let statuses = network.statuses.iter().filter(|entry| entry.0 == index);
+        (statuses.flat_map(|(_, status)| &status.outcomes)).any(|(party, _)| *party == BANK)
+    };
+    assert!(has_own_receipt(&network, 0) && !has_own_receipt(&network, 1));
+    network.send_from_client(1, build_range(1));
+    network.run_for(Duration::from_millis(400));
+    assert!(has_own_receipt(&network, 1));
+}
+
+/// Sends `bytes` of the transfer `index` to party 5, and returns the size of the prefix that it holds.
+fn send_partial_range(network: &mut Network, index: u64, bytes: std::ops::Range<usize>) -> usize {
+    let mut range = build_range(index);
+    (range.offset, range.data) = (bytes.start as u64, range.data.slice(bytes));
+    let client = ClientId {
+        member: MemberId(0),
+        connection: index,
+    };
+    network.run_party(PartyId(5), |receiver, context| {
+        (receiver.handle_range(context, Upstream::Client(client, index), range)).unwrap()
+    });
+    network.statuses.last().unwrap().1.received_bytes as usize
+}
+
+#[test]
+fn stalled_partial_bundles_are_evicted_only_beyond_the_guaranteed_memory_and_oldest_first() {
+    const PREFIX_BYTES: usize = 300_000;
+    // The minimum shares of 11 banks hold 19 prefixes.
+    for (stalled_count, evicted_count) in [(1, 0), (21, 2)] {
+        let mut network = Network::new(FAST_MBIT);
+        network.nodes[5].receiver.set_limits(NO_MEMORY);
+        for index in 0..stalled_count {
+            send_partial_range(&mut network, index, 0..PREFIX_BYTES);
+            network.run_for(crate::peers::timeouts::TRANSFER_TURN_TIMEOUT);
+        }
+        network.run_for(crate::peers::timeouts::TRANSFER_EVICTION_TIMEOUT);
+        assert_eq!(send_partial_range(&mut network, 100, 0..100), 100);
+        assert_eq!(send_partial_range(&mut network, 101, 0..100), 0);
+        for index in 0..stalled_count {
+            let expected_bytes = usize::from(index >= evicted_count) * PREFIX_BYTES;
+            assert_eq!(
+                send_partial_range(&mut network, index, 0..0),
+                expected_bytes
+            );
+        }
+    }
+}
+
+#[test]
+fn a_partial_bundle_whose_sender_waits_for_admission_is_not_evicted() {
+    const PREFIX_BYTES: usize = 300_000;
+    const WAITING_COUNT: u64 = 21;
+    let mut network = Network::new(FAST_MBIT);
+    for index in 0..WAITING_COUNT {
+        send_partial_range(&mut network, index, 0..PREFIX_BYTES);
+    }
+    network.run_for(crate::peers::timeouts::TRANSFER_TURN_TIMEOUT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    for second in 0..20 {
+        // This transfer keeps the bank's only reservation.
+        send_partial_range(&mut network, 100, second..second + 1);
+        for index in 0..WAITING_COUNT {
+            let bytes = PREFIX_BYTES..PREFIX_BYTES + 100;
+            assert_eq!(send_partial_range(&mut network, index, bytes), PREFIX_BYTES);
+        }
+        network.run_for(Duration::from_secs(1));
+    }
+}
