@@ -21,9 +21,6 @@ const SLOW_RANGE_BYTES: u64 = 16_000;
 const SLOW_WINDOW_BYTES: u64 = 1 << 20;
 const FAST_RANGE_BYTES: u64 = 512 << 10;
 const FAST_WINDOW_BYTES: u64 = 32 << 20;
-/// Explicit shares go to many parties at once. The size of their ranges grows with the cluster, so that
-/// the number of messages per bundle does not.
-const SHARE_RANGE_BYTES_PER_PARTY: u64 = 4 << 10;
 /// What all banks together may have in flight to one party, which is less than it can reserve.
 const TOTAL_SHARE_WINDOW_BYTES: u64 = 128 << 20;
 /// Explicit shares saturate a link once together they fall this far behind [`SATURATION_MBIT`].
@@ -445,11 +442,12 @@ fn fill_window(
         Route::Direct => FAST_WINDOW_BYTES.min(TOTAL_SHARE_WINDOW_BYTES / payload_count),
         _ => SLOW_WINDOW_BYTES.max(transfer.get_size_bytes() / 4),
     };
+    let share_range_bytes = transfer.get_share_range_bytes();
     *used_bytes += transfer.get_unconfirmed_bytes(party);
     while let Some(range) = transfer.take_range(now, party, |offset| match route {
         _ if *used_bytes >= window_bytes || offset >= end => 0,
         Route::Direct if is_shared => FAST_RANGE_BYTES,
-        Route::Direct => SHARE_RANGE_BYTES_PER_PARTY * payload_count,
+        Route::Direct => share_range_bytes,
         _ => offset.clamp(FIRST_RANGE_BYTES, SLOW_RANGE_BYTES),
     }) {
         *used_bytes += range.data.len() as u64;
@@ -565,5 +563,38 @@ mod tests {
         assert_eq!(find_first_send_step(80), Some(80));
         // Party 2 is selected at 0.9 s, and has the 0.3 s of the fastest copy plus 1 s.
         assert_eq!(find_first_send_step(10), Some(22));
+    }
+
+    /// 16 parties. The link interleaves the five selected copies, so their ranges end together.
+    #[test]
+    fn a_round_of_ranges_on_a_slow_link_is_no_silence() {
+        const STEP: Duration = Duration::from_millis(100);
+        let parties = Vec::from_iter((0..16).map(PartyId));
+        let find_fallback_step = |confirmation_interval: u32| {
+            let (mut sender, id) = start_transfer(parties.len());
+            let payloads = vec![Bytes::from(vec![0; 320_000]); parties.len()];
+            sender.add_transfer(
+                id.clone(),
+                payloads,
+                PartySet::from_iter(parties.clone()),
+                6,
+            );
+            (0..150).find(|&step| {
+                let now = START + STEP * step;
+                let status = TransferStatus {
+                    received_bytes: 65_536 * u64::from(step / confirmation_interval),
+                    ..TransferStatus::default()
+                };
+                for &party in &parties[..6] {
+                    sender.handle_status(now, party, &id, &status);
+                }
+                let outputs = sender.poll_outputs(now, &parties);
+                step > 0 && outputs.iter().any(
+                    |output| matches!(output, Output::Send(receivers, range) if receivers.contains(parties[15]) && !range.data.is_empty()),
+                )
+            })
+        };
+        assert_eq!(find_fallback_step(40), None);
+        assert!(find_fallback_step(u32::MAX).is_some_and(|step| step < 70));
     }
 }

@@ -10,14 +10,17 @@ use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
 use super::outgoing::Outgoing;
+use super::route::compute_transmission_time;
 
 /// The next bundle starts when the earlier ones have less left than half of what was confirmed within this
 /// time. That covers a round trip, and receivers that fall behind get the whole link.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// The selected parties have this long for their receipts, plus twice the time of the fastest copy.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Applies while none of their copies is complete, from the last confirmation.
+/// Applies while none of their copies is complete, from the time at which the next confirmation is due.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The slowest supported link.
+const MIN_LINK_MBIT: u64 = 1;
 
 /// The parties whose receipts one bundle is expected to get.
 #[derive(Clone, Copy, Default)]
@@ -106,8 +109,9 @@ impl ShareOrder {
         let expires_at = match transfer.find_first_completion(started_at) {
             Some(time) => time + (time - started_at) + RECEIPT_TIMEOUT,
             None => {
-                let silent_at =
-                    started_at.max(transfer.get_last_change_time()) + CONFIRMATION_TIMEOUT;
+                let silent_at = started_at.max(transfer.get_last_change_time())
+                    + compute_round_duration(transfer)
+                    + CONFIRMATION_TIMEOUT;
                 // A slow party postpones `silent_at` with each confirmation. Copies that were complete
                 // before `started_at` bound its time.
                 (transfer.find_shortest_copy_duration()).map_or(silent_at, |duration| {
@@ -120,4 +124,12 @@ impl ShareOrder {
                 (self.late_parties & transfer.get_pending_receivers()) | transfer.selection.parties;
         }
     }
+}
+
+/// Returns the time that the next range of every selected copy takes on the slowest link. The link
+/// interleaves these ranges, so none is confirmed before about all of them have crossed it.
+fn compute_round_duration(transfer: &Outgoing) -> Duration {
+    let sizes = (transfer.selection.parties.iter())
+        .map(|party| (transfer.get_unconfirmed_bytes(party)).min(transfer.get_share_range_bytes()));
+    compute_transmission_time(sizes.sum(), MIN_LINK_MBIT)
 }
