@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorate_math::SharingParameters;
 use quorate_sim::checker::measure_job_times;
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, FIRST_PROGRAM_SEED, JobScript, Scenario};
+use quorate_sim::{ClusterConfig, FIRST_DEALT_SEED, FIRST_PROGRAM_SEED, JobScript, Scenario};
 
 use self::common::{TestResult, select_parties, start_cluster};
 
@@ -125,6 +125,33 @@ fn jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume() {
 fn programs_that_wait_for_memory_advance_within_the_time_to_resume() {
     let scenario = Scenario::from_seed(FIRST_PROGRAM_SEED + 4224);
     scenario
+        .run_simulation()
+        .expect("the run keeps every promise");
+}
+
+/// In the seed, full buffers drop the corrections that arrive while a report waits for memory.
+#[test]
+fn dropped_corrections_do_not_stall_a_report_after_its_admission() {
+    let scenario = Scenario::from_seed(FIRST_DEALT_SEED + 805);
+    scenario
+        .run_simulation()
+        .expect("the run keeps every promise");
+}
+
+/// The seed has memory for the preparation of one of 12 reports, which take 10 s each.
+#[test]
+#[should_panic(expected = "property: Resumption")]
+fn the_last_of_three_sets_under_a_small_budget_advances_within_the_time_to_resume() {
+    Scenario::from_seed(286)
+        .run_simulation()
+        .expect("the run keeps every promise");
+}
+
+/// The seed has memory for the preparation of one of 8 reports, which take 6.6 s each.
+#[test]
+#[should_panic(expected = "property: Resumption")]
+fn the_second_of_two_sets_under_a_small_budget_advances_within_the_time_to_resume() {
+    Scenario::from_seed(2722)
         .run_simulation()
         .expect("the run keeps every promise");
 }

@@ -213,16 +213,23 @@ impl CorrectionExchange {
             let new_peers = context.responsive_peers - timer.seen_peers;
             timer.seen_peers = timer.seen_peers | new_peers;
             for (id, dealers) in missing {
+                let part = &mut entry.parts[id.index];
+                let dropped_dealers = std::mem::take(&mut part.dropped_dealers) & dealers;
+                if dealers.contains(context.party) && !part.served.contains(context.party) {
+                    pool.is_changed |= part.requesters.insert(context.party);
+                }
                 if is_overdue {
                     requests.push((PoolBody::RequestCorrection(id), dealers));
-                } else if is_new && now - timer.received_at >= timeout {
+                    continue;
+                }
+                if !dropped_dealers.is_empty() {
+                    requests.push((PoolBody::RequestCorrection(id), dropped_dealers));
+                }
+                let dealers = dealers - dropped_dealers;
+                if is_new && now - timer.received_at >= timeout {
                     requests.push((PoolBody::RequestOldCorrection(id), dealers));
                 } else if !is_new && !(dealers & new_peers).is_empty() {
                     requests.push((PoolBody::RequestOldCorrection(id), dealers & new_peers));
-                }
-                let part = &mut entry.parts[id.index];
-                if dealers.contains(context.party) && !part.served.contains(context.party) {
-                    pool.is_changed |= part.requesters.insert(context.party);
                 }
             }
         }
@@ -287,8 +294,12 @@ pub(super) fn add_correction(
             .handoff_stages
             .contains(&id.segment.stage_index)
         || dealer == context.party;
-    if (is_awaited || !is_over_budget)
-        && let Some(entry) = pool.open_entry(id.segment)
+    if is_over_budget && !is_awaited {
+        let entry = pool.open_entry(id.segment);
+        if let Some(part) = entry.and_then(|entry| entry.parts.get_mut(id.index)) {
+            part.dropped_dealers.insert(dealer);
+        }
+    } else if let Some(entry) = pool.open_entry(id.segment)
         && entry.dealers.is_none_or(|dealers| dealers.contains(dealer))
         && let Some(part) = entry.parts.get_mut(id.index)
         && correction.len()
@@ -456,6 +467,29 @@ mod tests {
                 exchange.start_dealing(pool, context);
                 assert_eq!(count_tasks(context), expected_task_count);
             }
+        });
+    }
+
+    #[test]
+    fn a_correction_that_a_full_buffer_has_dropped_is_requested_once_on_admission() {
+        run_pool_test(|pool, context| {
+            let (exchange, id) = (CorrectionExchange::default(), SEGMENT.get_part(0));
+            let entry = pool.insert_entry(SEGMENT);
+            entry.requests.received_at = context.now;
+            entry.parts[0].received_dealers = PartySet::with_all(2);
+            pool.consumer.is_admitted = false;
+            context.engine.memory.add_buffered_bytes(usize::MAX);
+            add_correction(pool, context, PartyId(3), id, Bytes::new());
+            exchange.request_corrections(pool, context);
+            assert!(take_messages(context).is_empty());
+            pool.consumer.is_admitted = true;
+            for _ in 0..2 {
+                exchange.request_corrections(pool, context);
+            }
+            let [(receivers, PoolBody::RequestCorrection(_))] = take_messages(context)[..] else {
+                panic!("expected exactly one request");
+            };
+            assert_eq!(receivers, PartySet::from_iter([PartyId(3)]));
         });
     }
 

@@ -38,6 +38,8 @@ pub(super) struct Part {
     /// The dealers whose corrections have arrived or are not needed.
     pub received_dealers: PartySet,
     pub corrections: BTreeMap<PartyId, Bytes>,
+    /// The dealers whose corrections a full buffer has dropped, until they are requested again.
+    pub dropped_dealers: PartySet,
     /// When this party first sent corrections.
     pub dealt_at: Option<Timestamp>,
     /// The receivers that this party has dealt to since it started.
