@@ -96,6 +96,31 @@ pub(crate) fn check_group_ids<'a>(
     list: &CounterpartyList,
     groups: impl Iterator<Item = (usize, &'a str)> + Clone,
 ) -> Result<(), (usize, FileErrorKind)> {
+    check_cells(column, list, groups.clone(), groups)
+}
+
+/// Like [`check_group_ids`] for the `selected` ones among all `groups` of a column.
+pub(crate) fn check_selected_group_ids<'a>(
+    column: &'static str,
+    list: &CounterpartyList,
+    groups: impl Iterator<Item = (usize, &'a str)> + Clone,
+    selected: impl Iterator<Item = (usize, &'a str)> + Clone,
+) -> Result<(), (usize, FileErrorKind)> {
+    check_cells(column, list, groups.clone(), selected.clone())?;
+    let has_regions = groups.map(|(_, text)| text).any(is_region);
+    // An odd cell in another row may hide a default, so the selection is checked by itself too. Only
+    // the region `NA` is exempt, since the other regions are in the other rows.
+    let others = (selected.clone()).filter(|(_, text)| *text != "NA" || !has_regions);
+    check_cells(column, list, selected, others)
+}
+
+/// Checks `cells` against what all `groups` show about the values of `column`.
+fn check_cells<'a>(
+    column: &'static str,
+    list: &CounterpartyList,
+    groups: impl Iterator<Item = (usize, &'a str)> + Clone,
+    cells: impl Iterator<Item = (usize, &'a str)>,
+) -> Result<(), (usize, FileErrorKind)> {
     let ids = list.iter_counterparties().map(|row| row.id);
     let listed_ids = LazyCell::new(|| HashSet::from_iter(ids.clone().map(normalize_id)));
     let is_listed = |text: &str| listed_ids.contains(&normalize_id(text));
@@ -167,7 +192,7 @@ pub(crate) fn check_group_ids<'a>(
                 .filter_map(|id| Some(parse_integer(id)?.0)),
         )
     });
-    for (index, text) in groups.clone().filter(|(_, text)| !text.is_empty()) {
+    for (index, text) in cells.filter(|(_, text)| !text.is_empty()) {
         check_exported_id(column, text).map_err(|kind| (index, kind))?;
         let is_missing = is_spelling_of(MISSING_VALUES, text)
             || is_any_of(&["\\n"], text)

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use quorate_circuit::report::RowMap;
+
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, DecimalParser, Rounding};
 use crate::counterparties::{COLUMNS, CounterpartyList, ID_COLUMN};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
@@ -58,8 +60,13 @@ impl<'a> ListColumns<'a> {
         Ok(self.text_columns[&key].clone())
     }
 
-    /// Returns the line of each cell of the column `name`, and its hundredths unless it is empty.
-    pub(crate) fn read_limits(&self, name: &str) -> Result<Vec<(usize, Option<i64>)>, LineError> {
+    /// Returns the line of each cell of the column `name`, and its hundredths unless it is empty or
+    /// `rows` omit its row.
+    pub(crate) fn read_limits(
+        &self,
+        name: &str,
+        rows: &RowMap,
+    ) -> Result<Vec<(usize, Option<i64>)>, LineError> {
         let cells = self.read_cells(name, ColumnType::Number)?;
         let parse_limit = |parser: &mut DecimalParser, cell: &ListCell| {
             let cause = match parser.parse_cell(cell.line, Cell::new(&cell.text, cell.is_number), 2)
@@ -84,10 +91,11 @@ impl<'a> ListColumns<'a> {
                 break;
             }
         }
-        cells
-            .iter()
-            .map(|cell| parse_limit(&mut parser, cell))
-            .collect()
+        let mut limits = Vec::from_iter(cells.iter().map(|cell| (cell.line, None)));
+        for (source, _) in rows.iter_pairs() {
+            limits[source] = parse_limit(&mut parser, &cells[source])?;
+        }
+        Ok(limits)
     }
 
     fn read_cells(&self, name: &str, column_type: ColumnType) -> Result<Vec<ListCell>, LineError> {
@@ -104,7 +112,10 @@ impl<'a> ListColumns<'a> {
         let is_id = matches_column(&heading, id_heading.as_deref().unwrap_or(ID_COLUMN.name));
         let columns = [
             ID_COLUMN,
-            Column::new_required("the column of a report", column_type),
+            Column {
+                keeps_error_values: true,
+                ..Column::new_required("the column of a report", column_type)
+            },
         ];
         let headings = [
             id_heading,

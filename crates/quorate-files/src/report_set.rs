@@ -9,7 +9,7 @@ use serde::Deserialize;
 use crate::categories::CategoryColumn;
 use crate::counterparties::{CounterpartyList, check_id, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::group_ids::{check_group_ids, is_error_value};
+use crate::group_ids::{check_selected_group_ids, is_error_value};
 use crate::list_columns::{ListCell, ListColumns};
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
@@ -173,7 +173,8 @@ impl ReportDefinition {
             let texts = sources
                 .iter()
                 .map(|&source| (source, cells[source].text.as_str()));
-            check_group_ids("group_by", list, texts)
+            let all_texts = cells.iter().map(|cell| cell.text.as_str()).enumerate();
+            check_selected_group_ids("group_by", list, all_texts, texts)
                 .map_err(|(source, kind)| kind.attach_line(cells[source].line))?;
             let listed_ids = HashSet::from_iter(list.iter_counterparties().map(|row| row.id));
             let unlisted_cells = (sources.iter().map(|&source| &cells[source]))
@@ -204,7 +205,7 @@ impl ReportDefinition {
         }
         let rows = RowMap::new(targets, row_count);
         let limits_hundredths = (self.above.as_ref())
-            .map(|column| self.resolve_limits(&rows, column, &columns.read_limits(column)?))
+            .map(|column| self.resolve_limits(&rows, column, &columns.read_limits(column, &rows)?))
             .transpose()?;
         Ok(ResolvedReport {
             definition: self,

@@ -31,6 +31,8 @@ pub(crate) struct Column {
     pub(crate) aliases: &'static [&'static str],
     pub(crate) column_type: ColumnType,
     pub(crate) is_required: bool,
+    /// Whether a workbook's `#N/A` is read as text, since it matters only in some rows.
+    pub(crate) keeps_error_values: bool,
 }
 
 impl Column {
@@ -38,6 +40,7 @@ impl Column {
         Self {
             name,
             aliases: &[],
+            keeps_error_values: false,
             column_type,
             is_required: true,
         }

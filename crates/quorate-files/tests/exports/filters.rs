@@ -192,3 +192,46 @@ fn leading_zeros_separate_no_parent_from_its_group() {
         read_groups(format!("counterparty_id,group_id\n{rows}\n"))
     });
 }
+
+#[test]
+fn a_filter_hides_no_sign_of_a_missing_group() {
+    let refusal = "line 4: group_by";
+    let cases = [
+        ("a;b|x;C0|x;C0|y;0|y;0", refusal),
+        ("a;b|x;C0|x;C0|y;-1|y;-1", refusal),
+        ("a;b|x;G1|x;G2|y;-999|y;-999", refusal),
+        ("a;b|x;|x;1|y;0|y;C0", refusal),
+        ("a;b|x;0|x;NULL|y;C0|y;C0", "1 rows"),
+        ("a;b|x;1|x;2|y;0|y;0", "1 rows"),
+        ("a;b|x;EMEA|x;APAC|y;NA|y;NA", "1 rows"),
+    ];
+    assert_cases(&cases, |columns| {
+        count_rows(columns, "where = { a = 'y' }\ngroup_by = 'b'", json!({}))
+    });
+}
+
+#[test]
+fn an_error_cell_of_a_workbook_is_refused_only_in_a_row_that_the_filter_may_select() {
+    let sheet =
+        "counterparty_id|a|b|limit\nA|x|y|5\nB|z|ERROR|ERROR".replace("ERROR", "=NA()->#N/A");
+    let bytes = edit_parts(&build_workbook(&[&sheet]), |text| {
+        text.replace("<f>NA()</f>", "")
+    });
+    let cases = [
+        ("where = { a = 'x', b = 'y' }", "1 reports"),
+        ("where = { a = 'x' }\ngroup_by = 'b'", "1 reports"),
+        ("where = { a = 'x' }\nabove = 'limit'", "1 reports"),
+        ("where = { b = 'y' }", "line 3"),
+        ("group_by = 'b'", "line 3"),
+        ("above = 'limit'", "line 3"),
+    ];
+    assert_cases(&cases, |definition| {
+        let definition = format!("[[report]]\nname = 'r'\n{definition}");
+        let definitions = ReportDefinition::parse_file("set", definition.as_bytes()).unwrap();
+        let source = TableSource::Bytes(&bytes);
+        match ListFile::parse_table("list", source, &InputOptions::default(), definitions) {
+            Ok(file) => format!("{} reports", file.reports.len()),
+            Err(error) => error.to_string(),
+        }
+    });
+}

@@ -16,6 +16,7 @@ use super::references::{Formula, Position};
 use super::xml::{Element, XmlReader, decode_text};
 use crate::amount::{SIGNIFICANT_DIGIT_COUNT, is_numeric, round_significant_digits};
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
+use crate::group_ids::is_error_value;
 use crate::table::cell::{trim_decimal_zeros, trim_padding};
 use crate::table::{Column, ColumnType};
 
@@ -124,7 +125,11 @@ impl<'a> SheetCell<'a> {
             cause,
         };
         let format = match self.value_type {
-            ValueType::Error if is_id => return Err(build_id_error("an error value")),
+            ValueType::Error
+                if is_id && !(column.keeps_error_values && is_error_value(&self.text)) =>
+            {
+                return Err(build_id_error("an error value"));
+            }
             ValueType::Number(NumberFormat::Date | NumberFormat::DateTime) if is_id => {
                 return Err(build_id_error("a date"));
             }
