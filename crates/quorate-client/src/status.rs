@@ -101,8 +101,30 @@ fn to_system_time(time: Timestamp) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_micros(time.0).min(LATEST_FORMATTED_TIME)
 }
 
-/// Returns the status of the job `id`. For a series, that is the occurrence that most parties name.
+/// Returns the status of the job `id`. With a quorum, the ID of a series is resolved for the start of
+/// the command or call.
 pub(crate) async fn read_status<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    deadline: Timestamp,
+) -> Result<JobStatus, ClientError> {
+    let started_at = client.started_at.unwrap_or(client.environment.get_time());
+    let find_earlier_id = |status: &JobStatus| {
+        let has_opened_later = status.opened_at > client.to_wall_time(started_at);
+        (status.id.get_predecessor()).filter(|_| status.has_quorum && has_opened_later)
+    };
+    let mut status = read_latest_status(client, id, deadline).await?;
+    if id.get_occurrence().is_none() && find_earlier_id(&status).is_some() {
+        client.compare_clocks(deadline).await?;
+        while let Some(earlier_id) = find_earlier_id(&status) {
+            status = read_latest_status(client, &earlier_id, deadline).await?;
+        }
+    }
+    Ok(status)
+}
+
+/// Returns the status of the job `id`. For a series, that is the occurrence that most parties name.
+async fn read_latest_status<E: Environment>(
     client: &Client<E>,
     id: &JobId,
     deadline: Timestamp,

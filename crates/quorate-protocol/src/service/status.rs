@@ -50,7 +50,14 @@ pub(super) fn read_status(
             let jobs = || directory.iter_occurrences(id).map(|(_, job)| job);
             let has_opened =
                 |job: &&Job| job.instance.get_opening_time() <= context.get_wall_time();
-            jobs().rfind(has_opened).or_else(|| jobs().next())
+            let job = jobs().rfind(has_opened).or_else(|| jobs().next());
+            // The scheduled occurrence may be archived, or wait for its predecessor's closing.
+            let number = definition.value.find_occurrence(context.get_wall_time());
+            let scheduled_id = id.with_occurrence(number);
+            if number.is_some() && matches!(directory.find_job(&scheduled_id), Ok(None)) {
+                return read_status(context, resources, runs, &scheduled_id);
+            }
+            job
         }
         _ => match directory.find_job(id)? {
             None => directory.find_opened_job(context.get_wall_time(), id)?,
@@ -63,7 +70,8 @@ pub(super) fn read_status(
             ..JobFilter::default()
         };
         let view = (directory.iter_queued_occurrences(&filter).next())
-            .map(|job| build_queued_view(context, directory, &job));
+            .map(|job| build_queued_view(context, directory, &job))
+            .or_else(|| build_scheduled_view(context, directory, id));
         return Ok(view.map(|view| ResponseBody::Status(Box::new(view))));
     }
     if job.is_some_and(|job| is_restoring(resources, job)) {
@@ -198,6 +206,23 @@ fn build_queued_view(context: &Context, directory: &Directory, job: &JobInstance
         due_at: Some(job.get_deadline()),
         finished_at: None,
     }
+}
+
+/// Returns the view of an occurrence whose opening time has passed, while this party is still at an
+/// earlier one. Its progress is unknown, so the answers of such parties alone are never conclusive.
+fn build_scheduled_view(context: &Context, directory: &Directory, id: &JobId) -> Option<JobView> {
+    let (last_id, _) = directory.iter_occurrences(id).next_back()?;
+    let ((job, _), now) = (directory.find_instance(id)?, context.get_wall_time());
+    if last_id > id || job.get_opening_time() > now {
+        return None;
+    }
+    let mut view = build_queued_view(context, directory, &job);
+    view.stored_progress = StoredProgress::Unknown;
+    view.is_due_by_clock = job.get_deadline() <= now;
+    if !view.is_due_by_clock {
+        (view.state, view.due_at) = (JobState::Collecting, None);
+    }
+    Some(view)
 }
 
 pub(super) fn get_party_status(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorate_client::{AmendmentOptions, ClientError, JobId, JobState, JobStatus, ListOptions};
+use quorate_client::{AmendmentOptions, ClientError, Job, JobId, JobState, JobStatus, ListOptions};
 use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::storage::BlobName;
 
@@ -267,4 +267,76 @@ async fn a_party_that_has_missed_a_deletion_adds_no_job_to_the_list() {
         }
     };
     cluster.run_with_isolated_party(steps).await;
+}
+
+/// Sleeps until `offset` after the opening of the occurrence `number` of `series`.
+async fn sleep_until_opening(cluster: &Cluster, series: &Job, number: u32, offset: Duration) {
+    let job = series.with_occurrence(number).unwrap();
+    let now = cluster.lock_world().now;
+    tokio::time::sleep(job.instance.get_opening_time() + offset - now).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_parties_that_answer_first_select_no_occurrence() {
+    for has_ended in [false, true] {
+        let cluster = &Cluster::start_with(8, 2, DirectoryConfig::default()).await;
+        let series = create_series(cluster, None).await;
+        sleep_seconds(1).await;
+        let steps = async {
+            sleep_until_opening(cluster, &series, 3, Duration::from_secs(1)).await;
+            if has_ended {
+                let (id, deadline) = (parse_id("hourly"), cluster.get_deadline());
+                cluster.desk.cancel_job(&id, deadline).await.unwrap();
+            }
+            sleep_until_opening(cluster, &series, 4, Duration::from_secs(1)).await;
+            cluster.read_status("hourly").await
+        };
+        let is_dropped = |sender, receiver, _: &_| sender < 3 || receiver < 3;
+        let status = cluster.run_with_drops(is_dropped, steps).await;
+        let expected = match has_ended {
+            true => (parse_id("hourly@3"), JobState::Failed, true),
+            false => (parse_id("hourly@4"), JobState::Collecting, true),
+        };
+        assert_eq!((status.id, status.state, status.has_quorum), expected);
+        cluster.stop_parties(0..8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn below_quorum_an_occurrence_that_no_party_has_opened_has_a_status() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, None).await;
+    sleep_seconds(1).await;
+    cluster.stop_parties(2..4);
+    sleep_until_opening(cluster, &series, 4, Duration::from_secs(1)).await;
+    let statuses = tokio::join!(
+        cluster.read_status("hourly"),
+        cluster.read_status("hourly@4"),
+        cluster.read_status("hourly@3")
+    );
+    let actual = <[_; 3]>::from(statuses).map(|status| {
+        (
+            status.id,
+            status.state,
+            status.due_at.is_some(),
+            status.has_quorum,
+        )
+    });
+    let current = (parse_id("hourly@4"), JobState::Collecting, false, false);
+    let missed = (parse_id("hourly@3"), JobState::Paused, true, false);
+    assert_eq!(actual, [current.clone(), current, missed]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_of_a_plain_id_is_that_of_the_occurrence_at_the_start_of_the_command() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, None).await;
+    sleep_until_opening(cluster, &series, 2, Duration::from_secs(1)).await;
+    let client = cluster
+        .desk
+        .clone()
+        .with_elapsed_time(Duration::from_secs(2));
+    let status = (client.get_status(&parse_id("hourly"), cluster.get_deadline())).await;
+    assert_eq!(status.unwrap().id, parse_id("hourly@1"));
+    assert_eq!(cluster.read_status("hourly").await.id, parse_id("hourly@2"));
 }
