@@ -115,6 +115,18 @@ impl<E: Environment> Client<E> {
         download_job(self, party, instance, deadline).await
     }
 
+    /// Returns the instance of the job `id` with its amendments, and downloads no content.
+    pub async fn get_amended_instance(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+    ) -> Result<JobInstance, ClientError> {
+        let scheduled = read_schedule(self, id, true, deadline).await?;
+        let (_, instance) =
+            read_amendments(self, scheduled, ReadPurpose::Display, deadline).await?;
+        Ok(instance)
+    }
+
     /// Like [`Self::get_job`], for amounts that refer to the RFC 3339 time `as_of`. That time selects
     /// the occurrence of a series, and must fit any other job.
     pub async fn get_job_as_of(

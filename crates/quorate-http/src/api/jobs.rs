@@ -78,7 +78,15 @@ pub(super) async fn create_job(
     let upload = state.read_upload(&client, deadline, request).await?;
     let parse_upload = move || Ok((build_parameters(query, &upload)?, upload.into_permit()));
     let (parameters, _permit) = state.run_blocking(&client, deadline, parse_upload).await?;
-    let job = client.create_job(&parameters, deadline).await?;
+    let mut job = client.create_job(&parameters, deadline).await?;
+    // A repeated creation returns the first specification of the series.
+    let id = job.get_id();
+    if id.get_occurrence().is_some() {
+        let instance = client.get_amended_instance(&id, deadline).await?;
+        if instance.get_specification().get_amendment().is_some() {
+            job = client.get_job_for_display(&id, deadline).await?;
+        }
+    }
     Ok(Json(job.build_description(state.client.get_roster())))
 }
 

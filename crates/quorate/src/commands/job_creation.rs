@@ -140,6 +140,11 @@ impl CreateCommand {
             let job = client.create_job(&parameters, deadline).await?;
             let created_at = job.instance.definition.value.created_at;
             let is_new = (started_at..=client.get_wall_time()).contains(&created_at);
+            let read_instance = async |job: &Job| match is_new || self.every.is_none() {
+                true => Ok((*job.instance).clone()),
+                false => client.get_amended_instance(&job.get_id(), deadline).await,
+            };
+            let instance = read_instance(&job).await?;
             let kind = if self.every.is_some() {
                 "Series"
             } else {
@@ -153,7 +158,7 @@ impl CreateCommand {
                 } else {
                     "already exists"
                 },
-                job.instance.get_specification().min_bank_count
+                instance.get_specification().min_bank_count
             ));
             if !is_new && let Some(cause) = describe_closing(client, &job, deadline).await {
                 print_progress(format_args!("{} accepts no inputs: {cause}", job.get_id()));
@@ -162,12 +167,16 @@ impl CreateCommand {
             let numbers = job.instance.occurrence.into_iter();
             let numbers = numbers.flat_map(|number| [number, number.saturating_add(1)]);
             for job in numbers.filter_map(|number| job.with_occurrence(number)) {
-                let as_of = job.instance.get_as_of_time().map(format_time);
+                // An amendment can start with the next occurrence, and the series can end before it.
+                let Ok(instance) = read_instance(&job).await else {
+                    break;
+                };
+                let as_of = instance.get_as_of_time().map(format_time);
                 print_progress(format_args!(
                     "{} accepts inputs from {} to {}{}",
                     job.get_id(),
-                    format_time(job.instance.get_opening_time()),
-                    format_time(job.instance.get_deadline()),
+                    format_time(instance.get_opening_time()),
+                    format_time(instance.get_deadline()),
                     as_of.map_or(String::new(), |time| format!(", as of {time}"))
                 ));
             }

@@ -61,6 +61,34 @@ fn every_member_gets_the_amended_list() {
 }
 
 #[test]
+fn a_repeated_creation_describes_the_amended_series() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    cluster.write_file("list.csv", &build_list(3));
+    let start_at = SystemTime::now() + Duration::from_secs(86_400);
+    let format_time = |minutes: u64| {
+        humantime::format_rfc3339_seconds(start_at + Duration::from_secs(60 * minutes)).to_string()
+    };
+    let server = TestServer::start_server(&cluster, RISK_DESK);
+    let options = format!("top=2&every=1h&deadline=10m&start_at={}", format_time(0));
+    let put_series = || server.call_api(&format!("PUT /v1/jobs/hourly?{options}"), &build_list(3));
+    put_series().expect_success();
+    let amendment = server.call_api("POST /v1/jobs/hourly/amend?top=1&deadline=20m", "");
+    assert_eq!(put_series().parse_json(), amendment.parse_json());
+
+    let options = options.replace('&', " --").replace("start_at", "start-at");
+    let command = format!("job create hourly --counterparties list.csv --{options}");
+    let text = cluster.run_as(RISK_DESK, &command).expect_success().stderr;
+    for minutes in [0, 60] {
+        let expected = format!(
+            "from {} to {}",
+            format_time(minutes),
+            format_time(minutes + 20)
+        );
+        assert!(text.contains(&expected), "{text}");
+    }
+}
+
+#[test]
 fn a_bank_skips_unlisted_ids_and_restates_its_input() {
     let cluster = TestCluster::start_cluster("--parties 4");
     for bank in 1..=4 {
