@@ -1,7 +1,7 @@
 """Turns Python's table types into the cells that the Rust parsers validate."""
 
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sized
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set, ValuesView
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
@@ -139,7 +139,9 @@ def _iter_rows(table: Any) -> Iterator[Any]:
         rows = iter(table.items() if hasattr(table, "items") else table)
     except TypeError:
         raise InvalidInputError(f"a {type(table).__name__} is not a table") from None
-    if isinstance(table, Iterator) or not isinstance(table, Sized):
+    # A length proves no container: a progress bar around a cursor has one.
+    is_container = isinstance(table, Mapping | Sequence | Set | ValuesView)
+    if isinstance(table, Iterator) or not (is_container or hasattr(table, "__array__")):
         return iter_until_deadline(read_iterator(table, rows))
     return iter_until_deadline(rows)
 

@@ -14,6 +14,7 @@ from typing import Any, Self, Unpack, cast
 from quorate import _native
 from quorate._cells import NUMBER, convert_amount
 from quorate._deadline import CallTimer
+from quorate._iterators import read_iterator
 from quorate._tables import (
     Counterparties,
     Exposures,
@@ -418,7 +419,10 @@ def _format_reports(reports: Any) -> str:
 
 def _encode_options(options: Mapping[str, object]) -> str:
     """Spells each option as the command line does."""
-    encoded: dict[str, Any] = dict(options)
+    encoded: dict[str, Any] = {
+        name: read_iterator(value, value) if isinstance(value, Iterator) else value
+        for name, value in options.items()
+    }
     for name, value in encoded.items():
         if name == "reports" and value is not None:
             encoded[name] = _format_reports(value)

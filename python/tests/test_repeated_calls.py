@@ -1,11 +1,13 @@
 """A call never takes a table that an earlier call or an amendment has made wrong."""
 
 import time
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
+from local_cluster import TIMEOUT_SECONDS
 
-from quorate import InvalidInputError
+from quorate import Client, InvalidInputError
 
 IDS = [f"C{index}" for index in range(600)]
 
@@ -78,3 +80,60 @@ def test_a_vector_for_another_list_of_its_series_is_refused(clients):
     bank.submit_exposures("shifted", {"B": 5})
     assert [row.counterparty_id for row in bank.get_counterparties("shifted")] == ["A", "B"]
     bank.submit_exposures("shifted", np.array([0, 5]))
+
+
+class ProgressRows:
+    """Has a length and no `__next__`, but yields each row once, as `tqdm` around a cursor does."""
+
+    def __init__(self, rows):
+        self._rows = rows
+
+    def __len__(self):
+        return len(IDS)
+
+    def __contains__(self, row):
+        return row in self._rows
+
+    def __iter__(self):
+        for row in self._rows:  # noqa: UP028, since `yield from` would close the source
+            yield row
+
+
+def test_a_sized_wrapper_of_an_iterator_is_read_once(clients):
+    desk, bank, *_ = clients
+    desk.create_report("wrapped", ProgressRows(iter(IDS)))
+    rows = ProgressRows((id_, 1) for id_ in IDS)
+    bank.submit_exposures("wrapped", rows)
+    with pytest.raises(InvalidInputError, match="the iterator has no rows"):
+        bank.submit_exposures("wrapped", rows, replace=True)
+    rows = ProgressRows(InterruptedCursor((id_, 1) for id_ in IDS))
+    with pytest.raises(KeyboardInterrupt):
+        bank.submit_exposures("wrapped", rows, replace=True)
+    with pytest.raises(InvalidInputError, match="has read a part"):
+        bank.submit_exposures("wrapped", rows, replace=True)
+
+
+def test_consumed_recipients_do_not_stand_for_the_default(clients):
+    recipients = iter(["risk-desk"])
+    clients[0].create_report("first-recipients", IDS, recipients=recipients)
+    with pytest.raises(InvalidInputError, match="the iterator has no rows"):
+        clients[0].create_report("second-recipients", IDS, recipients=recipients)
+
+
+def test_a_restatement_shares_the_order_check_of_its_series(cluster, clients):
+    desk, bank, *_ = clients
+    desk.create_report("reordered", ["A", "B"], every="1day", start_at=datetime.now(UTC))
+    for name in cluster.banks:
+        text = cluster.get_config_path(name).read_text()
+        path = cluster.get_config_path(name).with_name("reordering.toml")
+        path.write_text(text.replace("window_seconds = 0", "window_seconds = 86400"))
+        with Client(path, timeout=TIMEOUT_SECONDS) as restating_bank:
+            restating_bank.submit_exposures("reordered@1", {"A": 1})
+    desk.get_report("reordered@1")
+    bank.get_counterparties(desk.amend_series("reordered", ["B", "A"]))
+    desk.restate_occurrence("reordered@1", "reordered-again", bank="bank-01")
+    with pytest.raises(InvalidInputError, match="get_counterparties"):
+        bank.submit_exposures("reordered-again", np.array([0, 9]), restate=True)
+    bank.get_counterparties("reordered-again")
+    bank.submit_exposures("reordered-again", np.array([9, 0]), restate=True)
+    assert desk.get_report("reordered-again").rows[0] == (1, "A", "", 12)
