@@ -46,4 +46,25 @@ It would not always suffice: a job of 40,000 rows at 11 parties holds up to 30 M
 
 In that real run the last job also stood still for 1.7 s, and was then prepared again. The cause was not found. The other seven had taken 10.3 s.
 
+**A third attempt** shared the stages' memory from the first moment: while a due stage waited, every small admitted stage was freed as soon as it had sent its shares, and replayed when their layer was open.
+It was measured in the simulator, with the same 7 parties and jobs, links of 20 to 150 ms, and one seed. Each cell has the slowest job, and the peak of `budgeted_bytes` at the party with 10.5 MB.
+
+| version | 8 jobs | 16 jobs | 32 jobs |
+| --- | --- | --- | --- |
+| no fault | 1.9 s, 12.2 MB | 2.0 s, 13.7 MB | 2.3 s, 12.1 MB |
+| two parties down | 8.3 s, 12.0 MB | 17.7 s, 14.4 MB | 27.4 s, 12.9 MB |
+| stages share their memory | 5.7 s, 11.0 MB | 10.4 s, 16.0 MB | 18.4 s, 14.5 MB |
+| and preparations get 70% of the budget, not 50% | 4.2 s, 12.0 MB | 8.9 s, 18.6 MB | 12.8 s, 14.7 MB |
+| stages share their memory, and preparations are not counted | 2.7 s | 4.4 s | 7.9 s |
+
+The peaks exceed the budget because the first stage is admitted at any size. Neither version was kept:
+
+- Sharing alone misses the bound. With two further seeds and 8 jobs it took 3.0 and 3.3 times the no-fault time, against 3.4 and 4.6. On real processes, on an overloaded machine, it took 7.9, 9.4 and 8.1 s, against 14.4, 10.2 and 9.5 s.
+- It buys time with memory, because more jobs hold a checkpoint. In one of those seeds the peak rose from 12.8 to 15.6 MB, and with dealt randomness, 500 rows and a budget of 6.1 MB from 10.6 to 14.8 MB, for a gain of 1%.
+- The larger share for preparations meets the bound for 8 jobs, misses it for 16, and there exceeds the budget by 78%.
+
+The last row is what writing preparations to disk could reach if that took no time. It misses the bound at 32 jobs.
+
+With dealt randomness no scheduling helps. One job of 9,000 rows takes up to 43 MB, so the party runs one at a time, and 8 took 30.4 s against 2.8 s, with and without sharing.
+
 **Test.** `a_quorum_that_needs_a_party_with_a_small_budget_stays_within_three_times_the_job_time` in the scenarios is expected to fail.
