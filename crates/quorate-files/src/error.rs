@@ -186,6 +186,16 @@ pub enum FileErrorKind {
         /// The value of the job.
         expected: String,
     },
+    /// The cell format of an amount displays another currency than its job or an earlier row has.
+    #[error(
+        "the cell format shows the currency {label:?}, expected {expected}; convert the amount or, if the format does not describe it, ignore the format with --column currency="
+    )]
+    FormatCurrency {
+        /// The code or the symbol in the format.
+        label: String,
+        /// The other currency.
+        expected: String,
+    },
     /// The named option is malformed or does not apply to the file.
     #[error("invalid option --{0}: {1}")]
     InvalidOption(&'static str, String),

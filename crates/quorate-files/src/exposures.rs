@@ -84,6 +84,9 @@ impl Exposures {
                 let footer = builder.check_total_rows(source)?;
                 let sum_rows = builder.check_sum_rows(source, &summary)?;
                 (builder.qualifiers).set_amount_heading(&summary.headings[1]);
+                if options.parse_headings(&COLUMNS)?[2].as_deref() != Some("") {
+                    (builder.qualifiers).set_format_currencies(summary.format_currencies)?;
+                }
                 let ignored_columns = &mut summary.layout.ignored_columns;
                 (builder.qualifiers).read_further_columns(
                     source,

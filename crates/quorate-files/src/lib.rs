@@ -10,6 +10,7 @@ mod counterparties;
 mod csv_columns;
 mod error;
 mod exposures;
+mod format_currencies;
 mod group_ids;
 mod input_file;
 mod list_columns;

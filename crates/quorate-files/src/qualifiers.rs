@@ -8,6 +8,7 @@ use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
+use crate::format_currencies::FormatCurrencies;
 use crate::options::InputOptions;
 use crate::table::cell::iter_words;
 use crate::table::{
@@ -71,7 +72,7 @@ struct Qualifier {
 }
 
 /// The currency and the as-of time of a file, in each of their columns. Empty cells state nothing.
-pub(crate) struct Qualifiers(Vec<Qualifier>);
+pub(crate) struct Qualifiers(Vec<Qualifier>, FormatCurrencies);
 
 impl Default for Qualifiers {
     fn default() -> Self {
@@ -79,6 +80,7 @@ impl Default for Qualifiers {
             QUALIFIER_COLUMNS
                 .map(|column| Qualifier::new(column.name))
                 .into(),
+            FormatCurrencies::default(),
         )
     }
 }
@@ -107,6 +109,18 @@ impl Qualifiers {
             (self.0[0].first_value.as_ref()).is_some_and(|(_, currency)| {
                 iter_words(heading).any(|word| word.eq_ignore_ascii_case(currency))
             });
+    }
+
+    /// Takes the currencies in the formats of the amounts, and refuses a mix. A column overrides a symbol.
+    pub(crate) fn set_format_currencies(
+        &mut self,
+        currencies: FormatCurrencies,
+    ) -> Result<(), LineError> {
+        self.1 = currencies;
+        if self.0[0].first_value.is_some() {
+            self.1.retain_codes();
+        }
+        self.1.check_uniformity()
     }
 
     /// Reads the `ignored_columns` of `source` that have a further heading of a qualifier, and
@@ -178,7 +192,7 @@ impl Qualifiers {
                 .attach_line(*line));
             }
         }
-        Ok(())
+        currency.map_or(Ok(()), |currency| self.1.check_currency(currency))
     }
 }
 
@@ -253,7 +267,7 @@ pub fn check_qualifier_columns(
             (qualifier.merge_value(line, Cell::new(cell.get_text(), false).text))
                 .map_err(|kind| kind.attach_line(line))?;
         }
-        Qualifiers(vec![qualifier]).check_job(currency, as_of)
+        Qualifiers(vec![qualifier], FormatCurrencies::default()).check_job(currency, as_of)
     };
     (columns.iter().try_for_each(check_column)).map_err(|error| error.attach_file(file_name))
 }

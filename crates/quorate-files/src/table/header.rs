@@ -258,6 +258,7 @@ impl<const N: usize> Header<N> {
             ignored_indices,
             headings: self.headings,
             outside_rows,
+            format_currencies: Default::default(),
         }
     }
 }

@@ -23,6 +23,7 @@ pub use self::header::matches_column;
 pub(crate) use self::header::{Column, ColumnType, OutsideRow};
 pub use self::memory::{MemoryCell, MemoryColumn};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit};
+use crate::format_currencies::FormatCurrencies;
 use crate::options::InputOptions;
 use crate::output::unescape_formula;
 
@@ -76,6 +77,7 @@ pub(crate) struct TableSummary<const N: usize> {
     pub(crate) headings: [String; N],
     /// The rows above the header and the first rows of other sheets, which must not be data.
     pub(crate) outside_rows: Vec<OutsideRow>,
+    pub(crate) format_currencies: FormatCurrencies,
 }
 
 /// A data row.

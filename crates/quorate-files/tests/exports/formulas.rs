@@ -352,3 +352,59 @@ fn a_selected_empty_cell_contradicts_no_saved_value() {
         read_amounts(build_workbook(&[&sheet]), json!({}))
     });
 }
+
+#[test]
+fn a_formula_that_sums_the_operands_of_other_rows_to_their_total_is_refused() {
+    let refusal = "line 4: exposure is a formula over other rows";
+    let cases = [
+        ("=SUMPRODUCT(C2:C3,D2:D3)->600|7|9", refusal),
+        ("=SUM(C2:C3)*2->600|7|9", refusal),
+        ("=ROUND(SUM(C2:C3)*D2,0)->600|7|9", refusal),
+        ("=SUMIF(A2:A3,A4,C2:C3)*2->600|7|9", refusal),
+        ("=C4*D4->600|=ROUND(SUM(C2:C3),2)->300|2", refusal),
+        ("=C4->600|=SUMPRODUCT(C2:C3,D2:D3)->600|9", refusal),
+        ("=SUM(C2:C3)->300|7|9", "[A 900.00]"),
+        ("=C4*VLOOKUP(100,C2:D3,2,0)->600|300|9", "[A 1200.00]"),
+        ("=C4*D4->600|300|2|=SUM(C2:C3)*2->600", "[A 1200.00]"),
+    ];
+    assert_cases(&cases, |cells| {
+        let rows = "A|=C2*D2->200|100|2\nA|=C3*D3->400|200|2";
+        let sheet = format!("counterparty_id|exposure|a|b|c\n{rows}\nA|{cells}");
+        read_amounts(build_workbook(&[&sheet]), json!({}))
+    });
+    assert_sheet_cases(&[(
+        "exposure|a\nA|=SUM(C3:C4)*2->600|7\nA|200|100\nA|400|200",
+        "line 2: exposure is a formula over other rows",
+    )]);
+}
+
+#[test]
+fn a_subtotal_is_found_among_the_operands_of_an_array() {
+    let cases = [
+        ("=SUM(C2:C3)->300", "totals other rows"),
+        ("350", "[A 1300.00]"),
+    ];
+    assert_cases(&cases, |operand| {
+        let amount = if operand == "350" { 700 } else { 600 };
+        let rows = format!("A|=C2:C4*2->200|100\nA|400|200\nA|{amount}|{operand}");
+        let bytes = build_workbook(&[&format!("counterparty_id|exposure|a\n{rows}")]);
+        let bytes = edit_parts(&bytes, |text| {
+            (text.replace("<f>C2:C4", r#"<f t="array" ref="B2:B4">C2:C4"#))
+                .replace(r#" fullCalcOnLoad="1""#, "")
+        });
+        read_amounts(bytes, json!({}))
+    });
+}
+
+#[test]
+fn a_named_parameter_may_be_a_sum() {
+    let mut workbook = Workbook::new();
+    let rows = "A|=C2*rate->30|10|=SUM(D3:D4)->3\nB|=C3*rate->60|20|1\nC|=C4*rate->15|5|2";
+    add_sheet(
+        &mut workbook,
+        &format!("counterparty_id|exposure|a|b\n{rows}"),
+    );
+    workbook.define_name("rate", "=Sheet1!$D$2").unwrap();
+    let amounts = read_amounts(workbook.save_to_buffer().unwrap(), json!({}));
+    assert_eq!(amounts, "[A 30.00, B 60.00, C 15.00]");
+}

@@ -119,3 +119,34 @@ fn a_time_may_have_an_offset_as_databases_write_it() {
         read_amounts(format!("counterparty_id,exposure,{text}\n"), json!({}))
     });
 }
+
+#[test]
+fn the_currency_in_the_format_of_an_amount_must_be_that_of_the_job() {
+    let refusal = "line 2: the cell format shows the currency";
+    assert_sheet_cases(&[
+        ("exposure\nA|5~[$JPY] #,##0", refusal),
+        ("exposure\nA|5~#,##0.00\\ [$\u{a5}-411]", refusal),
+        ("exposure\nA|5~#,##0.00 \"USD\"", refusal),
+        ("exposure\nA|5~0\\ \\C\\H\\F", refusal),
+        ("exposure\nA|5~_(\"$\"* #,##0.00_)", refusal),
+        ("exposure\nA|5~\u{a3}0.00", refusal),
+        ("exposure|ccy\nA|5~[$JPY] 0|EUR", refusal),
+        ("exposure\nA|5~[$EUR] 0\nB|7~[$JPY] 0", "line 3"),
+        ("exposure|ccy\nA|5~\"$\"0|EUR", "[A 5.00]"),
+        (
+            "exposure\nA|5~[$EUR] 0\nB|7~0 [$\u{20ac}-407]",
+            "[A 5.00, B 7.00]",
+        ),
+        ("exposure\nA|5~[$-409]0.00\nB|0~[$JPY] 0", "[A 5.00]"),
+        (
+            "exposure\nA|5~0\\ _\u{a3}\nB|7~0 \"NET\"",
+            "[A 5.00, B 7.00]",
+        ),
+        ("exposure|nominal\nA|5|800~[$JPY] 0", "[A 5.00]"),
+    ]);
+    let bytes = build_workbook(&["counterparty_id|exposure\nA|5~\"$\"0\nB|7~[$JPY] 0"]);
+    let error = Exposures::parse_bytes("bank", &bytes).unwrap_err();
+    assert!(error.to_string().contains("line 3"), "{error}");
+    let amounts = read_amounts(bytes, json!({"column": "currency="}));
+    assert_eq!(amounts, "[A 5.00, B 7.00]");
+}

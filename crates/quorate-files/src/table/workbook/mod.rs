@@ -24,6 +24,7 @@ use self::surplus::SurplusCheck;
 use super::header::{Header, HeaderSearch, RowLocation, Schema};
 use super::{Row, TableSummary};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
+use crate::format_currencies::FormatCurrencies;
 
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
 
@@ -46,6 +47,7 @@ pub(super) fn read_sheets<const N: usize>(
         (None::<(&SheetEntry, _)>, Vec::new(), 0);
     let is_readable = |sheet: &SheetEntry| !sheet.is_hidden || sheet_name.is_some();
     let (mut search, mut formula_positions) = (HeaderSearch::default(), Vec::new());
+    let mut format_currencies = FormatCurrencies::default();
     for sheet in select_sheets(workbook, sheet_name)? {
         let sheet_text = &package.read_part(&sheet.path)?;
         let mut reader = SheetReader::new(sheet_text, workbook)?;
@@ -76,8 +78,13 @@ pub(super) fn read_sheets<const N: usize>(
                 header: &header,
             };
             let mut surplus = SurplusCheck::new(schema, &header);
-            skipped_total_count =
-                table.read_rows(reader, &mut surplus, &mut formula_positions, &mut visit_row)?;
+            skipped_total_count = table.read_rows(
+                reader,
+                &mut surplus,
+                &mut formula_positions,
+                &mut format_currencies,
+                &mut visit_row,
+            )?;
             for row in surplus.finish_rows()? {
                 row.reserve_memory(&mut search.size_bytes)?;
                 outside_rows.push(row);
@@ -103,6 +110,7 @@ pub(super) fn read_sheets<const N: usize>(
     summary.layout.ignored_sheets = names.filter(|name| *name != sheet.name).collect();
     summary.layout.sheet = Some(sheet.name.clone());
     summary.layout.skipped_total_count = skipped_total_count;
+    summary.format_currencies = format_currencies;
     Ok(summary)
 }
 

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use super::xml::XmlReader;
 use crate::error::FileErrorKind;
+use crate::format_currencies::find_format_currency;
 
 /// Stand for a digit in a [`DigitPattern`]: `0`, and `#` or `?`. XML cannot contain them.
 const DIGIT_PLACEHOLDER: char = '\0';
@@ -183,6 +184,8 @@ fn fill_placeholder(character: char, digits: &mut impl Iterator<Item = char>) ->
 #[derive(Default)]
 pub(super) struct Styles {
     custom_formats: HashMap<u32, NumberFormat>,
+    /// The currency that a format displays, by the ID of the format.
+    currencies: HashMap<u32, String>,
     format_ids: Vec<u32>,
 }
 
@@ -203,6 +206,8 @@ impl Styles {
                 if child.get_name() == "xf" {
                     styles.format_ids.push(id);
                 } else if let Some(code) = child.get_attribute("formatCode")? {
+                    (styles.currencies)
+                        .extend(find_format_currency(&code).map(|label| (id, label)));
                     styles
                         .custom_formats
                         .insert(id, NumberFormat::parse_code(&code));
@@ -211,6 +216,11 @@ impl Styles {
             }
         }
         Ok(styles)
+    }
+
+    pub(super) fn get_currency(&self, style_index: usize) -> Option<&str> {
+        let id = self.format_ids.get(style_index)?;
+        self.currencies.get(id).map(String::as_str)
     }
 
     pub(super) fn get_format(&self, style_index: usize) -> &NumberFormat {

@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::formula::parse_reference;
 use super::package::{SheetEntry, Workbook};
@@ -116,6 +116,19 @@ impl<'a> FormulaResolver<'a> {
             workbook,
             resolved_bytes: 0,
         }
+    }
+
+    /// Returns the cells such as `$H$2` that `formula` reads in every row, also under a defined name.
+    pub(super) fn list_parameters(
+        &self,
+        formula: &Formula,
+        sheet: &SheetEntry,
+    ) -> HashSet<Position> {
+        let tokens = iter_tokens(&formula.text)
+            .flat_map(|token| iter_tokens(self.workbook.find_name(token, sheet).unwrap_or(token)));
+        (tokens.filter(|token| token.rfind('$').is_some_and(|offset| offset > 0)))
+            .filter_map(parse_reference)
+            .collect()
     }
 
     /// Returns the text that `formula` has at `position` of `sheet`.

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use foldhash::HashMap;
 
 use super::formula::{Aggregation, find_column_dependency, parse_corners};
-use super::operand_totals::find_operand_total;
+use super::operand_totals::{SummedRows, find_operand_total};
 use super::package::{SheetEntry, Workbook};
 use super::references::{FormulaResolver, Position, format_position};
 use super::sheet::{Origin, SheetCell, SheetReader};
@@ -14,6 +14,7 @@ use super::surplus::SurplusCheck;
 use super::xml::XmlReader;
 use crate::counterparties::normalize_id;
 use crate::error::{FileErrorKind, LineError, truncate_cell};
+use crate::format_currencies::FormatCurrencies;
 use crate::table::cell::{has_total_word, is_total_label};
 use crate::table::header::{Header, Schema};
 use crate::table::{Cell, ColumnType, Row};
@@ -114,6 +115,7 @@ impl<const N: usize> SheetTable<'_, N> {
         mut reader: SheetReader<'_>,
         surplus: &mut SurplusCheck,
         formula_positions: &mut Vec<Position>,
+        format_currencies: &mut FormatCurrencies,
         mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), LineError>,
     ) -> Result<usize, LineError> {
         let mut merged_ranges = read_merged_ranges(self.sheet_text, self.header)?;
@@ -124,6 +126,9 @@ impl<const N: usize> SheetTable<'_, N> {
         let (mut previous_id, mut leading_total) = (Cow::Borrowed(""), None);
         // How each number is displayed, by column and saved value, in the columns that group rows.
         let mut group_spellings = HashMap::default();
+        let amount_position = (self.schema.columns.iter())
+            .position(|column| column.column_type == ColumnType::Summand);
+        let mut summed_rows = SummedRows::new(self.header.line, self.header.indices[0]);
         while let Some(line) = reader.read_row(&mut cells)? {
             has_nonzero_formula |= cells.iter().any(|cell| cell.origin == Origin::Formula);
             let selected = (self.header.indices)
@@ -140,7 +145,7 @@ impl<const N: usize> SheetTable<'_, N> {
                 continue;
             }
             if let Some(aggregation) = self
-                .classify_total(&mut resolver, line, &cells, &selected)
+                .classify_total(&mut resolver, &mut summed_rows, line, &cells, &selected)
                 .map_err(|kind| kind.attach_line(line))?
             {
                 // A total above its rows can hold their merged ID or currency.
@@ -166,6 +171,13 @@ impl<const N: usize> SheetTable<'_, N> {
             surplus.check_row(line, &cells)?;
             let formula_cells = (selected.iter().flatten()).filter(|cell| cell.formula.is_some());
             formula_positions.extend(formula_cells.map(|cell| (cell.column_index, line)));
+            if let Some(cell) = amount_position.and_then(|position| selected[position]) {
+                let amount = cell.text.parse().unwrap_or(0.0);
+                summed_rows.push_amount(line, amount);
+                let label = (cell.style_index.filter(|_| amount != 0.0))
+                    .and_then(|index| self.workbook.styles.get_currency(index));
+                label.inspect(|label| format_currencies.add_label(line, label));
+            }
             let mut values: [Value; N] = std::array::from_fn(|_| Value::default());
             for (position, column) in self.schema.columns.iter().enumerate() {
                 let cell = selected[position];
@@ -216,7 +228,8 @@ impl<const N: usize> SheetTable<'_, N> {
         formula_positions.extend(reader.empty_formula_positions.iter().filter(|position| {
             position.1 > self.header.line && self.header.indices.contains(&Some(position.0))
         }));
-        if let Some(((line, _), position)) = leading_total.zip(self.schema.find_number_column()) {
+        let total_line = (leading_total.map(|(line, _)| line)).or_else(|| summed_rows.find_total());
+        if let Some((line, position)) = total_line.zip(amount_position) {
             return Err(
                 FileErrorKind::DependentFormula(self.schema.columns[position].name)
                     .attach_line(line),
@@ -265,6 +278,7 @@ impl<const N: usize> SheetTable<'_, N> {
     fn classify_total(
         &self,
         resolver: &mut FormulaResolver<'_>,
+        summed_rows: &mut SummedRows,
         line: usize,
         cells: &[SheetCell<'_>],
         selected: &[Option<&SheetCell<'_>>; N],
@@ -290,9 +304,10 @@ impl<const N: usize> SheetTable<'_, N> {
                 && let Some(position) = find_operand_total(
                     resolver,
                     self.sheet,
-                    self.header.line,
+                    summed_rows,
                     cells,
                     (*column_index, line),
+                    &text,
                 )?
             {
                 return Err(FileErrorKind::DependentOperand(format_position(position)));

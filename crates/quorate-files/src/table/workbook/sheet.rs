@@ -23,7 +23,7 @@ use crate::table::{Column, ColumnType};
 const MAX_COLUMN_COUNT: usize = 16_384;
 
 /// The formula of the further cells of an array, which is never evaluated.
-const ARRAY_RESULT_FORMULA: &str = "{}";
+pub(super) const ARRAY_RESULT_FORMULA: &str = "{}";
 
 #[derive(Clone, Copy)]
 enum ValueType<'a> {
@@ -53,6 +53,8 @@ pub(super) struct SheetCell<'a> {
     /// Whether the text is a date or a time in ISO 8601, which formulas read as a number.
     is_date: bool,
     value_type: ValueType<'a>,
+    /// The style of a number.
+    pub(super) style_index: Option<usize>,
     pub(super) origin: Origin,
     pub(super) formula: Option<Formula>,
     /// Whether this is an uncalculated dynamic array, which may fill the empty cells after it.
@@ -315,12 +317,12 @@ impl<'a> SheetReader<'a> {
         let type_name = element.get_attribute("t")?;
         // Only text can be empty, and then its element is present.
         has_value &= !text.is_empty() || matches!(type_name.as_deref(), Some("str" | "inlineStr"));
+        let mut style_index = None;
         let value_type = match type_name.as_deref() {
-            None | Some("n") => ValueType::Number(
-                self.workbook
-                    .styles
-                    .get_format(element.parse_attribute("s")?.unwrap_or(0)),
-            ),
+            None | Some("n") => {
+                let index = style_index.insert(element.parse_attribute("s")?.unwrap_or(0));
+                ValueType::Number(self.workbook.styles.get_format(*index))
+            }
             Some("e") => ValueType::Error,
             Some("s") if !text.is_empty() => {
                 let string = text
@@ -376,6 +378,7 @@ impl<'a> SheetReader<'a> {
             is_boolean: type_name.as_deref() == Some("b"),
             is_date: type_name.as_deref() == Some("d"),
             value_type,
+            style_index,
             origin,
             formula,
             // Only a dynamic array has cell metadata.
