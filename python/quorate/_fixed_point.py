@@ -9,7 +9,7 @@ import numpy as np
 import numpy.typing as npt
 
 from quorate._deadline import iter_until_deadline
-from quorate._labels import require_column_values, require_positional
+from quorate._labels import has_columns, require_column_values, require_positional
 from quorate.errors import InvalidInputError
 
 Number: TypeAlias = int | float | Decimal
@@ -75,7 +75,7 @@ def _convert_array(name: str, values: Any) -> npt.NDArray[Any]:
     NumPy would drop the masks of nested arrays and widen their floats, so each is converted alone.
     """
     require_positional(name, values)
-    if hasattr(values, "columns") and len(values.columns) > 0:
+    if has_columns(values) and len(values.columns) > 0:
         require_column_values(values)
         return _convert_array(name, [values[label] for label in values.columns]).T
     if isinstance(values, Sequence) and not isinstance(values, str | bytes | memoryview):

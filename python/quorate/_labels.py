@@ -24,6 +24,11 @@ def get_axes(values: object) -> list[Any]:
     return axes if isinstance(axes, list) else list(getattr(values, "indexes", {}).values())
 
 
+def has_columns(table: Any) -> bool:
+    """Returns whether `table` names its columns. A result of SQLAlchemy has only a method."""
+    return hasattr(table, "columns") and not callable(table.columns)
+
+
 def require_column_values(frame: Any) -> None:
     """Refuses a table that names its columns but yields no values for them, as a query does."""
     try:

@@ -11,7 +11,7 @@ from quorate import _native
 from quorate._cells import convert_amount, convert_cell, convert_id, iter_values
 from quorate._deadline import iter_until_deadline
 from quorate._iterators import read_iterator
-from quorate._labels import get_axes, require_column_values, require_positional_rows
+from quorate._labels import get_axes, has_columns, require_column_values, require_positional_rows
 from quorate.errors import InvalidInputError
 from quorate.records import Counterparty
 
@@ -47,7 +47,7 @@ def convert_counterparties(table: Any) -> CounterpartyTable:
         raise InvalidInputError("a set has no order, and the order of the list breaks ties")
     if _is_series(table):
         table = _convert_list_series(table)
-    if hasattr(table, "columns"):
+    if has_columns(table):
         return _convert_columns(_list_columns(table))
     rows = [
         (*row, None)
@@ -82,14 +82,15 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
     elif _is_series(table):
         ids = _collect_cells(map(convert_id, iter_values(table.index)))
         return ids, _collect_cells(map(convert_amount, iter_values(table)))
-    if hasattr(table, "columns"):
+    if has_columns(table):
         columns = _list_columns(table)
         if not has_own_headings:
             _find_column(columns, "exposure")
         return _convert_columns(columns)
     keys, amounts = [], []
     for row in _iter_rows(table):
-        if not isinstance(row, tuple | list) or len(row) != 2:
+        is_text = isinstance(row, str | bytes | bytearray | memoryview)
+        if is_text or not isinstance(row, Sequence) or len(row) != 2:
             raise InvalidInputError("expected pairs of a counterparty ID and an amount")
         keys.append(row[0])
         amounts.append(row[1])
@@ -102,7 +103,7 @@ def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
         if not table.index.is_unique:
             raise InvalidInputError("the Series has a label twice")
         return dict(zip(table.index, iter_values(table), strict=True))
-    if not hasattr(table, "columns"):
+    if not has_columns(table):
         raise InvalidInputError(
             f"the arrays are a {type(table).__name__}, expected a mapping from the input names "
             f"{names} to values, or a data frame"

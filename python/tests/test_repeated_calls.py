@@ -1,6 +1,9 @@
 """A call never takes a table that an earlier call or an amendment has made wrong."""
 
+import sqlite3
 import time
+from collections import UserList
+from contextlib import closing
 from datetime import UTC, datetime
 
 import numpy as np
@@ -137,3 +140,49 @@ def test_a_restatement_shares_the_order_check_of_its_series(cluster, clients):
     bank.get_counterparties("reordered-again")
     bank.submit_exposures("reordered-again", np.array([9, 0]), restate=True)
     assert desk.get_report("reordered-again").rows[0] == (1, "A", "", 12)
+
+
+def test_an_interrupted_cursor_is_accepted_after_its_query_runs_again(clients):
+    def interrupt_once(_cursor, row):
+        if row[0] == "B" and interruptions:
+            raise interruptions.pop()
+        return row
+
+    desk, bank, *_ = clients
+    desk.create_report("executed-again", ["A", "B", "C"])
+    with closing(sqlite3.connect(":memory:")) as database:
+        cursor, query = database.cursor(), "values ('A', 1), ('B', 2), ('C', 4)"
+        cursor.row_factory = interrupt_once
+        for _ in range(2):
+            interruptions = [KeyboardInterrupt]
+            with pytest.raises(KeyboardInterrupt):
+                bank.submit_exposures("executed-again", cursor.execute(query))
+            with pytest.raises(InvalidInputError, match="has read a part"):
+                bank.submit_exposures("executed-again", cursor)
+            bank.submit_exposures("executed-again", cursor.execute(query), expect_total=7)
+
+
+def test_a_description_that_is_built_on_access_proves_no_new_query(clients):
+    class DescribedCursor(InterruptedCursor):
+        description = property(lambda _: [("counterparty_id",), ("exposure",)])
+
+    rows = DescribedCursor((id_, 1) for id_ in IDS)
+    with pytest.raises(KeyboardInterrupt):
+        clients[1].submit_exposures("unused", rows)
+    with pytest.raises(InvalidInputError, match="has read a part"):
+        clients[1].submit_exposures("unused", rows)
+
+
+def test_a_query_result_with_a_columns_method_yields_pairs(clients):
+    class QueryResult(ProgressRows):
+        """Like a result of SQLAlchemy, whose rows are sequences but no tuples."""
+
+        def columns(self):
+            return self
+
+    desk, bank, *_ = clients
+    desk.create_report("query-result", QueryResult(iter(IDS)))
+    rows = QueryResult(UserList([id_, 1]) for id_ in IDS)
+    bank.submit_exposures("query-result", rows, expect_total=len(IDS))
+    with pytest.raises(InvalidInputError, match="expected pairs"):
+        bank.submit_exposures("query-result", ["A1"])
