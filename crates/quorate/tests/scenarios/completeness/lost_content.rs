@@ -62,8 +62,8 @@ async fn a_lost_list_is_an_error_until_the_creation_is_repeated() {
     get_job().await.unwrap();
 }
 
-/// Finishes `set@1`. Returns it with the name of the table of its report `parents`.
-async fn finish_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
+/// Submits all inputs of `set@1`. Returns it with the name of the table of its report `parents`.
+async fn start_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
     let mut options = JobOptions {
         top: Some(3),
         every: Some(Duration::from_secs(3600)),
@@ -76,13 +76,18 @@ async fn finish_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
     for bank in 0..4 {
         submit_input(cluster, &job, bank, 1).await.unwrap();
     }
-    sleep_seconds(10).await;
     let Program::ReportSet(set) = &*job.program else {
         panic!("the program is not a report set");
     };
     let report = set.reports.iter().find(|report| report.name == "parents");
     let table = BlobName::Content(get_table_id(report.unwrap()).digest);
     (parameters, job, table)
+}
+
+async fn finish_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
+    let set = start_set(cluster).await;
+    sleep_seconds(10).await;
+    set
 }
 
 fn get_program_name(job: &Job) -> BlobName {
@@ -158,4 +163,25 @@ async fn a_follower_continues_after_a_report_whose_table_is_lost() {
     let failed = get_next().await.unwrap_err();
     assert_eq!(failed.report.as_deref(), Some("parents"));
     assert_eq!(failed.failure, Refusal::ContentMissing.to_string());
+}
+
+/// A known issue: only the program, or the register of the end time, proves that all reports have a result.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the set has no outcome")]
+async fn a_set_that_loses_its_program_before_its_end_time_is_decided_ends() {
+    let cluster = &start_archiving_cluster(false, 3600).await;
+    let (_, job, _) = start_set(cluster).await;
+    let id = job.get_id();
+    for name in ["all", "parents"] {
+        fetch_report(cluster, &id, name).await;
+    }
+    cluster.stop_parties(0..4);
+    for node in &mut cluster.lock_world().nodes {
+        node.blobs.remove(&get_program_name(&job)).unwrap();
+    }
+    cluster.start_parties(0..4);
+    sleep_seconds(120).await;
+    let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
+    let state = status.unwrap().state;
+    assert!(state >= JobState::Failed, "the set has no outcome");
 }
