@@ -408,3 +408,19 @@ fn a_named_parameter_may_be_a_sum() {
     let amounts = read_amounts(workbook.save_to_buffer().unwrap(), json!({}));
     assert_eq!(amounts, "[A 30.00, B 60.00, C 15.00]");
 }
+
+#[test]
+fn an_operand_with_a_saved_zero_hides_no_outdated_amount() {
+    assert_sheet_cases(&[
+        ("exposure|a|b|c\nA|=C2+D2->5|5|=E2*2->0|0", "[A 5.00]"),
+        ("exposure|a|b|c\nA|=C2+D2->11|5|=E2*2->0|3", "[A 11.00]"),
+        ("exposure|a|b|c\nA|=C2+D2->5|5|=E2*2->0|3", OUTDATED_REFUSAL),
+        ("exposure|a|b|c\nA|=C2+D2->5|9|=E2*2->0|0", OUTDATED_REFUSAL),
+        (
+            "exposure|a|b|c\nA|=C2+1->1|=D2->0|=E2->0|3",
+            OUTDATED_REFUSAL,
+        ),
+        ("exposure|a|b|c\nA|=C2+1->7|=D2->0|=C2->0", "[A 7.00]"),
+        ("exposure|a|b|c\nA|=C2*D2->0|5|=E2*2->0|0", "[]"),
+    ]);
+}

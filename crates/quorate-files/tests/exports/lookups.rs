@@ -66,3 +66,44 @@ fn a_key_on_which_spreadsheets_may_disagree_contradicts_no_value() {
         assert_eq!(read_formula(formula, "90"), "[A 90.00]", "{formula}");
     }
 }
+
+#[test]
+fn each_lookup_of_a_long_table_is_checked() {
+    const ROW_COUNT: usize = 2000;
+    for formula in [
+        "VLOOKUP(KEY,Sheet2!A:C,3,FALSE)",
+        "INDEX(Sheet2!C:C,MATCH(KEY,Sheet2!$A$1:$A$9000,0))",
+        "SUMIF(Sheet2!A:A,KEY,Sheet2!C:C)",
+        "SUMIFS(Sheet2!C:C,Sheet2!A:A,KEY,Sheet2!B:B,\"EUR\")",
+        "SUMIFS(Sheet2!C:C,Sheet2!B:B,\"EUR\",Sheet2!A:A,KEY)",
+    ] {
+        for prefix in ["k", "10"] {
+            let cases = [("1", "[A 2000.00]"), ("2", "\"Sheet1!B2001\" is outdated")];
+            assert_cases(&cases, |last_amount| {
+                let (mut sheet, mut data) =
+                    ("counterparty_id|exposure|key".to_owned(), String::new());
+                for line in 2..=ROW_COUNT + 1 {
+                    let formula = formula.replace("KEY", &format!("C{line}"));
+                    let amount = if line > ROW_COUNT { last_amount } else { "1" };
+                    sheet += &format!("\nA|={formula}->1|{prefix}{line}");
+                    data += &format!("{prefix}{line}|EUR|{amount}\n");
+                }
+                read_amounts(build_workbook(&[&sheet, &data]), json!({"sheet": "Sheet1"}))
+            });
+        }
+    }
+}
+
+#[test]
+fn an_outdated_key_of_a_lookup_is_refused() {
+    assert_sheet_cases(&[
+        (
+            "exposure|a|b|c\nA|=SUMIF(C2:C99,A2,D2:D99)->5|A|5|A\nB|0|=E3->B|1|B",
+            "[A 5.00]",
+        ),
+        (
+            "exposure|a|b|c\nA|=SUMIF(C2:C99,A2,D2:D99)->5|A|5|A\nB|0|=E3->B|1|A",
+            "\"Sheet1!C3\" is outdated",
+        ),
+    ]);
+}

@@ -55,7 +55,7 @@ fn an_outdated_group_or_currency_is_refused() {
         ("=C2->12-34|12-35", OUTDATED_REFUSAL),
         ("=C2->1234567890123|1234567890123", "[1234567890123]"),
         ("=C2->1234567890123|1234567890124", OUTDATED_REFUSAL),
-        ("=LEFT(C2,1)->G|GH", "[G]"),
+        ("=PROPER(C2)->G|g", "[G]"),
     ];
     assert_cases(&cases, |cells| {
         let sheet = format!("counterparty_id|group_id|a\nA|{cells}");
@@ -65,7 +65,7 @@ fn an_outdated_group_or_currency_is_refused() {
         ("exposure|ccy|a\nA|5|=D2->EUR|EUR", "[A 5.00]"),
         ("exposure|ccy|a\nA|5|=D2->EUR|JPY", OUTDATED_REFUSAL),
         (
-            "exposure|ccy|a\nA|5|=LEFT(D2,3)->EUR|JPY",
+            "exposure|ccy|a\nA|5|=PROPER(D2)->EUR|JPY",
             "asks to be recalculated",
         ),
     ]);
@@ -124,4 +124,56 @@ fn an_outdated_operand_is_refused_whatever_its_type() {
         let sheet = format!("counterparty_id|exposure|a|b\nA|{cells}");
         read_amounts(build_calculated_workbook(&[&sheet]), json!({}))
     });
+}
+
+/// Each saved value is one that a spreadsheet has calculated.
+#[test]
+fn an_empty_or_invalid_operand_contradicts_no_saved_value() {
+    let cases = [
+        "=IF(C2=\"\",5,1)->5|=E2->0",
+        "=IFERROR(VLOOKUP(\">5\",C2:D2,2,0),5)->5|7|1",
+        "=IFERROR(VLOOKUP(INDEX(E2:F2,1),C2:D2,2,0),5)->5|0|1",
+        "=IFERROR(SUMIFS(D2:D2,C2:C2,A2,C2:C2,1/E2),5)->5|x|1",
+    ];
+    assert_cases(&cases.map(|cells| (cells, "[A 5.00]")), |cells| {
+        let sheet =
+            format!("counterparty_id|exposure|a|b\nA|{cells}\nB|=0+0->0\nB|=1-1+1->1\nB|-1");
+        read_amounts(build_calculated_workbook(&[&sheet]), json!({}))
+    });
+}
+
+#[test]
+fn the_usual_functions_of_text_are_evaluated() {
+    for (formula, value) in [
+        ("C2&\"-\"&D2", "ab-12"),
+        ("C2&\" \"&D2+1&F2", "ab 13"),
+        ("CONCATENATE(C2,D2)", "ab12"),
+        ("_xlfn.CONCAT(UPPER(C2),LOWER(\"X\"))", "ABx"),
+        ("TRIM(E2)", "Acme Ltd"),
+        ("LEFT(C2)&RIGHT(D2,1)&MID(C2,2,9)", "a2b"),
+        ("\"G\"&TEXT(D2,\"0000\")", "G0012"),
+        ("VLOOKUP(TRIM(C2),C2:E2,3,0)&F2", "Acme Ltd"),
+        ("IF(ISBLANK(F2),C2,D2)", "ab"),
+        ("IF(NOT(ISNUMBER(C2)),C2,D2)", "ab"),
+        ("IF(ISERROR(MATCH(\"z\",C2:D2,0)),C2,D2)", "ab"),
+        ("IF(ISNA(MATCH(12,C2:D2,0)),D2,C2)", "ab"),
+    ] {
+        let cases = [(value, &*format!("[{value}]")), ("G7", OUTDATED_REFUSAL)];
+        assert_cases(&cases, |value| {
+            let row = format!("A|={formula}->{value}|ab|12| Acme Ltd ");
+            read_groups(build_workbook(&[&format!(
+                "counterparty_id|group_id|a|b|c\n{row}"
+            )]))
+        });
+    }
+    assert_sheet_cases(&[
+        (
+            "exposure|a\nA|=IF(LEFT(C2,1)=\"x\",5,1)->5| x",
+            "asks to be recalculated",
+        ),
+        (
+            "exposure|as_of\nA|5|=DATE(2027,1,6)->46393",
+            "as_of \"46393\"",
+        ),
+    ]);
 }

@@ -1,4 +1,5 @@
-//! Evaluates the formulas that consist of `+ - * / ^ %` and the functions of [`super::functions`].
+//! Evaluates the formulas that consist of `+ - * / ^ % &` and the functions of [`super::functions`] and
+//! [`super::text_functions`].
 //!
 //! Any other formula has no value here, and neither has one on which spreadsheets may disagree.
 
@@ -8,7 +9,8 @@ use super::formula::parse_reference;
 use super::functions::{
     Argument, COMPARISON_MARGIN, CellRange, EvaluationError, RangeReader, apply_function,
 };
-use super::operand::CellValue;
+use super::operand::{CellValue, FORMULA_ZERO};
+use super::text_functions::{apply_text_function, is_text_function};
 use super::tokens::{iter_tokens, unquote_sheet_name};
 use crate::table::cell::is_any_of;
 
@@ -37,11 +39,20 @@ pub(super) fn evaluate_formula(
     parser.take_token("=");
     let result = (parser.evaluate_comparison(0)).filter(|_| parser.tokens.is_empty());
     let value = result.and_then(|result| parser.read_scalar(&result));
-    match value.ok_or(parser.error)? {
-        Some(CellValue::Number(number)) if number.is_infinite() => {
+    // Text is known only in part, so its functions are supported only where they give a value.
+    let has_text_function = || {
+        (tokens.windows(2))
+            .any(|pair| pair[0] == "&" || pair[1] == "(" && is_text_function(pair[0]))
+    };
+    match value {
+        None | Some(Some(CellValue::Unknown)) if has_text_function() => {
+            Err(EvaluationError::Unsupported)
+        }
+        None => Err(parser.error),
+        Some(Some(CellValue::Number(number))) if number.is_infinite() => {
             Err(EvaluationError::Indeterminate)
         }
-        value => Ok(value.unwrap_or(CellValue::Number(0.0))),
+        Some(value) => Ok(value.unwrap_or(CellValue::Number(0.0))),
     }
 }
 
@@ -164,6 +175,10 @@ impl Parser<'_, '_> {
         }
         let function = self.tokens.split_off(..2)?[0];
         let (arguments, empty_flags) = self.evaluate_arguments(depth, function)?;
+        if is_text_function(function) {
+            let value = apply_text_function(function, &arguments, self.read_range);
+            return self.require_determinate(value.map(Argument::Value));
+        }
         let mut result = apply_function(function, &arguments, self.read_range);
         // These functions ignore a reference to an empty cell, which `INDEX` or `IF` can return.
         if empty_flags.contains(&true)
@@ -189,6 +204,12 @@ impl Parser<'_, '_> {
             function,
         );
         let has_branches = is_any_of(&["if", "iferror"], function);
+        // These functions tell an empty cell from 0.
+        let takes_references = is_text_function(function)
+            || is_any_of(
+                &["vlookup", "_xlfn.xlookup", "match", "sumif", "sumifs"],
+                function,
+            );
         let (mut arguments, mut empty_flags) = (Vec::new(), Vec::new());
         loop {
             let (tokens, empty_cell_count) = (self.tokens, self.empty_cell_count.get());
@@ -198,7 +219,7 @@ impl Parser<'_, '_> {
             let argument = if source.is_empty() && !arguments.is_empty() && is_omission_zero {
                 Some(Argument::from_number(0.0))
             } else {
-                self.evaluate_argument(depth, is_call)
+                self.evaluate_argument(depth, is_call && !takes_references)
             };
             let argument = match argument {
                 // The value of a branch matters only if it is taken.
@@ -235,7 +256,8 @@ impl Parser<'_, '_> {
     fn evaluate_term(&mut self, depth: usize) -> Option<Argument> {
         // A leading `+` leaves text as it is.
         self.take_token("+");
-        let is_term_end = |rest: &[&str]| matches!(rest, [] | ["," | ")" | "<" | ">" | "=", ..]);
+        let is_term_end =
+            |rest: &[&str]| matches!(rest, [] | ["," | ")" | "<" | ">" | "=" | "&", ..]);
         if let Some((operand, rest)) = parse_operand(self.tokens)
             && is_term_end(rest)
         {
@@ -250,15 +272,27 @@ impl Parser<'_, '_> {
         }
     }
 
+    fn evaluate_concatenation(&mut self, depth: usize) -> Option<Argument> {
+        let mut terms = vec![self.evaluate_term(depth)?];
+        while self.take_token("&") {
+            terms.push(self.evaluate_term(depth)?);
+        }
+        if terms.len() == 1 {
+            return terms.pop();
+        }
+        let value = apply_text_function("CONCATENATE", &terms, self.read_range);
+        self.require_determinate(value.map(Argument::Value))
+    }
+
     /// Returns a term, or 1 or 0 for a comparison of two.
     fn evaluate_comparison(&mut self, depth: usize) -> Option<Argument> {
-        let left = self.evaluate_term(depth)?;
+        let left = self.evaluate_concatenation(depth)?;
         let [is_less, is_greater, is_equal] = ["<", ">", "="].map(|token| self.take_token(token));
         if !(is_less || is_greater || is_equal) {
             return Some(left);
         }
-        let is_empty_test = self.tokens.first() == Some(&"\"\"");
-        let right = self.evaluate_term(depth)?;
+        let is_empty_test = matches!(self.tokens, ["\"\""] | ["\"\"", "," | ")", ..]);
+        let right = self.evaluate_concatenation(depth)?;
         // The order of text depends on the locale.
         let is_text = |term: &Argument| {
             !matches!(
@@ -292,6 +326,7 @@ impl Parser<'_, '_> {
                 None => Some(is_equal),
                 // Either may be spaces, or an empty result of a formula.
                 Some(CellValue::EmptyText | CellValue::Unknown) => None,
+                Some(CellValue::Number(zero)) if zero.to_bits() == FORMULA_ZERO.to_bits() => None,
                 Some(_) => (!may_be_empty).then_some(!is_equal),
             },
             _ => right
@@ -383,6 +418,7 @@ pub(super) fn parse_range<'a>(tokens: &'a [&'a str]) -> Option<(CellRange, &'a [
             sheet_name,
             first,
             last,
+            sought_key: None,
         },
         rest,
     ))

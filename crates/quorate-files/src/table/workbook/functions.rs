@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
-
 use super::operand::CellValue;
 use super::references::Position;
 
@@ -29,6 +27,8 @@ pub(super) struct CellRange {
     pub(super) sheet_name: Option<String>,
     pub(super) first: Position,
     pub(super) last: Position,
+    /// The key of a lookup. A reader may omit the cells that certainly lack it.
+    pub(super) sought_key: Option<CellValue>,
 }
 
 impl CellRange {
@@ -128,6 +128,8 @@ pub(super) fn apply_function(
         (argument.read_number(read_range)).filter(|number| number.is_finite())
     };
     let mut select_result = || match (name.trim_start_matches("_XLFN."), arguments) {
+        // Only `SUMIF` takes `">5"` as a comparison.
+        ("VLOOKUP" | "XLOOKUP" | "MATCH", [Argument::Criterion(..), ..]) => None,
         ("IFERROR" | "IFNA", [value, default]) => match value.read_value(read_range)? {
             Some(CellValue::Unknown) => None,
             Some(CellValue::Number(error)) if error.is_nan() => Some(default.clone()),
@@ -384,7 +386,11 @@ fn find_matches(
     }
     let (key, mut offsets) = (key.read_value(read_range)??, Vec::new());
     CellValue::EmptyText.matches_key(key)?;
-    for (offset, value) in read_range(keys)? {
+    let keys = CellRange {
+        sought_key: Some(key),
+        ..keys.clone()
+    };
+    for (offset, value) in read_range(&keys)? {
         offsets.extend(value.matches_key(key)?.then_some(offset));
     }
     Some(offsets)
@@ -393,24 +399,32 @@ fn find_matches(
 /// Returns the sum of the `amounts` for which each of `conditions`, a range and a key, matches.
 fn sum_matches<'a>(
     amounts: &CellRange,
-    conditions: impl ExactSizeIterator<Item = [&'a Argument; 2]>,
+    conditions: impl Iterator<Item = [&'a Argument; 2]>,
     read_range: RangeReader<'_>,
 ) -> Option<f64> {
-    let (condition_count, mut match_counts) =
-        (conditions.len(), HashMap::<Position, usize>::default());
-    for condition in conditions {
-        let [Argument::Range(keys), key] = condition else {
-            return None;
-        };
-        for offset in
-            find_matches(keys, key, read_range).filter(|_| keys.get_size() == amounts.get_size())?
-        {
-            *match_counts.entry(offset).or_default() += 1;
+    let conditions = conditions.map(|condition| match condition {
+        [Argument::Range(keys), key] if keys.get_size() == amounts.get_size() => Some((keys, key)),
+        _ => None,
+    });
+    let mut conditions = conditions.collect::<Option<Vec<_>>>()?;
+    // A key from a cell, such as an ID, usually has fewer matches than a constant such as "EUR".
+    conditions.sort_by_key(|(_, key)| !matches!(key, Argument::Range(_)));
+    let (&(keys, key), others) = conditions.split_first()?;
+    let mut offsets = find_matches(keys, key, read_range)?;
+    for &(keys, key) in others {
+        if !matches!(key, Argument::Criterion(..)) {
+            CellValue::EmptyText.matches_key(key.read_value(read_range)??)?;
+        }
+        for offset in std::mem::take(&mut offsets) {
+            let position = (keys.first.0 + offset.0, keys.first.1 + offset.1);
+            let matches = find_matches(&keys.select_cells(position, position), key, read_range)?;
+            offsets.extend((!matches.is_empty()).then_some(offset));
         }
     }
-    let offsets = match_counts
-        .into_iter()
-        .filter(|&(_, count)| count == condition_count);
-    let cells = Vec::from_iter(offsets.filter_map(|(offset, _)| amounts.select_cell(offset)));
+    let cells = Vec::from_iter(
+        offsets
+            .into_iter()
+            .filter_map(|offset| amounts.select_cell(offset)),
+    );
     Some(read_numbers(&cells, read_range)?.iter().sum())
 }

@@ -4,6 +4,7 @@ mod arithmetic;
 mod arrays;
 mod formula;
 mod functions;
+mod key_index;
 mod number_format;
 mod operand;
 mod operand_totals;
@@ -13,6 +14,7 @@ mod rows;
 mod saved_values;
 mod sheet;
 mod surplus;
+mod text_functions;
 mod tokens;
 mod xml;
 

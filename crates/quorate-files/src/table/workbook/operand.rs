@@ -9,6 +9,12 @@ use crate::table::cell::{MAX_EXAMINED_BYTES, is_any_of, iter_words};
 /// Numbers whose relative difference is below this may have the same 15 digits.
 const DIGIT_MARGIN: f64 = 1e-14;
 
+/// The longest text that the functions of text take.
+const MAX_OPERAND_TEXT_BYTES: usize = 36;
+
+/// The 0 that a formula gives, which some spreadsheets treat like the empty cell that it may have read.
+pub(super) const FORMULA_ZERO: f64 = -0.0;
+
 /// A cell as an operand.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum CellValue {
@@ -38,6 +44,19 @@ pub(super) struct TextKey {
     is_pattern: bool,
     /// Whether the text may be a date or an amount in some locale, as `2-Jan` and `EUR 5` are.
     may_be_value: bool,
+    /// The size and the bytes of a short text.
+    content: Option<(u8, [u8; MAX_OPERAND_TEXT_BYTES])>,
+}
+
+/// Orders the cells of a column so that those which may match one key are adjacent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum KeyClass {
+    Unknown,
+    Numeral,
+    /// The folded hash.
+    Label(u64),
+    /// The bits of the absolute value, which are ordered like it.
+    Magnitude(u64),
 }
 
 impl TextKey {
@@ -53,12 +72,20 @@ impl TextKey {
         // The upper case of `ß` is `SS`.
         let folded = String::from_iter(visible.flat_map(char::to_uppercase));
         let is_long = text.len() > MAX_EXAMINED_BYTES;
+        let mut bytes = [0; MAX_OPERAND_TEXT_BYTES];
+        let is_short = (bytes
+            .get_mut(..text.len())
+            .map(|start| start.copy_from_slice(text.as_bytes())))
+        .is_some();
         Self {
+            content: is_short.then_some((text.len() as u8, bytes)),
             exact_hash: (!is_trimmed && !is_long).then(|| hash_text(text.to_ascii_lowercase())),
             folded_hash: hash_text(folded.replace('Æ', "AE").replace('Œ', "OE")),
             may_be_value: iter_words(&text[..text.floor_char_boundary(MAX_EXAMINED_BYTES)])
                 .any(|word| word.chars().all(char::is_numeric)),
-            is_pattern: is_long || text.contains(['*', '?', '~', '<', '>', '=', '"']),
+            is_pattern: is_long
+                || text.trim().is_empty()
+                || text.contains(['*', '?', '~', '<', '>', '=', '"']),
         }
     }
 
@@ -85,9 +112,7 @@ impl CellValue {
                 Self::Label(key)
             }
             // A mark such as `-` is neither a number nor a date.
-            Err(_) if !text.trim().is_empty() && !text.contains(char::is_alphanumeric) => {
-                Self::Label(key)
-            }
+            Err(_) if !text.contains(char::is_alphanumeric) => Self::Label(key),
             _ if text.contains(char::is_numeric) && !text.contains(char::is_alphabetic) => {
                 Self::Numeral(key)
             }
@@ -115,6 +140,7 @@ impl CellValue {
                 (number - saved).abs() > compute_tolerance(saved)
             }
             (Number(_), Numeral(_)) | (Numeral(_), Number(_)) => false,
+            (EmptyText, Label(text)) => text.folded_hash != TextKey::new("", false).folded_hash,
             (Boolean(saved), Boolean(value)) => saved != value,
             (Boolean(value), Number(number)) | (Number(number), Boolean(value)) => {
                 value != (number != 0.0)
@@ -123,6 +149,67 @@ impl CellValue {
             (EmptyText, Number(number)) | (Number(number), EmptyText) => number != 0.0,
             _ => true,
         }
+    }
+
+    /// Returns the text that `&` takes for this value in any locale, and whether it may lack padding.
+    pub(super) fn format_text(self) -> Option<(String, bool)> {
+        match self {
+            Self::Number(number) if number.to_bits() == FORMULA_ZERO.to_bits() => None,
+            Self::Number(number) if number.fract() == 0.0 && number.abs() < 1e15 => {
+                Some((number.to_string(), false))
+            }
+            Self::Label(key) | Self::Digits(_, key) | Self::Numeral(key) => {
+                let (size_bytes, bytes) = key.content?;
+                let text = str::from_utf8(&bytes[..size_bytes.into()]).ok()?;
+                Some((text.to_owned(), key.exact_hash.is_none()))
+            }
+            Self::EmptyText => Some((String::new(), true)),
+            _ => None,
+        }
+    }
+
+    /// Returns a date in ISO 8601, which formulas read as a number and not as that text.
+    pub(super) fn from_date(text: &str) -> Self {
+        let key = TextKey::new(text.split('T').next().unwrap_or_default(), false);
+        Self::Numeral(TextKey {
+            content: None,
+            ..key
+        })
+    }
+
+    /// Returns the class of this cell, unless it matches no key.
+    pub(super) fn classify_key(self) -> Option<KeyClass> {
+        Some(match self {
+            Self::Number(number) | Self::Digits(number, _) => {
+                KeyClass::Magnitude(number.abs().to_bits())
+            }
+            Self::Boolean(value) => KeyClass::Magnitude(f64::from(value).to_bits()),
+            Self::Label(text) => KeyClass::Label(text.folded_hash),
+            Self::Numeral(_) => KeyClass::Numeral,
+            Self::Unknown => KeyClass::Unknown,
+            Self::EmptyText => return None,
+        })
+    }
+
+    /// Returns the first and the last class of each range outside which [`Self::matches_key`] rules
+    /// out this key. The key must be one that [`Self::EmptyText`] certainly lacks.
+    pub(super) fn list_matching_classes(self) -> Vec<[KeyClass; 2]> {
+        let own_classes = self.classify_key().map(|class| match class {
+            KeyClass::Magnitude(bits) => [-2.0, 2.0].map(|factor| {
+                KeyClass::Magnitude(
+                    (f64::from_bits(bits) * (1.0 + factor * DIGIT_MARGIN)).to_bits(),
+                )
+            }),
+            _ => [class; 2],
+        });
+        let last_uncertain_class = match self {
+            Self::Label(key) if !key.may_be_value => KeyClass::Unknown,
+            _ => KeyClass::Numeral,
+        };
+        own_classes
+            .into_iter()
+            .chain([[KeyClass::Unknown, last_uncertain_class]])
+            .collect()
     }
 
     /// Returns whether this cell has the `key` of a lookup, if all spreadsheets agree on that.

@@ -9,7 +9,8 @@ use foldhash::{HashMap, HashSet};
 
 use super::arithmetic::evaluate_formula;
 use super::functions::{CellRange, EvaluationError};
-use super::operand::CellValue;
+use super::key_index::KeyIndex;
+use super::operand::{CellValue, FORMULA_ZERO};
 use super::package::{Calculation, Package, SheetEntry, Workbook};
 use super::references::{Formula, FormulaResolver, Position, format_position};
 use super::sheet::{Origin, SheetReader};
@@ -23,6 +24,9 @@ const MAX_READS_PER_CELL: usize = 64;
 
 /// A range of up to this many cells is read regardless of that limit.
 const SMALL_RANGE_CELL_COUNT: usize = 8;
+
+/// The longest chain of uncalculated operands that is calculated, which bounds the stack.
+const MAX_CALCULATION_DEPTH: usize = 4;
 
 /// The error of floating point, relative to the largest operand or to the result.
 const RELATIVE_TOLERANCE: f64 = 1e-11;
@@ -43,6 +47,12 @@ struct SavedCells<'a, 'b> {
     /// Whether the workbook, or any of `sheets`, asks to be recalculated when it is opened.
     needs_recalculation: bool,
     remaining_read_count: usize,
+    resolver: FormulaResolver<'a>,
+    /// By the index of the sheet and of the column.
+    key_indexes: HashMap<(usize, usize), KeyIndex>,
+    /// The uncalculated formulas whose calculation has started, and how many have not finished.
+    calculated: HashSet<(usize, Position)>,
+    calculation_depth: usize,
     /// The sheet index and the position of each formula that an operand has led to.
     reached: HashSet<(usize, Position)>,
     /// The sheet index and the column index of the amounts.
@@ -75,11 +85,14 @@ pub(super) fn check_saved_values<const N: usize>(
         sheets: HashMap::default(),
         needs_recalculation: workbook.calculation == Calculation::Deferred,
         remaining_read_count: 0,
+        resolver: FormulaResolver::new(workbook),
+        key_indexes: HashMap::default(),
+        calculated: HashSet::default(),
+        calculation_depth: 0,
         reached: HashSet::default(),
         amount_column,
         first_formula_columns: HashMap::default(),
     };
-    let mut resolver = FormulaResolver::new(workbook);
     for root in positions {
         let Some((column, _)) =
             (schema.columns.iter().zip(header.indices)).find(|(_, index)| *index == Some(root.0))
@@ -106,7 +119,8 @@ pub(super) fn check_saved_values<const N: usize>(
                 continue;
             }
             let sheet = &workbook.sheets[index];
-            let text = resolver.resolve_formula(formula, sheet, position)?;
+            let formula = formula.clone();
+            let text = cells.resolver.resolve_formula(&formula, sheet, position)?;
             let (mut magnitude, mut has_spill_operand) = (0f64, false);
             let value = evaluate_formula(&text, &mut |range| {
                 let operands = cells.read_range(index, range, &mut pending)?;
@@ -124,6 +138,10 @@ pub(super) fn check_saved_values<const N: usize>(
             }
             let is_id =
                 is_root && matches!(column.column_type, ColumnType::Id | ColumnType::Category);
+            // An outdated date is not that of the job, so it is refused for its value.
+            let is_date = is_root
+                && column.column_type == ColumnType::Text
+                && matches!(saved, CellValue::Number(_));
             let is_contradicted = |value| match value {
                 // The evaluator has one value for all errors, and `IFNA` passes on all but one.
                 _ if is_error && text.contains("IFNA(") => false,
@@ -142,6 +160,7 @@ pub(super) fn check_saved_values<const N: usize>(
                 // No recalculation of this workbook changes a value of another, as in `[1]Sheet1!A1`.
                 Err(EvaluationError::Unsupported)
                     if cells.needs_recalculation
+                        && !is_date
                         && !text.trim_start_matches('=').starts_with('[') =>
                 {
                     FileErrorKind::UncheckedFormula
@@ -214,8 +233,16 @@ impl SavedCells<'_, '_> {
     /// Returns whether a calculation may fill an empty cell of `range`, which has `cell_count` other
     /// cells. A library cannot save how far a formula spills to the right and downward.
     fn may_receive_spill(&self, index: usize, range: &CellRange, cell_count: usize) -> bool {
-        let first_column = (self.find_sheet_index(index, range))
-            .and_then(|index| self.first_formula_columns.get(&index));
+        let Some(index) = self.find_sheet_index(index, range) else {
+            return false;
+        };
+        // A lookup has read only the cells that may match.
+        let cell_count = (self.key_indexes.get(&(index, range.first.0)))
+            .filter(|_| range.first.0 == range.last.0)
+            .map_or(cell_count, |key_index| {
+                key_index.count_cells(range.first.1..=range.last.1)
+            });
+        let first_column = self.first_formula_columns.get(&index);
         cell_count < range.count_cells()
             && first_column.is_some_and(|&column| column <= range.last.0)
     }
@@ -230,23 +257,112 @@ impl SavedCells<'_, '_> {
     ) -> Option<Vec<(Position, CellValue)>> {
         let index = self.find_sheet_index(index, range)?;
         self.load_sheet(index)?;
-        let (sheet, mut operands) = (self.sheets[&index].as_ref()?, Vec::new());
         let read_cost = usize::from(range.count_cells() > SMALL_RANGE_CELL_COUNT);
-        for column_index in range.first.0..=range.last.0 {
-            self.remaining_read_count = self.remaining_read_count.checked_sub(read_cost)?;
-            for (&position, cell) in
-                sheet.range((column_index, range.first.1)..=(column_index, range.last.1))
-            {
+        let mut positions = Vec::new();
+        if let Some(key) = range
+            .sought_key
+            .filter(|_| read_cost > 0 && range.first.0 == range.last.0)
+        {
+            positions = self.find_candidates(index, range, key, pending)?;
+        } else {
+            let sheet = self.sheets[&index].as_ref()?;
+            for column_index in range.first.0..=range.last.0 {
                 self.remaining_read_count = self.remaining_read_count.checked_sub(read_cost)?;
-                if cell.formula.is_some() && self.reached.insert((index, position)) {
-                    pending.push((index, position));
+                for (&position, _) in
+                    sheet.range((column_index, range.first.1)..=(column_index, range.last.1))
+                {
+                    self.remaining_read_count = self.remaining_read_count.checked_sub(read_cost)?;
+                    positions.push(position);
                 }
-                operands.push((
-                    (column_index - range.first.0, position.1 - range.first.1),
-                    cell.value,
-                ));
             }
         }
-        Some(operands)
+        let read_operand = |position: Position| {
+            let (value, has_formula) = self.read_cell(index, position, pending)?;
+            if has_formula && self.reached.insert((index, position)) {
+                pending.push((index, position));
+            }
+            Some((
+                (position.0 - range.first.0, position.1 - range.first.1),
+                value,
+            ))
+        };
+        positions.into_iter().map(read_operand).collect()
+    }
+
+    /// Returns the cells of the column `range` that may match `key`, and appends all its formulas to `pending`.
+    fn find_candidates(
+        &mut self,
+        index: usize,
+        range: &CellRange,
+        key: CellValue,
+        pending: &mut Vec<(usize, Position)>,
+    ) -> Option<Vec<Position>> {
+        let (column_index, lines) = (range.first.0, range.first.1..=range.last.1);
+        if !self.key_indexes.contains_key(&(index, column_index)) {
+            let column =
+                (self.sheets[&index].as_ref()?).range((column_index, 0)..(column_index + 1, 0));
+            let positions = Vec::from_iter(column.map(|(&position, _)| position));
+            self.remaining_read_count = self.remaining_read_count.checked_sub(positions.len())?;
+            let mut key_index = KeyIndex::default();
+            for position in positions {
+                let (value, has_formula) = self.read_cell(index, position, pending)?;
+                key_index.push_cell(position.1, value, has_formula);
+            }
+            self.key_indexes.insert((index, column_index), key_index);
+        }
+        let key_index = self.key_indexes.get_mut(&(index, column_index))?;
+        let formulas = (key_index.take_formula_lines(lines.clone()).into_iter())
+            .map(|line| (index, (column_index, line)));
+        pending.extend(formulas.filter(|&formula| self.reached.insert(formula)));
+        let mut positions = Vec::new();
+        for line in key_index.iter_candidates(key) {
+            self.remaining_read_count = self.remaining_read_count.checked_sub(1)?;
+            positions.extend(lines.contains(&line).then_some((column_index, line)));
+        }
+        positions.sort_unstable();
+        Some(positions)
+    }
+
+    /// Returns the value of a cell with content, and whether it has a formula. A saved 0 that may
+    /// stand for no calculation is replaced with what its formula gives, if that is certain.
+    fn read_cell(
+        &mut self,
+        index: usize,
+        position: Position,
+        pending: &mut Vec<(usize, Position)>,
+    ) -> Option<(CellValue, bool)> {
+        let cell = self.sheets[&index].as_ref()?.get(&position)?;
+        let Some(formula) = (cell.formula.as_ref()).filter(|_| {
+            cell.is_uncalculated
+                && self.calculation_depth < MAX_CALCULATION_DEPTH
+                && self.calculated.insert((index, position))
+        }) else {
+            return Some((cell.value, cell.formula.is_some()));
+        };
+        let sheet = &self.workbook.sheets[index];
+        let text = self
+            .resolver
+            .resolve_formula(formula, sheet, position)
+            .ok()?;
+        self.calculation_depth += 1;
+        let mut has_spill_operand = false;
+        let value = evaluate_formula(&text, &mut |range| {
+            let operands = self.read_range(index, range, pending)?;
+            has_spill_operand |= self.may_receive_spill(index, range, operands.len());
+            Some(operands)
+        });
+        self.calculation_depth -= 1;
+        let value = match value {
+            Ok(CellValue::Number(error)) if error.is_nan() => CellValue::Unknown,
+            Ok(CellValue::Number(0.0)) if !has_spill_operand => CellValue::Number(FORMULA_ZERO),
+            Ok(value) if !has_spill_operand => value,
+            _ => CellValue::Unknown,
+        };
+        self.sheets
+            .get_mut(&index)?
+            .as_mut()?
+            .get_mut(&position)?
+            .value = value;
+        Some((value, true))
     }
 }

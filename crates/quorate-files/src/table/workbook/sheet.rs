@@ -10,7 +10,7 @@ use super::arrays::{ArrayRange, ArrayRanges};
 use super::build_workbook_error;
 use super::formula::{parse_corners, parse_reference};
 use super::number_format::NumberFormat;
-use super::operand::CellValue;
+use super::operand::{CellValue, FORMULA_ZERO};
 use super::package::{Calculation, Workbook};
 use super::references::{Formula, Position};
 use super::xml::{Element, XmlReader, decode_text};
@@ -88,6 +88,7 @@ impl<'a> SheetCell<'a> {
     pub(super) fn get_operand(&self) -> CellValue {
         match self.value_type {
             _ if self.origin == Origin::UncalculatedFormula => CellValue::Unknown,
+            _ if self.origin == Origin::ZeroFormula => CellValue::Number(FORMULA_ZERO),
             ValueType::Number(_) => self
                 .text
                 .parse()
@@ -95,9 +96,7 @@ impl<'a> SheetCell<'a> {
             ValueType::Error => CellValue::Unknown,
             ValueType::Text if self.text.is_empty() => CellValue::EmptyText,
             ValueType::Text if self.is_boolean => CellValue::Boolean(self.text == "true"),
-            ValueType::Text if self.is_date => {
-                CellValue::from_text(self.text.split('T').next().unwrap_or_default(), false)
-            }
+            ValueType::Text if self.is_date => CellValue::from_date(&self.text),
             ValueType::Text => CellValue::from_text(&self.text, self.is_trimmed),
         }
     }

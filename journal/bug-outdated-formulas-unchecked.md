@@ -1,0 +1,20 @@
+# Outdated formulas passed in long tables, and behind an operand of 0
+
+**Found by** a model that fixed [outdated text values](bug-outdated-text-formula.md) and looked for the same mistake elsewhere.
+
+**How it showed.** Among 2,000 lookups, an outdated one in the last row passed. In a workbook that asks to be recalculated, so did any amount
+that read a formula with a saved 0.
+
+**Cause.** Each lookup read its whole column, so the limit of 64 reads per cell ended the check after a few hundred rows. A saved 0 may stand for
+no calculation, so it had no value, and neither had the formulas that read it.
+
+**Fix.** A column of keys is indexed once, and a lookup reads only the cells that may match. `SUMIFS` tests its further conditions on those rows.
+An operand that may be uncalculated takes the value of its formula, through up to 4 such cells.
+
+Checking the text columns would have refused a library's correct `TRIM(A2)` or `A2&B2`, so the evaluator has the usual functions of text. Where they give no
+certain value, the formula counts as not evaluated, as before. A comparison with 40,000 further random formulas that LibreOffice had calculated showed
+false refusals for a formula's 0 compared with `""`, for `">5"` or a selected empty cell as the key of a lookup, and for an error as a condition. They are fixed.
+
+**Tests.** `the_usual_functions_of_text_are_evaluated` and `an_empty_or_invalid_operand_contradicts_no_saved_value` in `exports/text_formulas.rs`, `each_lookup_of_a_long_table_is_checked` in `exports/lookups.rs`, and `an_operand_with_a_saved_zero_hides_no_outdated_amount` in `exports/formulas.rs`.
+
+**Cost.** For 200,000 rows with two lookups each, peak memory rose from 357 to 437 MB, and the time fell from 19 to 9 seconds (one run each, development build, loaded machine).
