@@ -214,9 +214,7 @@ fn a_filter_hides_no_sign_of_a_missing_group() {
 fn an_error_cell_of_a_workbook_is_refused_only_in_a_row_that_the_filter_may_select() {
     let sheet =
         "counterparty_id|a|b|limit\nA|x|y|5\nB|z|ERROR|ERROR".replace("ERROR", "=NA()->#N/A");
-    let bytes = edit_parts(&build_workbook(&[&sheet]), |text| {
-        text.replace("<f>NA()</f>", "")
-    });
+    let bytes = build_workbook(&[&sheet]);
     let cases = [
         ("where = { a = 'x', b = 'y' }", "1 reports"),
         ("where = { a = 'x' }\ngroup_by = 'b'", "1 reports"),

@@ -375,7 +375,7 @@ fn is_one_call(tokens: &[&str]) -> bool {
     measure_call(tokens) == Some(tokens.len())
 }
 
-/// Returns the range, the text or the Boolean that `tokens` start with, and the other tokens.
+/// Returns the range, the text, the Boolean or the error that `tokens` start with, and the other tokens.
 fn parse_operand<'a>(tokens: &'a [&'a str]) -> Option<(Argument, &'a [&'a str])> {
     if let Some((range, rest)) = parse_range(tokens) {
         return Some((Argument::Range(range), rest));
@@ -383,6 +383,7 @@ fn parse_operand<'a>(tokens: &'a [&'a str]) -> Option<(Argument, &'a [&'a str])>
     let (value, rest) = match tokens {
         [name @ ("FALSE" | "TRUE"), "(", ")", rest @ ..]
         | [name @ ("FALSE" | "TRUE"), rest @ ..] => (CellValue::Boolean(*name == "TRUE"), rest),
+        ["NA", "(", ")", rest @ ..] => (CellValue::Number(f64::NAN), rest),
         [text, rest @ ..] if text.starts_with('"') => {
             let text = &text[1..].strip_suffix('"')?.replace("\"\"", "\"");
             if let Some(criterion) = Argument::parse_criterion(text) {
