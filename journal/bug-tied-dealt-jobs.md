@@ -23,10 +23,16 @@ With that fix, the first of ten jobs ended after 7.7 s against 4.9 s alone. A co
 | Background repair would then take that share instead. | It starts no request while a job waits for a share that can be recovered. |
 | At 100 parties, any late upload postponed every recovery, by 33 s in all under steady submissions. | Only an upload that went missing at about the same time does. |
 
-The first job now ends after 7.0 s, and in the control after 8.2 s. Two other seeds give 7.6 and 8.2 s, and 6.7 and 8.5 s, so later jobs still cost the first a factor of 1.4 to 2. Their bundles have a class of their own,
-and a simulated link does not interrupt a frame. Breaking the ties of the bundles too gained nothing, and was reverted.
+The first job now ends after 7.0 s, and in the control after 8.2 s. Two other seeds give 7.6 and 8.2 s, and 6.7 and 8.5 s, so later jobs still cost the first a factor of 1.4 to 2. The next section has the causes.
 
 **Tests.** `share_recovery_for_later_jobs_does_not_delay_the_first_job`, `the_first_job_does_not_wait_for_the_dealings_of_later_ones`, `background_repair_yields_to_a_recovery_that_a_job_waits_for` and
 `only_uploads_that_are_about_as_late_postpone_a_recovery`.
 
 **Cost.** The last job ended after 25.2 s instead of 23.8 s with one seed. A share whose upload is much later than all others is recovered although it may still arrive.
+
+## The bundles were tied too
+
+Found by a model that logged every bulk frame of `share_recovery_for_later_jobs_does_not_delay_the_first_job`, which passed only with its own seed. The bundles of all ten jobs had one rank,
+so the returning party fetched them in any order, and the first job began 1.5 s later than alone. With dealt randomness, a bundle's rank now has the same tie-break as its job's.
+
+**Test.** `the_bundles_of_jobs_with_equal_deadlines_have_different_ranks`. **Cost.** None was measured.

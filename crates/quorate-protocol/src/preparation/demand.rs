@@ -15,10 +15,12 @@ impl Priority {
     /// That of a bundle which is needed only if another does not arrive.
     pub(super) const SPARE: Self = Self::Upcoming(Timestamp(u64::MAX));
 
-    pub(super) fn to_urgency(self) -> Urgency {
+    /// Returns the urgency of a bundle. `order_rank` breaks ties between jobs.
+    pub(super) fn to_urgency(self, order_rank: u64) -> Urgency {
+        let rank = self.to_rank().0.saturating_add(order_rank);
         match self {
-            Self::Due(time) => Urgency::Needed(time.0),
-            _ => Urgency::Ahead(self.to_rank().0),
+            Self::Due(_) => Urgency::Needed(rank),
+            _ => Urgency::Ahead(rank),
         }
     }
 }

@@ -20,7 +20,7 @@ use super::spare_dealers::SpareDealers;
 use crate::content::Content;
 use crate::context::Context;
 use crate::dealing::SlowDealerTimer;
-use crate::job_order::Priority;
+use crate::job_order::{JobPosition, Priority, compute_order_rank};
 
 /// The output of a compute task of one generation.
 pub struct TaskOutput {
@@ -47,6 +47,8 @@ pub(super) struct Generation {
     /// The time from `created_at` until the claim.
     claim_duration: Duration,
     priority: Priority,
+    /// Orders the bundles of jobs with equal priorities. It is zero if those jobs interleave.
+    order_rank: u64,
     /// `None` once this party has dealt.
     entropy: Option<Entropy>,
     is_claimed: bool,
@@ -62,16 +64,20 @@ impl Generation {
     pub(crate) fn new(
         now: Timestamp,
         codec: BundleCodec,
-        priority: Priority,
+        position: JobPosition,
         entropy: Entropy,
     ) -> Self {
         Self {
+            order_rank: match codec.scheme.has_private_blobs() {
+                true => compute_order_rank(position.job),
+                false => 0,
+            },
             codec,
             spare_dealers: SpareDealers::new(now),
             slow_dealers: SlowDealerTimer::default(),
             created_at: now,
             claim_duration: Duration::ZERO,
-            priority,
+            priority: position.priority,
             entropy: Some(entropy),
             is_claimed: false,
             is_optional: false,
@@ -340,7 +346,8 @@ impl Generation {
         let blob =
             get_blob(&self.blobs, offer.dealer, context.party).filter(|_| !sources.is_empty());
         if let Some(blob) = blob {
-            content.fetch_volatile_blob(context, blob, sources, priority.to_urgency());
+            let urgency = priority.to_urgency(self.order_rank);
+            content.fetch_volatile_blob(context, blob, sources, urgency);
         }
         blob.is_some()
     }

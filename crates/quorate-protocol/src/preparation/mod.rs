@@ -380,7 +380,7 @@ impl Preparations {
             Generation::new(
                 pass.context.now,
                 codec,
-                demand.position.priority,
+                demand.position,
                 self.entropy.fork_source(),
             )
         })

@@ -1,14 +1,19 @@
 //! Due jobs use a saturated link in their order.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use quorate_circuit::report::TopKAlgorithm;
+use quorate_protocol::content::{self, Urgency};
+use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_sim::history::FaultKind;
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{JobScript, Simulation};
 
 use crate::common::{TestResult, select_parties, start_cluster};
-use crate::{PARTY_COUNT, TIMEOUT, build_config, find_maximum};
+use crate::{PARTY_COUNT, SHAPE, TIMEOUT, build_config, find_maximum};
 
 /// Returns the time from the common deadline until each job has finished. Party 6 restarts into a bare quorum
 /// just before that deadline, and unless it `has_inputs` it has missed all uploads.
@@ -63,6 +68,37 @@ fn share_recovery_for_later_jobs_does_not_delay_the_first_job() {
         first_time < single_time * 3 / 2,
         "later jobs delay the first from {single_time:?} to {first_time:?}"
     );
+}
+
+#[test]
+fn the_bundles_of_jobs_with_equal_deadlines_have_different_ranks() -> TestResult {
+    const JOB_COUNT: usize = 3;
+    let mut simulation = start_cluster(build_config(PARTY_COUNT), 1)?;
+    let deadline = Duration::from_secs(30);
+    let ranks = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded = ranks.clone();
+    simulation.set_message_filter(move |_, message| {
+        if let Message::Directory(DirectoryMessage::Content(content::Message::Fetch(
+            _,
+            _,
+            Urgency::Ahead(rank),
+        ))) = message
+        {
+            recorded.borrow_mut().insert(*rank);
+        }
+    });
+    for index in 0..JOB_COUNT {
+        simulation.start_job(JobScript {
+            algorithm: TopKAlgorithm::FilterFirst,
+            deadline,
+            ..JobScript::new(&format!("job-{index}"), SHAPE, select_parties([]).iter())
+        });
+    }
+    simulation.run_for(deadline / 6);
+    // Spare bundles have the highest rank, whatever their job is.
+    ranks.borrow_mut().remove(&u64::MAX);
+    assert!(ranks.borrow().len() > 1, "ranks: {ranks:?}");
+    Ok(())
 }
 
 /// The corrections for all jobs are still queued when those become due.
