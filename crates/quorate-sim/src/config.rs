@@ -22,6 +22,9 @@ pub struct ClusterConfig {
     pub max_jitter: Duration,
     /// The bandwidth of each link.
     pub link_bandwidth_mbit: u64,
+    /// A link chooses its next bulk frame again after this many bytes, as the transport does. With
+    /// `None` it finishes each frame first.
+    pub link_chunk_bytes: Option<usize>,
     /// The probability that a message between parties arrives a second time, up to seconds later.
     pub duplicate_probability: f64,
     /// Each party's clock is behind by up to this much.
@@ -50,6 +53,7 @@ impl ClusterConfig {
             latency: Duration::from_millis(60)..=Duration::from_millis(120),
             max_jitter: Duration::ZERO,
             link_bandwidth_mbit: 100,
+            link_chunk_bytes: None,
             duplicate_probability: 0.0,
             max_clock_skew: Duration::from_millis(10),
             max_evaluation_time: Duration::from_millis(4),

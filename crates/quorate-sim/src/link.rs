@@ -32,6 +32,7 @@ pub struct Link {
 
 struct QueuedFrame {
     frame: Bytes,
+    unsent_bytes: usize,
     tag: Option<SendTag>,
 }
 
@@ -51,15 +52,24 @@ impl Link {
         tag: Option<SendTag>,
     ) {
         self.queued_count += 1;
-        self.bulk_queues[class as usize]
-            .insert((priority, self.queued_count), QueuedFrame { frame, tag });
+        let queued = QueuedFrame {
+            unsent_bytes: frame.len(),
+            frame,
+            tag,
+        };
+        self.bulk_queues[class as usize].insert((priority, self.queued_count), queued);
     }
 
-    pub fn pop_bulk(&mut self) -> Option<Bytes> {
+    /// Returns the size of the next chunk, which is at most `max_chunk_bytes`, and the frame that it completes.
+    pub fn pop_bulk(&mut self, max_chunk_bytes: usize) -> Option<(usize, Option<Bytes>)> {
         (0..CLASS_ROTATION.len()).find_map(|_| {
             self.rotation_index = (self.rotation_index + 1) % CLASS_ROTATION.len();
             let queue = &mut self.bulk_queues[CLASS_ROTATION[self.rotation_index] as usize];
-            Some(queue.pop_first()?.1.frame)
+            let mut entry = queue.first_entry()?;
+            let size_bytes = entry.get().unsent_bytes.min(max_chunk_bytes);
+            entry.get_mut().unsent_bytes -= size_bytes;
+            let frame = (entry.get().unsent_bytes == 0).then(|| entry.remove().frame);
+            Some((size_bytes, frame))
         })
     }
 

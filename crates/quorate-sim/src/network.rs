@@ -65,7 +65,7 @@ pub enum NetworkEvent {
     Dial(Route),
     /// The receiver notices that the link is gone, unless it has been reopened.
     Timeout(Route),
-    /// The link with this ID has transmitted a bulk frame.
+    /// The link with this ID has transmitted a chunk of a bulk frame.
     Transmitted(Route, u64),
     /// A frame arrives if the link with this ID is still open; without an ID, in any case.
     Arrival(Route, Option<u64>, Bytes),
@@ -84,6 +84,7 @@ pub struct Network {
     latencies: BTreeMap<(MemberId, MemberId), Duration>,
     max_jitter: Duration,
     bandwidth_mbit: u64,
+    max_chunk_bytes: usize,
     duplicate_probability: f64,
     /// The number of active faults with this effect, sender and receiver.
     impairments: BTreeMap<(Impairment, MemberId, MemberId), u32>,
@@ -111,6 +112,7 @@ impl Network {
             latencies,
             max_jitter: config.max_jitter,
             bandwidth_mbit: config.link_bandwidth_mbit,
+            max_chunk_bytes: config.link_chunk_bytes.unwrap_or(usize::MAX),
             duplicate_probability: config.duplicate_probability,
             impairments: BTreeMap::new(),
             endpoints: BTreeSet::new(),
@@ -191,7 +193,7 @@ impl Network {
         frame: Bytes,
         delivery: Delivery,
     ) {
-        let transmission_time = self.compute_transmission_time(route, &frame);
+        let transmission_time = self.compute_transmission_time(route, frame.len());
         let latency = self.draw_latency(route);
         let Some(link) = self.links.get_mut(&route) else {
             return;
@@ -284,24 +286,26 @@ impl Network {
         let Some(link) = self.links.get_mut(&route) else {
             return;
         };
-        let (link_id, frame) = (link.id, link.pop_bulk());
-        link.is_transmitting = frame.is_some();
-        if let Some(frame) = frame {
-            let mut sent_at = queue.get_time() + self.compute_transmission_time(route, &frame);
+        let (link_id, chunk) = (link.id, link.pop_bulk(self.max_chunk_bytes));
+        link.is_transmitting = chunk.is_some();
+        if let Some((size_bytes, frame)) = chunk {
+            let mut sent_at = queue.get_time() + self.compute_transmission_time(route, size_bytes);
             let uplink = (self.is_impaired(Impairment::SlowUplink, route))
                 .then(|| self.uplink_idle_at.entry(route.0.get_member()).or_default());
             let downlink = self.downlink_idle_at.get_mut(&route.1.get_member());
             for idle_at in uplink.into_iter().chain(downlink) {
                 sent_at = sent_at.max(*idle_at)
-                    + Duration::from_micros(frame.len() as u64 * 8 / SLOW_LINK_MBIT);
+                    + Duration::from_micros(size_bytes as u64 * 8 / SLOW_LINK_MBIT);
                 *idle_at = sent_at;
             }
             queue.schedule_at(
                 sent_at,
                 Event::Network(NetworkEvent::Transmitted(route, link_id)),
             );
-            let arrival_at = sent_at + self.draw_latency(route);
-            self.schedule_arrival(queue, route, link_id, frame, arrival_at);
+            if let Some(frame) = frame {
+                let arrival_at = sent_at + self.draw_latency(route);
+                self.schedule_arrival(queue, route, link_id, frame, arrival_at);
+            }
         }
     }
 
@@ -370,13 +374,13 @@ impl Network {
         self.get_latency(route) + self.random.random_range(Duration::ZERO..=self.max_jitter)
     }
 
-    fn compute_transmission_time(&self, route: Route, frame: &[u8]) -> Duration {
+    fn compute_transmission_time(&self, route: Route, size_bytes: usize) -> Duration {
         let is_slow = self.is_impaired(Impairment::Slow, route);
         let bandwidth_mbit = if is_slow {
             SLOW_LINK_MBIT
         } else {
             self.bandwidth_mbit
         };
-        Duration::from_micros(frame.len() as u64 * 8 / bandwidth_mbit)
+        Duration::from_micros(size_bytes as u64 * 8 / bandwidth_mbit)
     }
 }

@@ -10,18 +10,30 @@ use quorate_protocol::content::{self, Urgency};
 use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_sim::history::FaultKind;
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{JobScript, Simulation};
+use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::{PARTY_COUNT, SHAPE, TIMEOUT, build_config, find_maximum};
 
+/// The transport chooses the most urgent message again after each chunk of this size.
+const TRANSPORT_CHUNK_BYTES: usize = 16 << 10;
+
 /// Returns the time from the common deadline until each job has finished. Party 6 restarts into a bare quorum
 /// just before that deadline, and unless it `has_inputs` it has missed all uploads.
 fn list_finish_times(job_count: u64, has_inputs: bool) -> TestResult<Vec<Duration>> {
+    measure_finish_times(build_config(PARTY_COUNT), 1, job_count, has_inputs)
+}
+
+fn measure_finish_times(
+    mut config: ClusterConfig,
+    seed: u64,
+    job_count: u64,
+    has_inputs: bool,
+) -> TestResult<Vec<Duration>> {
     let deadline = Duration::from_secs(30);
-    let mut config = build_config(PARTY_COUNT);
     config.link_bandwidth_mbit = 10;
-    let mut simulation = start_cluster(config, 1)?;
+    let mut simulation = start_cluster(config, seed)?;
     let due_time = simulation.get_time() + deadline;
     let stop_party =
         |simulation: &mut Simulation| simulation.start_fault(FaultKind::Kill, select_parties([6]));
@@ -62,12 +74,17 @@ fn jobs_with_equal_deadlines_do_not_wait_for_the_input_shares_of_later_ones() ->
 
 #[test]
 fn share_recovery_for_later_jobs_does_not_delay_the_first_job() {
-    let [single_time, first_time] =
-        [1, 10].map(|job_count| list_finish_times(job_count, false).expect("the jobs finish")[0]);
-    assert!(
-        first_time < single_time * 3 / 2,
-        "later jobs delay the first from {single_time:?} to {first_time:?}"
-    );
+    (0..5).into_par_iter().for_each(|seed| {
+        let [single_time, first_time] = [1, 10].map(|job_count| {
+            let mut config = build_config(PARTY_COUNT);
+            config.link_chunk_bytes = Some(TRANSPORT_CHUNK_BYTES);
+            measure_finish_times(config, seed, job_count, false).expect("the jobs finish")[0]
+        });
+        assert!(
+            first_time < single_time * 3 / 2,
+            "seed {seed}: later jobs delay the first from {single_time:?} to {first_time:?}"
+        );
+    });
 }
 
 #[test]
