@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -152,8 +152,22 @@ fn a_job_finishes_if_one_of_2t_plus_2_parties_corrupts_every_piece() -> TestResu
     (8..16).into_par_iter().try_for_each(|seed| {
         let mut simulation = start_variant(seed)?;
         simulation.start_fault(FaultKind::Kill, select_parties([8]));
-        simulation.set_message_filter(corrupt_pieces);
+        let has_sent_piece = Rc::new(Cell::new(false));
+        let recorded = has_sent_piece.clone();
+        simulation.set_message_filter(move |sender, message| {
+            if sender == FAULTY_PARTY && get_piece(message).is_some() {
+                recorded.set(true);
+            }
+            corrupt_pieces(sender, message);
+        });
         run_job(&mut simulation, "job")?;
+        // A party outside a job's committee sends no piece, so that job has no fault to locate.
+        for index in 0..5 {
+            if !has_sent_piece.get() {
+                assert!(get_faulty_parties(&simulation).is_empty(), "seed {seed}");
+                run_job(&mut simulation, &format!("job-{index}"))?;
+            }
+        }
         let expected = select_parties([FAULTY_PARTY.0]);
         assert_eq!(get_faulty_parties(&simulation), expected, "seed {seed}");
         Ok(())
