@@ -51,6 +51,9 @@ pub struct ProgramContext {
     pub dealers: Vec<usize>,
     /// Which part of the program runs.
     pub phase: Phase,
+    /// Whether the stages of a report detect a total outside its range. A computation that release
+    /// 0.2.0 or earlier has started continues with its own stages, which do not.
+    pub has_overflow_check: bool,
 }
 
 /// A part of a program. See [`Program::has_phases`].
@@ -91,6 +94,7 @@ impl ProgramContext {
             input_maps: BTreeMap::new(),
             dealers: (0..report::count_dealers(threshold, is_dealt)).collect(),
             phase: Phase::Whole,
+            has_overflow_check: true,
         }
     }
 
@@ -241,6 +245,9 @@ pub enum ProgramError {
     /// A released view cannot be the result of a correct computation.
     #[error("the released result is malformed")]
     MalformedOutput,
+    /// A total of a report is outside the range of any sum of valid amounts.
+    #[error("a total has overflowed: a bank's client has submitted an amount beyond the limit")]
+    Overflow,
     /// Stages are requested of a set, and not of one of its reports.
     #[error("a report set has no stages of its own")]
     NoStages,
@@ -368,6 +375,12 @@ impl Program {
         self.get_shuffle_report().is_some()
     }
 
+    /// Returns whether [`ProgramContext::has_overflow_check`] changes the stages of a plan. All exact
+    /// totals of ring inputs are released as field elements, whose range the recipient checks.
+    pub fn needs_overflow_check(&self, has_bit_inputs: bool) -> bool {
+        (self.get_report()).is_some_and(|report| report.has_comparisons() || has_bit_inputs)
+    }
+
     /// Returns the report whose bundles the dealers draw.
     pub(crate) fn get_bundle_parameters(&self) -> Option<Cow<'_, ReportParameters>> {
         match self.get_filtered_plan() {
@@ -403,7 +416,7 @@ impl Program {
     pub fn estimate_preparation_bytes(&self, cluster: SharingParameters) -> Option<usize> {
         match self {
             Self::Report(parameters) if !cluster.is_dealt => {
-                parameters.estimate_preparation_bytes(cluster.threshold, cluster.party_count)
+                parameters.estimate_preparation_bytes(cluster.threshold)
             }
             _ => None,
         }

@@ -19,11 +19,16 @@ const BANK_COUNT: usize = 5;
 const MAX_STEP_COUNT: usize = 12;
 
 fn compute_steps_digest(programs: impl Iterator<Item = Program>) -> String {
-    compute_phase_digest(programs, Phase::Whole)
+    compute_phase_digest(programs, Phase::Whole, false)
 }
 
-fn compute_phase_digest(programs: impl Iterator<Item = Program>, phase: Phase) -> String {
+fn compute_phase_digest(
+    programs: impl Iterator<Item = Program>,
+    phase: Phase,
+    has_overflow_check: bool,
+) -> String {
     let context = ProgramContext {
+        has_overflow_check,
         phase,
         ..ProgramContext::with_banks(2, 0..BANK_COUNT)
     };
@@ -82,7 +87,11 @@ fn the_stages_of_a_shuffled_report_match_their_snapshot() {
 fn the_stages_of_a_prepared_report_match_their_snapshot() {
     let phases = [Phase::Preparation, Phase::Remainder];
     assert_eq!(
-        phases.map(|phase| compute_phase_digest(iter_reports(TopKAlgorithm::Shuffle), phase)),
+        phases.map(|phase| compute_phase_digest(
+            iter_reports(TopKAlgorithm::Shuffle),
+            phase,
+            false
+        )),
         [
             "531f002b5ccf330316fec6eaf2c3648089890e4d119098ead392e0fe3833a63a",
             "a234749547e498343235a1c6617144fe1d1c257f7cbfd8a7cbca91ca3d5ef096"
@@ -98,10 +107,16 @@ fn the_stages_of_a_radix_select_match_their_snapshot() {
     );
 }
 
-fn compute_predicted_digest(programs: impl Iterator<Item = Program>) -> String {
+fn compute_predicted_digest(
+    programs: impl Iterator<Item = Program>,
+    has_overflow_check: bool,
+) -> String {
     let cluster = SharingParameters::with_default_threshold(31).expect("the size is allowed");
     let digests = Vec::from_iter(programs.map(|program| {
-        let context = program.create_context(cluster);
+        let context = ProgramContext {
+            has_overflow_check,
+            ..program.create_context(cluster)
+        };
         let first = (program.build_step(&context, &[])).expect("the program is valid");
         let later = (program.predict_stages(&context, &[])).expect("the stages have bounds");
         Digest::from_bytes(format!("{first:?} {later:?}").as_bytes())
@@ -112,8 +127,29 @@ fn compute_predicted_digest(programs: impl Iterator<Item = Program>) -> String {
 #[test]
 fn the_stages_of_a_filtered_report_match_their_snapshot() {
     assert_eq!(
-        compute_predicted_digest(iter_reports(TopKAlgorithm::FilterFirst)),
+        compute_predicted_digest(iter_reports(TopKAlgorithm::FilterFirst), false),
         "9d8d6de1022b7d479da1f5695c10e1bba54d26e3eedde5c945d89571bd3aab3e"
+    );
+}
+
+#[test]
+fn the_stages_of_reports_with_the_overflow_check_match_their_snapshots() {
+    use TopKAlgorithm::{FilterFirst, RadixSelect, Shuffle};
+    assert_eq!(
+        [
+            compute_phase_digest(iter_reports(Shuffle), Phase::Whole, true),
+            compute_phase_digest(iter_reports(Shuffle), Phase::Preparation, true),
+            compute_phase_digest(iter_reports(Shuffle), Phase::Remainder, true),
+            compute_phase_digest(iter_reports(RadixSelect), Phase::Whole, true),
+            compute_predicted_digest(iter_reports(FilterFirst), true),
+        ],
+        [
+            "6a1d9d0b3c92751629e681b9272c563b2d7133d1e1d75b76a25b07bf433ede2d",
+            "33bcc7226dbf3c56cb34cf74675829ec6130d98c6571f131d17eee7060893890",
+            "3c9dd0d293640726c501359121f84a3b8dc90adf001378c79ee98473283b2270",
+            "be54fb520568c2943cffb6bc4f469bdb76273e9785c52d7bd3af3694a8f5d58c",
+            "f31c8defe8f9f997624ac328a353dfccce5bd7fd46e699b3b6f7656f28eb80ff",
+        ]
     );
 }
 
@@ -126,7 +162,10 @@ fn the_stages_of_filtered_programs_match_their_snapshot() {
             .to_filtered()
     };
     assert_eq!(
-        compute_predicted_digest((0..).filter_map(build_program).take(4).map(Program::Custom)),
+        compute_predicted_digest(
+            (0..).filter_map(build_program).take(4).map(Program::Custom),
+            false
+        ),
         "7581dc9751f9c314351c0a74346d02f5fd111223384e86bb6b4146c27213407a"
     );
 }

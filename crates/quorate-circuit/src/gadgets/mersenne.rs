@@ -2,7 +2,8 @@
 //! 61-bit integers.
 //!
 //! Modulo `p`, a carry out of the top bit enters bit 0, and the complement of an integer is its
-//! negative. Both circuits give the low bits of `x` if `x < 2^60`, and some bits for any other `x`.
+//! negative. Both circuits give the low bits of `x` if `x < 2^60`, and otherwise those of `x` or of
+//! `x + 1`. So bit 60 is always that of `x`.
 
 use std::ops::Range;
 
@@ -84,7 +85,7 @@ pub fn sum_columns_modulo_prime(
 ) -> Vec<NodeId> {
     let length = builder.get_length(columns[0][0]);
     // With a carry of 1 into the top column, the carry out of it is that of `compute_end_around_carry`.
-    columns.rotate_right(1);
+    columns.insert(0, columns[TOP_BIT].clone());
     columns.truncate(1 + bit_count);
     let one = builder.create_constant(1, length);
     sum_columns_with_carry(builder, columns, Some(one), length, reader).split_off(1)
@@ -130,15 +131,13 @@ fn compress_summands(builder: &mut Builder, mut summands: Vec<Vec<NodeId>>) -> [
 /// The bits of `r` below the highest bit of `x` form digits. Given the products of a digit's bits, any
 /// function of that digit and of `c` is local.
 pub struct ReducedMask {
-    /// The number of bits of `x`, from 17 to 60.
+    /// The number of bits of `x`, from 17 to 61.
     pub bit_count: usize,
-    /// Bits `bit_count - 1`, 60 and 61, and then the non-constant monomials of each digit.
+    /// The bits of [`list_single_bits`], and then the non-constant monomials of each digit.
     pub planes: Vec<NodeId>,
 }
 
 impl ReducedMask {
-    const SINGLE_BIT_COUNT: usize = 3;
-
     /// Adds at least two `summands`. Each plane is the result of an opening.
     pub fn add_summands(
         builder: &mut Builder,
@@ -161,7 +160,7 @@ impl ReducedMask {
         );
         bits.iter_mut()
             .for_each(|bit| *bit = builder.open_sum(*bit));
-        let mut planes = vec![bits[bit_count - 1], bits[TOP_BIT], bits[PRIME_BIT_COUNT]];
+        let mut planes = Vec::from_iter(list_single_bits(bit_count).iter().map(|&bit| bits[bit]));
         for digit in iter_digits(bit_count) {
             planes.extend(&compute_opened_monomials(builder, &bits[digit])[1..]);
         }
@@ -171,7 +170,7 @@ impl ReducedMask {
     /// Returns the number of planes for an `x` of `bit_count` bits.
     pub fn count_planes(bit_count: usize) -> usize {
         let monomial_counts = iter_digits(bit_count).map(|digit| (1 << digit.len()) - 1);
-        Self::SINGLE_BIT_COUNT + monomial_counts.sum::<usize>()
+        list_single_bits(bit_count).len() + monomial_counts.sum::<usize>()
     }
 
     /// Returns the bit planes of `x`, in layer 5, from the 61 public planes of `c`.
@@ -180,12 +179,14 @@ impl ReducedMask {
     pub fn subtract_from(&self, builder: &mut Builder, masked: &[NodeId]) -> Vec<NodeId> {
         let length = builder.get_length(masked[0]);
         let complements = Vec::from_iter(masked.iter().map(|&bit| builder.complement_bits(bit)));
-        let [last_bit, top_bit, guard_bit] = [0, 1, 2].map(|index| self.planes[index]);
+        let single_count = list_single_bits(self.bit_count).len();
+        let [last_bit, top_bit, guard_bit] =
+            [0, single_count - 2, single_count - 1].map(|index| self.planes[index]);
         let mut chain = vec![AffineMap {
             factor: builder.create_constant(0, length),
             offset: builder.multiply_and_add(complements[TOP_BIT], top_bit, guard_bit),
         }];
-        let mut monomials = self.planes[Self::SINGLE_BIT_COUNT..].iter().copied();
+        let mut monomials = self.planes[single_count..].iter().copied();
         let mut digits = Vec::new();
         for bits in iter_digits(self.bit_count) {
             let mut mask_monomials = vec![builder.create_constant(1, length)];
@@ -227,6 +228,13 @@ impl ReducedMask {
         ));
         planes
     }
+}
+
+/// Returns the distinct bits of `r` that are read outside the digits, for an `x` of `bit_count` bits.
+fn list_single_bits(bit_count: usize) -> Vec<usize> {
+    let mut bits = vec![bit_count - 1, TOP_BIT, PRIME_BIT_COUNT];
+    bits.dedup();
+    bits
 }
 
 /// Yields the bits of each digit, for an `x` of `bit_count` bits.

@@ -44,6 +44,22 @@ impl Planner {
         )[0]
     }
 
+    /// Returns one element: whether any element of `value` is outside `minimum..=maximum`. The
+    /// elements are arbitrary, and the bounds at most [`MAX_SPAN`] and at least `2^44` apart.
+    ///
+    /// For any `x`, [`Self::shift_right`] gives a `q` of at most `2^(61 - shift)` in absolute value,
+    /// such that `x - q * 2^shift` is from 0 to `2^shift - 1` modulo the prime. So `q` is zero exactly
+    /// if `x` has `shift` bits, and the sum of the squares does not wrap around.
+    pub fn test_any_outside(&mut self, value: Vector, [minimum, maximum]: [i64; 2]) -> Vector {
+        let distances = [(1, -minimum), (-1, maximum)]
+            .map(|(sign, offset)| self.combine_vectors(&[(sign, value)], offset));
+        let distances = self.concatenate_vectors(&distances);
+        let quotients = self.shift_right(distances, 0, count_bits(maximum.abs_diff(minimum)));
+        let square_sum = self.multiply_matrices(quotients, quotients, [1, 1, quotients.length, 1]);
+        let is_inside = self.test_zero(square_sum, MAX_DIFFERENCE);
+        self.combine_vectors(&[(-1, is_inside)], 1)
+    }
+
     /// Returns the bits of `value + offset`, the least significant first. That sum must be from 0
     /// to `maximum`, which must not exceed [`MAX_SPAN`].
     pub fn decompose_bits(&mut self, value: Vector, offset: i64, maximum: u64) -> Vec<Vector> {

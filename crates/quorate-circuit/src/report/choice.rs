@@ -162,7 +162,7 @@ mod tests {
             ..ReportParameters::new(70_000, 60_000)
         };
         assert_eq!(select_for(100, ranked).0, TopKAlgorithm::Shuffle);
-        let half = ReportParameters::new(40_000, 25_000);
+        let half = ReportParameters::new(80_000, 50_000);
         assert_eq!(select_for(100, half).0, TopKAlgorithm::RadixSelect);
         let long = ReportParameters::new(1_000_000, 200);
         assert_eq!(select_for(100, long).0, TopKAlgorithm::RadixSelect);

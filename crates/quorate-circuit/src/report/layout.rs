@@ -12,7 +12,7 @@ use super::parameters::ReportParameters;
 use super::tuning::{self, FilterPlan};
 use crate::gadgets::count_bits;
 use crate::stage::PRIME_BIT_COUNT;
-use crate::{InputKind, InputPart};
+use crate::{InputKind, InputPart, ProgramContext};
 
 /// The part of a bank's input with the amounts: integers, or in a bit input one plane per bit, the
 /// least significant first.
@@ -32,6 +32,9 @@ pub(super) const SAMPLE_PART: usize = 3;
 
 /// Bits of the absolute value of an amount.
 const MAGNITUDE_BIT_COUNT: usize = 50;
+
+/// In a released key, any bit of the total from this one up indicates an overflow.
+pub(super) const OVERFLOW_BIT: usize = PRIME_BIT_COUNT - 1;
 
 /// Every array in an input starts at a multiple of one AES block.
 const ALIGNMENT_BITS: usize = 128;
@@ -124,9 +127,18 @@ impl Layout {
         ))
     }
 
-    /// Returns the number of bits of a key.
+    /// Returns the number of bits of a key whose total is in range.
     pub fn count_key_bits(&self, bank_count: usize) -> usize {
         self.index_bit_count + self.count_total_bits(bank_count)
+    }
+
+    /// Returns the number of bits of a total that the parties compute and compare. With all bits of its
+    /// field element, an offset total that is too large or negative ranks above every total in range.
+    pub fn count_converted_bits(&self, context: &ProgramContext) -> usize {
+        match context.has_overflow_check {
+            true => PRIME_BIT_COUNT,
+            false => self.count_total_bits(context.party_count),
+        }
     }
 
     /// Returns the offset of the checksum in [`MASK_BIT_PART`].

@@ -10,7 +10,7 @@ use crate::stage::NodeId;
 use crate::{Builder, ProgramError};
 
 /// The largest absolute value of a row. With its offset and a rounding unit, it stays below 2^60.
-const MAX_MAGNITUDE: u128 = (1 << 59) - 2 * AMOUNT_LIMIT_HUNDREDTHS as u128;
+pub(super) const MAX_MAGNITUDE: u128 = (1 << 59) - 2 * AMOUNT_LIMIT_HUNDREDTHS as u128;
 
 /// A report ranks each mapped total minus its limit, and releases only the rows above their limits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,12 +4,14 @@
 //! row. The low field of a key is the complemented index. The high field is the offset total in
 //! rounding units, and the ranks view omits it. All exact totals of ring inputs are instead elements of
 //! the prime field: a zero, which is no number of banks, followed by the totals in list order. With limits, the high
-//! field is the offset excess, and the key of a row that is not above its limit is zero.
+//! field is the offset excess, and the key of a row that is not above its limit is zero. Any bit above
+//! these fields indicates an overflow.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use super::layout::Layout;
+use super::layout::{Layout, OVERFLOW_BIT};
+use super::mapping::MAX_MAGNITUDE;
 use super::parameters::{ReportParameters, ReportView, TopKAlgorithm};
 use super::radix;
 use crate::ProgramError;
@@ -32,11 +34,16 @@ impl ReportParameters {
         elements: &[u8],
     ) -> Result<Vec<ReportRow>, ProgramError> {
         self.validate_limits()?;
-        let rows = match self.algorithm {
+        let mut rows = match self.algorithm {
             TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => self.decode_rows(view, elements),
             TopKAlgorithm::RadixSelect => radix::decode_rows(self, view, elements),
-        };
-        let mut rows = rows.ok_or(ProgramError::MalformedOutput)?;
+        }?;
+        let mut totals = rows.iter().filter_map(|row| row.total_hundredths);
+        if !self.has_comparisons()
+            && totals.any(|total| u128::from(total.unsigned_abs()) > MAX_MAGNITUDE)
+        {
+            return Err(ProgramError::Overflow);
+        }
         if let Some(limits) = self.get_limits() {
             for row in &mut rows {
                 let limit = limits[row.counterparty_index];
@@ -60,16 +67,22 @@ impl ReportParameters {
         (!self.has_comparisons() && rows.len() == self.counterparty_count).then_some(rows)
     }
 
-    fn decode_rows(&self, view: ReportView, elements: &[u8]) -> Option<Vec<ReportRow>> {
-        let (&bank_count, key_bytes) = elements.split_first()?;
+    fn decode_rows(
+        &self,
+        view: ReportView,
+        elements: &[u8],
+    ) -> Result<Vec<ReportRow>, ProgramError> {
+        let (&bank_count, key_bytes) = elements
+            .split_first()
+            .ok_or(ProgramError::MalformedOutput)?;
         if bank_count == 0 {
-            return self.decode_ring_totals(elements);
+            return (self.decode_ring_totals(elements)).ok_or(ProgramError::MalformedOutput);
         }
         let key_size_bytes = key_bytes.len() / self.get_result_row_count();
         if !(1..=16).contains(&key_size_bytes)
             || key_size_bytes * self.get_result_row_count() != key_bytes.len()
         {
-            return None;
+            return Err(ProgramError::MalformedOutput);
         }
         let read_key = |bytes: &[u8]| {
             bytes
@@ -78,13 +91,21 @@ impl ReportParameters {
                 .fold(0, |key, &byte| key << 8 | u128::from(byte))
         };
         let mut keys: Vec<u128> = key_bytes.chunks(key_size_bytes).map(read_key).collect();
+        let layout = Layout::new(self);
+        let overflow_shift = match view {
+            ReportView::Totals => layout.index_bit_count + OVERFLOW_BIT,
+            ReportView::Ranks => layout.index_bit_count,
+        };
+        if keys.iter().any(|key| key >> overflow_shift != 0) {
+            return Err(ProgramError::Overflow);
+        }
         keys.retain(|&key| key != 0 || self.get_limits().is_none());
         if !self.is_sorted_by_parties() {
             keys.sort_unstable_by(|left, right| right.cmp(left));
         }
-        let layout = Layout::new(self);
         let unit = self.rounding_unit_hundredths;
-        let offset = i64::try_from(layout.get_total_offset(bank_count.into(), unit)).ok()?;
+        let offset = i64::try_from(layout.get_total_offset(bank_count.into(), unit))
+            .map_err(|_| ProgramError::MalformedOutput)?;
         let mut indices = BTreeSet::new();
         let decode_row = |key: u128| {
             let counterparty_index = layout.complement_index(key as usize);
@@ -98,6 +119,7 @@ impl ReportParameters {
                 total_hundredths,
             })
         };
-        keys.into_iter().map(decode_row).collect()
+        let rows: Option<_> = keys.into_iter().map(decode_row).collect();
+        rows.ok_or(ProgramError::MalformedOutput)
     }
 }

@@ -11,6 +11,8 @@ use crate::{Builder, ProgramContext};
 pub(super) struct OutputStage {
     has_limits: bool,
     index_bit_count: usize,
+    /// The number of bits of a key whose total is in range.
+    key_bit_count: usize,
     unit: u64,
     /// What is added before the division by `unit`.
     addend: u64,
@@ -27,13 +29,15 @@ impl OutputStage {
             + unit / 2;
         let max_total = (1 << layout.count_total_bits(context.party_count)) - 1;
         let has_limits = parameters.get_limits().is_some();
+        let key_bit_count = layout.count_key_bits(context.party_count);
         Self {
             has_limits,
             index_bit_count: layout.index_bit_count,
+            key_bit_count,
             unit,
             addend,
             plane_count: match has_limits {
-                true => layout.count_key_bits(context.party_count),
+                true => key_bit_count,
                 false => count_bits(((max_total + addend) / unit).into()),
             },
         }
@@ -41,6 +45,7 @@ impl OutputStage {
 
     /// Stores [`OUTPUT_BITS`], from the bit planes of the selected `keys`.
     pub fn store_planes(&self, builder: &mut Builder, keys: &[NodeId]) {
+        let keys = &keys[..self.key_bit_count];
         let planes = if self.has_limits {
             let is_above = keys[keys.len() - 1];
             Vec::from_iter(

@@ -66,6 +66,14 @@ pub enum ReportView {
 }
 
 impl ReportView {
+    /// The inverse of [`Self::get_index`].
+    pub fn from_index(index: usize) -> Self {
+        match index == Self::Totals.get_index() {
+            true => Self::Totals,
+            false => Self::Ranks,
+        }
+    }
+
     /// Returns the index into [`crate::stage::Release::views`].
     pub fn get_index(self) -> usize {
         self as usize

@@ -16,7 +16,7 @@ use super::variables::{
 };
 use crate::Builder;
 use crate::gadgets::{ReducedMask, SumReader};
-use crate::stage::{NodeId, Step};
+use crate::stage::{NodeId, PRIME_BIT_COUNT, Step};
 
 /// Bounds the mask products, which every party holds and the first checkpoint carries. The shuffle
 /// computes the others itself. One product of the largest report fits.
@@ -74,17 +74,14 @@ impl PreparationPlan {
 }
 
 impl ReportParameters {
-    /// Returns about the size of the preparation's result in a cluster of `party_count` parties with
-    /// `threshold`, or `None` if the report needs no dealers.
-    pub fn estimate_preparation_bytes(
-        &self,
-        threshold: usize,
-        party_count: usize,
-    ) -> Option<usize> {
+    /// Returns about the size of the preparation's result in a cluster with `threshold`, or `None` if
+    /// the report needs no dealers.
+    pub fn estimate_preparation_bytes(&self, threshold: usize) -> Option<usize> {
         (self.algorithm == TopKAlgorithm::Shuffle && self.has_comparisons()).then(|| {
             let layout = Layout::new(self);
-            let plane_count = ReducedMask::count_planes(layout.count_total_bits(party_count));
-            let plan = PreparationPlan::new(&layout, threshold, layout.count_key_bits(party_count));
+            let plane_count = ReducedMask::count_planes(PRIME_BIT_COUNT);
+            let plan =
+                PreparationPlan::new(&layout, threshold, layout.index_bit_count + PRIME_BIT_COUNT);
             plane_count * self.counterparty_count.div_ceil(8) + plan.size_bytes
         })
     }

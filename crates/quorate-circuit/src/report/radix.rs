@@ -4,7 +4,8 @@
 //! total plus [`SELECTED_BIAS`] if it is selected, and zero otherwise. If the parties order them,
 //! the view has the ranks, the indices and (except in the ranks view) the totals in rounding units
 //! of the selected rows, each in the order of the indices. With limits, a total is the excess, which is
-//! raised to zero before the selection, and the ranks view has whether it is positive.
+//! raised to zero before the selection, and the ranks view has whether it is positive. With an overflow
+//! check, one more element ends each view: whether any total is outside its range.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -17,7 +18,7 @@ use super::mapping::ReportMapping;
 use super::output::ReportRow;
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
 use crate::integer::decode_integers;
-use crate::planner::{Planner, StagePlan, Vector};
+use crate::planner::{Planner, StagePlan, TaskCost, Vector};
 
 use crate::{ProgramContext, ProgramError};
 
@@ -45,12 +46,34 @@ pub(super) fn plan_stages(
         Some(mapping) => map_totals(&mut planner, mapping, totals),
         None => (totals, range),
     };
+    let mut views = plan_views(&mut planner, parameters, totals, range);
+    if context.has_overflow_check && parameters.has_comparisons() {
+        // The unread operand schedules the check after the selection, whose first stage is the largest.
+        let (operands, cost) = ([totals, views[0][0]], TaskCost::default());
+        let totals = planner.add_task(&operands, &[totals.length], cost, |_, nodes| vec![nodes[0]]);
+        let has_overflow = planner.test_any_outside(totals[0], range);
+        views.iter_mut().for_each(|view| view.push(has_overflow));
+    }
+    Ok(StagePlan::new(planner, views))
+}
+
+/// Returns the vectors of each view, for mapped `totals` within `range`.
+fn plan_views(
+    planner: &mut Planner,
+    parameters: &ReportParameters,
+    mut totals: Vector,
+    mut range: [i64; 2],
+) -> Vec<Vec<Vector>> {
+    if parameters.get_limits().is_some() {
+        let is_above = test_positive(planner, totals, range[1]);
+        (totals, range[0]) = (planner.multiply_vectors(is_above, totals), 0);
+    }
     let row_count = parameters.get_result_row_count();
     if !parameters.is_sorted_by_parties() {
         let is_selected = planner.mark_largest(totals, range, row_count);
         let biased_totals = planner.combine_vectors(&[(1, totals)], SELECTED_BIAS);
         let view = planner.multiply_vectors(is_selected, biased_totals);
-        return Ok(StagePlan::new(planner, vec![vec![view]]));
+        return vec![vec![view]];
     }
     let ranking = planner.rank_largest(totals, range, row_count);
     let unit = parameters.rounding_unit_hundredths as i64;
@@ -61,7 +84,7 @@ pub(super) fn plan_stages(
     if parameters.has_ranks_view {
         let flags = parameters
             .get_limits()
-            .map(|_| test_positive(&mut planner, ranking.values, range[1]));
+            .map(|_| test_positive(planner, ranking.values, range[1]));
         views.push(
             [ranking.ranks, ranking.indices]
                 .into_iter()
@@ -69,10 +92,10 @@ pub(super) fn plan_stages(
                 .collect(),
         );
     }
-    Ok(StagePlan::new(planner, views))
+    views
 }
 
-/// Returns the values that are ranked, and their range.
+/// Returns the mapped `totals` minus the limits, and their range.
 fn map_totals(
     planner: &mut Planner,
     mapping: &Arc<ReportMapping>,
@@ -84,11 +107,7 @@ fn map_totals(
         mapping.rows.get_output_row_count(),
         move |builder, nodes| shared.map_totals(builder, nodes[0]),
     );
-    if mapping.limits_hundredths.is_none() {
-        return (values, [-magnitude, magnitude]);
-    }
-    let is_above = test_positive(planner, values, magnitude);
-    (planner.multiply_vectors(is_above, values), [0, magnitude])
+    (values, [-magnitude, magnitude])
 }
 
 fn test_positive(planner: &mut Planner, values: Vector, magnitude: i64) -> Vector {
@@ -100,25 +119,36 @@ pub(super) fn decode_rows(
     parameters: &ReportParameters,
     view: ReportView,
     elements: &[u8],
-) -> Option<Vec<ReportRow>> {
-    let integers = decode_integers(elements)?;
-    let mut rows = match parameters.is_sorted_by_parties() {
-        true => decode_ranked_rows(parameters, view, &integers)?,
-        false => decode_marked_rows(parameters, &integers)?,
+) -> Result<Vec<ReportRow>, ProgramError> {
+    let integers = decode_integers(elements).ok_or(ProgramError::MalformedOutput)?;
+    let has_totals = view == ReportView::Totals || parameters.get_limits().is_some();
+    let length = match parameters.is_sorted_by_parties() {
+        true => (2 + usize::from(has_totals)) * parameters.get_result_row_count(),
+        false => parameters.counterparty_count,
     };
-    let is_complete = rows.len() == parameters.get_result_row_count();
+    let integers = match integers.split_at_checked(length) {
+        Some((integers, [] | [0])) => integers,
+        Some((_, [1])) => return Err(ProgramError::Overflow),
+        _ => return Err(ProgramError::MalformedOutput),
+    };
+    let rows = match parameters.is_sorted_by_parties() {
+        true => decode_ranked_rows(parameters, integers),
+        false => Some(decode_marked_rows(parameters, integers)),
+    };
+    let mut rows = (rows.filter(|rows| rows.len() == parameters.get_result_row_count()))
+        .ok_or(ProgramError::MalformedOutput)?;
     rows.retain(|row| parameters.get_limits().is_none() || row.total_hundredths > Some(0));
     if view == ReportView::Ranks {
         rows.iter_mut().for_each(|row| row.total_hundredths = None);
     }
-    is_complete.then_some(rows)
+    Ok(rows)
 }
 
-fn decode_marked_rows(parameters: &ReportParameters, integers: &[i64]) -> Option<Vec<ReportRow>> {
+fn decode_marked_rows(parameters: &ReportParameters, integers: &[i64]) -> Vec<ReportRow> {
     let selected = integers
         .iter()
         .enumerate()
-        .filter(|&(_, &value)| value != 0);
+        .filter(|&(_, &value)| value != 0 || parameters.has_all_rows());
     let mut rows: Vec<_> = selected
         .map(|(counterparty_index, value)| ReportRow {
             counterparty_index,
@@ -126,19 +156,11 @@ fn decode_marked_rows(parameters: &ReportParameters, integers: &[i64]) -> Option
         })
         .collect();
     rows.sort_by_key(|row| Reverse(row.total_hundredths));
-    (integers.len() == parameters.counterparty_count).then_some(rows)
+    rows
 }
 
-fn decode_ranked_rows(
-    parameters: &ReportParameters,
-    view: ReportView,
-    integers: &[i64],
-) -> Option<Vec<ReportRow>> {
+fn decode_ranked_rows(parameters: &ReportParameters, integers: &[i64]) -> Option<Vec<ReportRow>> {
     let row_count = parameters.get_result_row_count();
-    let has_totals = view == ReportView::Totals || parameters.get_limits().is_some();
-    if integers.len() != (2 + usize::from(has_totals)) * row_count {
-        return None;
-    }
     let (mut rows, mut indices) = (vec![None; row_count], BTreeSet::new());
     for entry in 0..row_count {
         let read_index = |column: usize| usize::try_from(integers[column * row_count + entry]).ok();

@@ -5,7 +5,7 @@ use quorate_math::Field;
 
 use super::adaptive::start_selection;
 use super::keys::{KeyTable, StoredKeys};
-use super::layout::{Layout, ShuffleLayout};
+use super::layout::{Layout, OVERFLOW_BIT, ShuffleLayout};
 use super::parameters::ReportParameters;
 use super::selection::Selection;
 use super::variables::{KEY_BITS, KEY_BYTES, OUTPUT_BITS, RING_TOTALS};
@@ -37,8 +37,8 @@ pub(crate) fn build_stored_release(
     // A variable holds whole bytes, whose bits above the key are zero.
     let [low_bit_count, high_bit_count] =
         KEY_BITS.map(|variable| count_bits(variable, shuffle.network.get_row_count()));
-    let key_bit_count =
-        (layout.count_key_bits(context.party_count)).min(low_bit_count + high_bit_count);
+    let key_bit_count = (layout.index_bit_count + layout.count_converted_bits(context))
+        .min(low_bit_count + high_bit_count);
     let output_bit_count = count_bits(OUTPUT_BITS, rows.len());
     if key_bit_count <= low_bit_count.max(layout.index_bit_count)
         || parameters.has_output_stage() && output_bit_count == 0
@@ -71,6 +71,8 @@ fn replay_selection(
 pub(super) struct ReleaseFormat<'a> {
     parameters: &'a ReportParameters,
     index_bit_count: usize,
+    /// The number of bits of a key whose total is in range.
+    key_bit_count: usize,
     bank_count: usize,
 }
 
@@ -83,6 +85,7 @@ impl<'a> ReleaseFormat<'a> {
         Self {
             parameters,
             index_bit_count: layout.index_bit_count,
+            key_bit_count: layout.count_key_bits(context.party_count),
             bank_count: context.included_banks.len(),
         }
     }
@@ -106,7 +109,8 @@ impl<'a> ReleaseFormat<'a> {
     }
 
     /// Releases `rows` of the shuffled keys. The `output_bit_count` planes of [`OUTPUT_BITS`] replace
-    /// the totals if they are rounded, and the whole keys if there are limits.
+    /// the totals if they are rounded, and the whole keys if there are limits. The bits above the range
+    /// of a total follow in each view. They are zero unless a total has overflowed.
     pub fn release_rows(
         &self,
         tables: [KeyTable; 2],
@@ -116,6 +120,7 @@ impl<'a> ReleaseFormat<'a> {
         let mut builder = Builder::new(Field::Binary);
         let keys = StoredKeys::read_variables(&mut builder, KEY_BITS, tables);
         let mut planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
+        let overflow_planes = planes.split_off(self.key_bit_count.min(planes.len()));
         if self.parameters.has_output_stage() {
             let bits = builder.read_bits(OUTPUT_BITS, output_bit_count * rows.len());
             planes.truncate(
@@ -128,15 +133,28 @@ impl<'a> ReleaseFormat<'a> {
                     .map(|bit| builder.gather_strided(bits, bit * rows.len(), &[(rows.len(), 1)])),
             );
         }
-        let ranks_planes =
-            (self.parameters.has_ranks_view).then_some(&planes[..self.index_bit_count]);
+        let ranks_planes = self.parameters.has_ranks_view.then(|| {
+            let mut ranks_planes = planes[..self.index_bit_count].to_vec();
+            // The rows are in rank order, so the first one has overflowed if any has.
+            let padding = builder.create_constant(0, rows.len() - 1);
+            for &plane in &overflow_planes {
+                let first_bit = builder.gather_strided(plane, 0, &[(1, 1)]);
+                ranks_planes.push(builder.concatenate_values(&[first_bit, padding]));
+            }
+            ranks_planes
+        });
+        if !overflow_planes.is_empty() {
+            let zero = builder.create_constant(0, rows.len());
+            planes.resize(self.index_bit_count + OVERFLOW_BIT, zero);
+            planes.extend(overflow_planes);
+        }
         let format_planes = |planes| {
             let byte_planes = pack_planes(&mut builder, planes);
             let keys = builder.concatenate_values(&byte_planes);
             self.format_view(&mut builder, keys)
         };
         let views: Vec<NodeId> = std::iter::once(&planes[..])
-            .chain(ranks_planes)
+            .chain(ranks_planes.as_deref())
             .map(format_planes)
             .collect();
         builder.compile_release(&views)

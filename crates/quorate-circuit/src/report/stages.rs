@@ -85,7 +85,7 @@ impl<'a> Report<'a> {
                 true => list_contributors(context)?,
                 false => Vec::new(),
             },
-            key_bit_count: layout.count_key_bits(context.party_count),
+            key_bit_count: layout.index_bit_count + layout.count_converted_bits(context),
         })
     }
 

@@ -10,7 +10,7 @@ use quorate_math::{Field, MatrixShape};
 use super::checksum::{WeightStream, compute_checksum, count_checksum_elements, generate_weights};
 use super::contributors::Contributor;
 use super::input::read_amounts;
-use super::layout::{AMOUNT_PART, Layout, MASK_BIT_PART, MASK_INTEGER_PART};
+use super::layout::{AMOUNT_PART, Layout, MASK_BIT_PART, MASK_INTEGER_PART, OVERFLOW_BIT};
 use super::variables::{MASKED_SUM, VariableArray};
 use crate::gadgets::{
     ReducedMask, SumReader, compress_difference, pack_planes, sum_columns_with_carry,
@@ -48,10 +48,10 @@ impl<'a> Totals<'a> {
         }
     }
 
-    /// Returns the number of bits of a total. It has room for the amounts of all banks, because a
-    /// preparation does not know which ones are included.
+    /// Returns the number of bits of a total. It does not depend on the included banks, which a
+    /// preparation does not know.
     pub fn get_bit_count(&self) -> usize {
-        self.layout.count_total_bits(self.context.party_count)
+        self.layout.count_converted_bits(self.context)
     }
 
     /// Returns the offset that makes [`Self::sum_ring_inputs`] non-negative.
@@ -145,12 +145,38 @@ impl<'a> Totals<'a> {
 
     /// Returns the bit planes of the offset totals.
     pub fn compute_planes(&self, builder: &mut Builder, reader: SumReader) -> Vec<NodeId> {
-        let (layout, length) = (self.layout, self.layout.counterparty_count);
-        let (mut addends, carry) = self.unmask_sum(builder);
-        for &bank in &self.context.bit_input_banks {
-            let id = InputId::from_bank(bank, AMOUNT_PART);
-            addends.push(self.read_planes(builder, id, layout.amount_bit_count));
+        let context = self.context;
+        let (mut addends, mut carry) = self.unmask_sum(builder);
+        let is_mixed = context.has_ring_inputs() && !context.bit_input_banks.is_empty();
+        let mut ring_overflow = None;
+        if is_mixed && context.has_overflow_check {
+            // A carry from the bit inputs must not clear the top bit of the ring inputs' sum.
+            let mut ring_sum = self.add_integers(builder, addends, carry, SumReader::NextLayer);
+            ring_overflow = ring_sum.pop();
+            (addends, carry) = (vec![ring_sum], None);
         }
+        for &bank in &context.bit_input_banks {
+            let id = InputId::from_bank(bank, AMOUNT_PART);
+            addends.push(self.read_planes(builder, id, self.layout.amount_bit_count));
+        }
+        let mut planes = self.add_integers(builder, addends, carry, reader);
+        if let Some(ring_overflow) = ring_overflow {
+            let top_bit = planes[OVERFLOW_BIT];
+            let parity = builder.add_values(&[top_bit, ring_overflow]);
+            planes[OVERFLOW_BIT] = builder.multiply_and_add(top_bit, ring_overflow, parity);
+        }
+        planes
+    }
+
+    /// Returns [`Self::get_bit_count`] planes of the sum of `addends` and `carry`.
+    fn add_integers(
+        &self,
+        builder: &mut Builder,
+        mut addends: Vec<Vec<NodeId>>,
+        carry: Option<NodeId>,
+        reader: SumReader,
+    ) -> Vec<NodeId> {
+        let length = self.layout.counterparty_count;
         if let [planes] = &mut addends[..] {
             planes.resize(self.get_bit_count(), builder.create_constant(0, length));
             return std::mem::take(planes);

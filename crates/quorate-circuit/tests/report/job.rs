@@ -6,8 +6,8 @@ use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::report::{ReportParameters, ReportRow, ReportView, TopKAlgorithm};
 use quorate_circuit::stage::{InputSource, Step};
-use quorate_circuit::{Phase, Program, ProgramContext};
-use quorate_math::MAX_PARTY_COUNT;
+use quorate_circuit::{Phase, Program, ProgramContext, ProgramError};
+use quorate_math::{MAX_PARTY_COUNT, PRIME_MODULUS};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -87,6 +87,13 @@ impl Job {
         }
         self.context.bit_input_banks = banks;
         Ok(())
+    }
+
+    /// Replaces one amount in the ring input of `bank`, without the client's check of its range.
+    pub fn set_amount(&mut self, bank: usize, row: usize, amount: i64) {
+        self.amounts[bank][row] = amount;
+        let element = amount.rem_euclid(PRIME_MODULUS as i64).to_le_bytes();
+        self.get_part_mut(InputSource::Bank(bank), 0)[8 * row..][..8].copy_from_slice(&element);
     }
 
     pub fn get_part_mut(&mut self, source: InputSource, part: usize) -> &mut [u8] {
@@ -216,9 +223,14 @@ impl Job {
             ));
         };
         let views = evaluator.evaluate_release(&release)?;
-        // The keys of a stored result can be narrower than the cluster requires.
+        // The keys of a stored result can be narrower than the cluster requires. What overflows
+        // depends on the size of the cluster.
+        let has_overflow = self.decode_views(&views) == Err(ProgramError::Overflow);
         let stored_context = ProgramContext {
-            party_count: MAX_PARTY_COUNT,
+            party_count: match has_overflow {
+                true => context.party_count,
+                false => MAX_PARTY_COUNT,
+            },
             bit_input_banks: Vec::new(),
             dealers: Vec::new(),
             ..self.context.clone()
@@ -227,17 +239,20 @@ impl Job {
             evaluator.get_variable_length(id)
         })?;
         let stored_views = evaluator.evaluate_release(&stored_release)?;
-        assert!(self.decode_views(&stored_views)? == self.decode_views(&views)?);
+        match has_overflow {
+            true => assert!(stored_views == views),
+            false => assert!(self.decode_views(&stored_views)? == self.decode_views(&views)?),
+        }
         assert!(!program.needs_dealers(&context, &revealed));
         Ok(Outcome { revealed, views })
     }
 
-    pub fn decode_views(&self, views: &[Vec<u8>]) -> TestResult<Vec<Vec<ReportRow>>> {
+    pub fn decode_views(&self, views: &[Vec<u8>]) -> Result<Vec<Vec<ReportRow>>, ProgramError> {
         let views = [ReportView::Totals, ReportView::Ranks]
             .into_iter()
             .zip(views);
         views
-            .map(|(view, elements)| Ok(self.parameters.decode_output(view, elements)?))
+            .map(|(view, elements)| self.parameters.decode_output(view, elements))
             .collect()
     }
 

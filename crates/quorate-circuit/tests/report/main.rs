@@ -4,6 +4,7 @@ mod dealers;
 mod filter_first;
 mod job;
 mod mapping;
+mod overflow;
 mod radix;
 
 use std::collections::BTreeSet;
@@ -114,7 +115,7 @@ fn a_preparation_gives_the_same_rows_with_a_sample_and_every_network() -> TestRe
 }
 
 #[test]
-fn the_prepared_main_job_takes_19_rounds_and_opens_under_3_mb() -> TestResult {
+fn the_prepared_main_job_takes_19_rounds_and_opens_under_3_2_mb() -> TestResult {
     let estimate_cost = |phase| {
         let context = ProgramContext {
             phase,
@@ -124,8 +125,8 @@ fn the_prepared_main_job_takes_19_rounds_and_opens_under_3_mb() -> TestResult {
     };
     let remainder = estimate_cost(Phase::Remainder)?;
     assert_eq!(remainder.round_count, 19);
-    assert!(remainder.opened_bytes < 3_000_000);
-    assert!(estimate_cost(Phase::Preparation)?.opened_bytes < 5_200_000);
+    assert!(remainder.opened_bytes < 3_200_000);
+    assert!(estimate_cost(Phase::Preparation)?.opened_bytes < 5_650_000);
     Ok(())
 }
 
@@ -492,9 +493,7 @@ fn too_few_and_too_many_survivors_give_the_right_result() -> TestResult {
     Ok(())
 }
 
-/// A known issue: only a bank's own client checks the range of its amounts.
 #[test]
-#[should_panic(expected = "the released rows ignore the amount")]
 fn an_amount_beyond_the_limit_gives_no_wrong_report() {
     // The other banks' totals are 0, 4 and 8, and this bank adds 0, 1 and 2 unless it replaces one.
     for (row, amount, expected) in [

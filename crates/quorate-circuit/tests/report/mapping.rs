@@ -16,13 +16,17 @@ use crate::{DISTRIBUTIONS, Distribution, MAX_AMOUNT, TestResult};
 type GetLimit = fn(usize) -> i64;
 
 const BANK_COUNT: usize = 11;
-const ALGORITHMS: [TopKAlgorithm; 3] = [
+pub const ALGORITHMS: [TopKAlgorithm; 3] = [
     TopKAlgorithm::Shuffle,
     TopKAlgorithm::RadixSelect,
     TopKAlgorithm::FilterFirst,
 ];
 
-fn build_parameters(rows: RowMap, limit: Option<GetLimit>, top_count: usize) -> ReportParameters {
+pub fn build_parameters(
+    rows: RowMap,
+    limit: Option<GetLimit>,
+    top_count: usize,
+) -> ReportParameters {
     let row_count = rows.get_output_row_count();
     ReportParameters {
         mapping: Some(Arc::new(ReportMapping {
@@ -34,7 +38,7 @@ fn build_parameters(rows: RowMap, limit: Option<GetLimit>, top_count: usize) -> 
     }
 }
 
-fn build_job(parameters: ReportParameters, draw: Distribution, seed: u64) -> TestResult<Job> {
+pub fn build_job(parameters: ReportParameters, draw: Distribution, seed: u64) -> TestResult<Job> {
     let mut job = Job::new(parameters, BANK_COUNT, 3, draw, seed)?;
     let dealers = job
         .get_program()
@@ -50,7 +54,7 @@ fn build_identity(row_count: usize) -> RowMap {
 }
 
 /// Returns a map with one group of `size` rows, 10 of 2 and 10 single rows, which drops 10 rows.
-fn build_groups(size: usize) -> RowMap {
+pub fn build_groups(size: usize) -> RowMap {
     let targets = (0..30).map(|row| Some(row % 20)).chain([None; 10]);
     RowMap::new(targets.chain(vec![Some(20); size]), 21)
 }

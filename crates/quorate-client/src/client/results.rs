@@ -12,7 +12,6 @@ use crate::error::ClientError;
 use crate::job::{Job, download_job, read_instance};
 use crate::result::{JobResult, build_result, reconstruct_view};
 use crate::series_results::{FailedJob, ResultCursor, get_previous_result};
-use crate::stale_inputs::add_list_changes;
 use crate::{report_set, series_results};
 
 impl<E: Environment> Client<E> {
@@ -41,7 +40,7 @@ impl<E: Environment> Client<E> {
             reconstruct_view(self, &instance, None, should_wait, deadline),
             download_job(self, party, instance.clone(), deadline)
         )?;
-        add_list_changes(self, build_result(self, job, view), deadline).await
+        build_result(self, job, None, view, deadline).await
     }
 
     /// Returns this member's view of the result. With `should_wait`, the parties send their shares
@@ -53,7 +52,7 @@ impl<E: Environment> Client<E> {
         deadline: Timestamp,
     ) -> Result<JobResult, ClientError> {
         let view = reconstruct_view(self, &job.instance, None, should_wait, deadline).await?;
-        add_list_changes(self, build_result(self, job.clone(), view), deadline).await
+        build_result(self, job.clone(), None, view, deadline).await
     }
 
     /// Returns the report in `result` with that of the latest earlier occurrence that has not failed.

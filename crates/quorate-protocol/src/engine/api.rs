@@ -65,9 +65,18 @@ impl Assignment {
         self.randomness.derive_randomness(self, base)
     }
 
+    /// Returns whether the stages before and after `base` have the overflow check.
+    pub(super) fn has_overflow_check(&self, base: &Snapshot) -> bool {
+        match base.position.layer {
+            0 => self.program_context.has_overflow_check,
+            _ => base.has_overflow_check,
+        }
+    }
+
     /// Returns the context that the stages after `base` are built with.
     pub(super) fn get_program_context(&self, base: &Snapshot) -> ProgramContext {
         let mut context = self.program_context.clone();
+        context.has_overflow_check = self.has_overflow_check(base);
         if let Some(preparation) = base.preparation {
             context.dealers = preparation.dealers.iter().map(PartyId::to_index).collect();
         }

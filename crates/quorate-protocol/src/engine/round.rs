@@ -201,23 +201,22 @@ impl RoundTask {
             checkpoint,
             preparation: self.base.preparation,
             needs_dealers,
+            has_overflow_check: context.has_overflow_check,
             key_digest: self.assignment.get_key_digest(),
         });
         Ok(Evaluated::Snapshot(evaluator, snapshot, next_stage))
     }
 }
 
-/// Returns the stage with index `stage_index`, which precedes `checkpoint`.
+/// Returns the stage with index `stage_index`, which precedes `snapshot`.
 pub(crate) fn build_earlier_stage(
     assignment: &Assignment,
-    checkpoint: &Checkpoint,
+    snapshot: &Snapshot,
     stage_index: u32,
 ) -> Option<Stage> {
-    let revealed = checkpoint.revealed.get(..stage_index as usize)?;
-    match assignment
-        .program
-        .build_step(&assignment.program_context, revealed)
-    {
+    let revealed = snapshot.checkpoint.revealed.get(..stage_index as usize)?;
+    let context = assignment.get_program_context(snapshot);
+    match assignment.program.build_step(&context, revealed) {
         Ok(Step::Stage(stage)) => Some(stage),
         _ => None,
     }
@@ -231,7 +230,7 @@ pub(crate) fn compute_result_shares(
     token: u64,
 ) -> Result<EngineEvent, AttemptError> {
     let (plan, attempt) = (assignment.plan, result.position.attempt);
-    let (context, checkpoint) = (&assignment.program_context, &result.checkpoint);
+    let (context, checkpoint) = (&assignment.get_program_context(result), &result.checkpoint);
     let get_length = |variable| checkpoint.get_variable_length(variable);
     let release = (assignment.program).build_release(context, &checkpoint.revealed, get_length);
     let release = release.map_err(AttemptError::from_evaluation)?;

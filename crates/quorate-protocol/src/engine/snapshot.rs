@@ -24,6 +24,8 @@ const PLAIN_FORMAT_VERSION: u8 = 1;
 const PREPARED_FORMAT_VERSION: u8 = 2;
 /// That of one with a [`Snapshot::key_digest`]. The same fields follow; the reader supplies its own digest.
 const KEYED_FORMAT_VERSION: u8 = 3;
+/// That of one with [`Snapshot::has_overflow_check`]. An encoding of one of the other versions follows.
+const CHECKED_FORMAT_VERSION: u8 = 4;
 
 /// Dealt masks up to this size are always written to disk.
 const SMALL_STATE_BYTES: usize = 1 << 20;
@@ -48,6 +50,9 @@ pub(crate) struct Snapshot {
     /// Identifies the PRSS keys of the masks. Snapshots of version 0.1 have none.
     #[serde(skip)]
     pub key_digest: Option<Digest>,
+    /// Whether the stages were built with [`quorate_circuit::ProgramContext::has_overflow_check`].
+    #[serde(skip)]
+    pub has_overflow_check: bool,
 }
 
 impl Snapshot {
@@ -64,6 +69,7 @@ impl Snapshot {
             preparation: None,
             needs_dealers: false,
             key_digest: None,
+            has_overflow_check: false,
         }
     }
 
@@ -114,7 +120,11 @@ impl Snapshot {
             }
         };
         let hash_keys = |keys| Digest::from_value("quorate v3 snapshot", &(digest, keys));
-        self.key_digest.map_or(digest, hash_keys)
+        let digest = self.key_digest.map_or(digest, hash_keys);
+        match self.has_overflow_check {
+            true => Digest::from_value("quorate v4 snapshot", &digest),
+            false => digest,
+        }
     }
 }
 
@@ -172,6 +182,7 @@ impl CertifiedSnapshot {
             _,
         ) = postcard::take_from_bytes(content).ok()?;
         (snapshot.preparation, snapshot.needs_dealers) = (preparation, needs_dealers);
+        snapshot.has_overflow_check = data.starts_with(&[CHECKED_FORMAT_VERSION]);
         if version == KEYED_FORMAT_VERSION {
             snapshot.key_digest = Some(assignment.get_key_digest()?);
         }
@@ -213,7 +224,9 @@ pub(crate) fn find_certificate_end(data: &[u8]) -> Option<usize> {
 type PreparationFields = (Option<PreparationId>, bool);
 
 /// Returns the format version of an encoded snapshot, the fields after it, and the remaining bytes.
+/// [`CHECKED_FORMAT_VERSION`] is skipped.
 fn decode_prefix(data: &[u8]) -> Option<(u8, PreparationFields, &[u8])> {
+    let data = data.strip_prefix(&[CHECKED_FORMAT_VERSION]).unwrap_or(data);
     let (&version, content) = data.split_first()?;
     let (fields, content) = match version {
         PLAIN_FORMAT_VERSION => ((None, false), content),
@@ -229,11 +242,14 @@ fn encode_snapshot(snapshot: &Snapshot, certificate: &Certificate, is_head_only:
     let mut head = snapshot.clone();
     let prepared = head.checkpoint.take_prepared_variables();
     let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
-    let prefix = match (head.preparation, head.key_digest) {
+    let mut prefix = match (head.preparation, head.key_digest) {
         (None, None) => vec![PLAIN_FORMAT_VERSION],
         (id, None) => encode_value(&(PREPARED_FORMAT_VERSION, id, head.needs_dealers)),
         (id, Some(_)) => encode_value(&(KEYED_FORMAT_VERSION, id, head.needs_dealers)),
     };
+    if head.has_overflow_check {
+        prefix.insert(0, CHECKED_FORMAT_VERSION);
+    }
     let head = append_encoding(&prefix, &(certificate, head, ids));
     match is_head_only || variables.is_empty() {
         true => head.into(),

@@ -283,6 +283,7 @@ fn assign_plan(
         },
         due_at,
         program_context: ProgramContext {
+            has_overflow_check: program.needs_overflow_check(!bit_input_banks.is_empty()),
             included_banks,
             bit_input_banks,
             input_maps,

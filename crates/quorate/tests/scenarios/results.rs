@@ -2,6 +2,7 @@
 
 mod default_policy;
 mod ended_jobs;
+mod overflow;
 mod quorum_views;
 mod status;
 

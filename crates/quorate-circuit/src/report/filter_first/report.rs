@@ -36,7 +36,7 @@ impl<'a> FilteredReport<'a> {
         let layout = Layout::new(parameters);
         let dimensions = Dimensions {
             shape: parameters.get_filter_first_shape()?,
-            total_bit_count: layout.count_total_bits(context.party_count),
+            total_bit_count: layout.count_converted_bits(context),
             first_stage_index: CONVERSION_STAGE_INDEX,
             has_integer_result: false,
         };

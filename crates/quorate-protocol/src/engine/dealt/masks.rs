@@ -162,8 +162,7 @@ impl MaskSources {
                 .collect(),
         );
         for (stage_index, (demand, segment, labels)) in self.segments {
-            let stage =
-                build_earlier_stage(assignment, &certified.snapshot.checkpoint, stage_index)?;
+            let stage = build_earlier_stage(assignment, &certified.snapshot, stage_index)?;
             let layout = Some(SegmentLayout::new(&stage))
                 .filter(|layout| demand.covers_demand(layout.get_mask_demand()))?;
             for label in labels {

@@ -265,9 +265,11 @@ impl RandomnessMode for DealtMode {
             && (supply.forecast_index).is_none_or(|index| index != stage_index && !is_exact)
         {
             supply.forecast_index = Some(stage_index);
-            let (assignment, revealed) = (assignment.clone(), base.checkpoint.revealed.clone());
+            let (program, revealed) =
+                (assignment.program.clone(), base.checkpoint.revealed.clone());
+            let program_context = assignment.get_program_context(&base);
             pool.start_forecast(context, move || {
-                forecast_stages(&assignment.program, &assignment.program_context, revealed)
+                forecast_stages(&program, &program_context, revealed)
             });
         }
         // A claim names no plan. Only the decided one consumes segments, once the job is bound to it.

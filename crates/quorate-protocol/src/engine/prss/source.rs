@@ -31,6 +31,11 @@ impl RandomnessSource for PrssKeys {
 
     fn derive_randomness(&self, job: &Assignment, base: &Snapshot) -> Option<JobRandomness> {
         let (label, preparation) = match base.preparation {
+            // An earlier release may have used the plan's own masks for stages without the check.
+            None if job.has_overflow_check(base) => {
+                let label = Digest::from_value("quorate v3 plan with overflow check", &job.plan);
+                (PlanDigest(label), None)
+            }
             None => (job.plan, job.v1_preparation),
             Some(PreparationId { digest, .. }) if job.is_preparation() => (digest, Some(digest)),
             // After a rollback of all disks, one attempt of one plan can get a second preparation.
@@ -76,6 +81,18 @@ mod tests {
     /// Opens the PRSS permutation of the plan with the digest byte `plan`, or of its preparation if
     /// `plan` equals `preparation`. Returns it with a masked copy.
     fn open_permutation(plan: u8, preparation: u8) -> (Vec<u8>, Vec<u8>) {
+        let base = Snapshot::with_no_layers(Default::default()).with_preparation(PreparationId {
+            digest: PlanDigest(Digest([preparation; 32])),
+            dealers: PartySet::with_all(1),
+        });
+        let phase = match plan == preparation {
+            true => Phase::Preparation,
+            false => Phase::Remainder,
+        };
+        open_permutation_after(plan, phase, &base)
+    }
+
+    fn open_permutation_after(plan: u8, phase: Phase, base: &Snapshot) -> (Vec<u8>, Vec<u8>) {
         let parameters = SharingParameters::new(3, 1).unwrap();
         let dealer =
             PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
@@ -98,10 +115,7 @@ mod tests {
                 due_at: Timestamp::default(),
                 program: Arc::new(Program::Report(ReportParameters::new(64, 1))).into(),
                 program_context: ProgramContext {
-                    phase: match plan == preparation {
-                        true => Phase::Preparation,
-                        false => Phase::Remainder,
-                    },
+                    phase,
                     ..ProgramContext::from_cluster(parameters)
                 },
                 randomness: keys,
@@ -109,12 +123,7 @@ mod tests {
                 v1_preparation: None,
                 decided_plan: None,
             };
-            let base =
-                Snapshot::with_no_layers(Default::default()).with_preparation(PreparationId {
-                    digest: PlanDigest(Digest([preparation; 32])),
-                    dealers: PartySet::with_all(1),
-                });
-            let randomness = Arc::new(assignment.derive_randomness(&base).unwrap());
+            let randomness = Arc::new(assignment.derive_randomness(base).unwrap());
             let evaluator =
                 StageEvaluator::new(stage.clone(), randomness, Checkpoint::default(), [].into());
             evaluator.unwrap().compute_shares()
@@ -133,6 +142,17 @@ mod tests {
         let (prepared, _) = open_permutation(1, 1);
         assert_eq!(prepared, open_permutation(2, 1).0);
         assert_ne!(prepared, open_permutation(2, 3).0);
+    }
+
+    #[test]
+    fn stages_with_the_overflow_check_have_other_masks_than_those_of_an_earlier_release() {
+        let open_masked_value = |layer, has_overflow_check| {
+            let mut base = Snapshot::with_no_layers(Default::default());
+            (base.position.layer, base.has_overflow_check) = (layer, has_overflow_check);
+            open_permutation_after(1, Phase::Whole, &base).1
+        };
+        assert_eq!(open_masked_value(0, false), open_masked_value(1, true));
+        assert_ne!(open_masked_value(0, false), open_masked_value(1, false));
     }
 
     #[test]

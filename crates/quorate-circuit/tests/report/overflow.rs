@@ -1,0 +1,122 @@
+//! Amounts beyond the limit: every view has the exact rows, or every view reports the overflow.
+
+use quorate_circuit::ProgramError;
+use quorate_circuit::custom::MAX_MAGNITUDE;
+use quorate_circuit::report::{ReportParameters, ReportView};
+
+use crate::job::Job;
+use crate::mapping::{ALGORITHMS, build_groups, build_job, build_parameters};
+use crate::{MAX_AMOUNT, TestResult, draw_heavy_tail};
+
+const VIEWS: [ReportView; 2] = [ReportView::Totals, ReportView::Ranks];
+
+/// Asserts that no view has a wrong row, and returns whether the views report an overflow.
+fn detect_overflow(job: &Job) -> TestResult<bool> {
+    let mut verdicts = Vec::new();
+    for phase in job.list_phases() {
+        let mut expected = job.compute_expected_rows();
+        for (view, elements) in VIEWS.into_iter().zip(job.run_phase(phase)?.views) {
+            let rows = job.parameters.decode_output(view, &elements);
+            verdicts.push(rows == Err(ProgramError::Overflow));
+            if rows != Err(ProgramError::Overflow) {
+                assert_eq!(rows?, expected, "{phase:?}, {view:?}, {:?}", job.parameters);
+            }
+            (expected.iter_mut()).for_each(|row| row.total_hundredths = None);
+        }
+    }
+    verdicts.dedup();
+    assert_eq!(verdicts.len(), 1, "{:?}", job.parameters);
+    Ok(verdicts[0])
+}
+
+/// Submits amounts of each magnitude for one row, of which the largest must be detected.
+fn check_amounts(job: &mut Job) -> TestResult {
+    for magnitude in [1 << 50, 1 << 54, 1 << 55, 1 << 58, 1 << 59, MAX_MAGNITUDE] {
+        for amount in [magnitude, -magnitude] {
+            job.set_amount(0, 1, amount);
+            assert!(detect_overflow(job)? || magnitude < MAX_MAGNITUDE);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn every_kind_of_report_is_exact_or_reports_the_overflow() -> TestResult {
+    let ranked = |parameters| ReportParameters {
+        has_ranks_view: true,
+        ..parameters
+    };
+    let limited = build_parameters(build_groups(3), Some(|row| row as i64), 4);
+    let variants = [
+        ReportParameters::new(9, 2),
+        ReportParameters::new(9, 9),
+        ReportParameters {
+            rounding_unit_hundredths: 1000,
+            ..ranked(ReportParameters::new(9, 2))
+        },
+        build_parameters(build_groups(52), None, 4),
+        build_parameters(build_groups(52), None, 21),
+        limited.clone(),
+        ranked(limited),
+    ];
+    for algorithm in ALGORITHMS {
+        for variant in variants.clone() {
+            let parameters = ReportParameters {
+                algorithm,
+                ..variant
+            };
+            check_amounts(&mut build_job(parameters, draw_heavy_tail, 1)?)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_overflowed_row_passes_the_filter_of_a_long_list() -> TestResult {
+    for algorithm in ALGORITHMS {
+        let parameters = ReportParameters {
+            algorithm,
+            ..ReportParameters::new(30_000, 5)
+        };
+        let mut job = build_job(parameters, draw_heavy_tail, 2)?;
+        job.set_amount(0, 29_999, -1 << 56);
+        assert!(detect_overflow(&job)?, "{algorithm:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_least_negative_total_of_a_floored_report_is_an_overflow() -> TestResult {
+    for algorithm in ALGORITHMS {
+        let parameters = ReportParameters {
+            algorithm,
+            is_floored: true,
+            ..ReportParameters::new(9, 2)
+        };
+        for row in 0..9 {
+            let mut job = build_job(parameters.clone(), |_, _| 0, 0)?;
+            job.set_amount(0, row, -1);
+            assert!(detect_overflow(&job)?, "{algorithm:?}, row {row}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_carry_from_bit_inputs_hides_no_overflow() -> TestResult {
+    for top_count in [2, 9] {
+        let mut job = Job::new(
+            ReportParameters::new(9, top_count),
+            3,
+            1,
+            |_, _| MAX_AMOUNT,
+            0,
+        )?;
+        job.set_bit_input_banks(vec![1, 2])?;
+        check_amounts(&mut job)?;
+        // The offset sum of the ring inputs is p - 1.
+        job.set_amount(0, 1, (-1 << 50) - 1);
+        assert!(detect_overflow(&job)?);
+    }
+    Ok(())
+}
