@@ -117,9 +117,6 @@ class Recorder:
 
     def record_ended_jobs(self) -> None:
         """Saves the snapshot `ended`."""
-        self.write_file(
-            "list.csv", ["counterparty_id", *(f"C{index}" for index in range(ROW_COUNT))]
-        )
         (self.directory / "cluster/audit").mkdir()
         self.create_report("finished", "--currency EUR --as-of 2027-01-06T17:00:00Z")
         self.generate_amounts("finished")
@@ -206,16 +203,30 @@ class Recorder:
         self.run_command("job result hourly@2 --wait", DESK)
         self.submit_inputs("hourly@3", BANKS[:1])
         self.run_command("job result amended@2 --wait", DESK)
+        self.interrupt_report("running", "unfinished")
+
+    def record_algorithms(self, creator: Path, algorithms: list[str]) -> None:
+        """Saves one snapshot per algorithm, in which a report of that name is running."""
+        for algorithm in algorithms:
+            self.run_command("cluster up cluster")
+            arguments = [f"cluster/{DESK}/client.toml", "list.csv", str(TOP_COUNT), algorithm]
+            subprocess.check_call([str(creator), *arguments], cwd=self.directory)
+            self.generate_amounts(algorithm)
+            self.submit_inputs(algorithm, BANKS[:3])
+            self.interrupt_report(algorithm, algorithm)
+
+    def interrupt_report(self, job_id: str, snapshot_name: str) -> None:
+        """Submits the last bank's input, and saves a snapshot after the job's first commit."""
         for party, peer in itertools.combinations(range(1, len(BANKS) + 1), 2):
             link = f"--party {party} --peer {peer}"
             self.run_command(f"cluster link cluster {link} --latency-ms {SLOW_LATENCY_MS}")
-        self.submit_inputs("running", BANKS[3:])
-        while (status := self.get_status("running"))["committed_layer"] == 0:
+        self.submit_inputs(job_id, BANKS[3:])
+        while (status := self.get_status(job_id))["committed_layer"] == 0:
             pass
-        self.save_snapshot("unfinished")
+        self.save_snapshot(snapshot_name)
         if status["state"] != "running":
             raise SystemExit(
-                f"the job 'running' was {status['state']} before the kill; run the script again"
+                f"the job '{job_id}' was {status['state']} before the kill; run the script again"
             )
         print(f"Killed after layer {status['layer']}; committed: {status['committed_layer']}")
 
@@ -226,15 +237,22 @@ def main() -> None:
     parser.add_argument("executable", type=Path, help="the quorate executable of the release")
     parser.add_argument("output", type=Path, help="the archive's path, without .tar.xz")
     parser.add_argument("--dealt", action="store_true", help="use dealt randomness")
+    parser.add_argument("--creator", type=Path, help="the release's build of create_report.rs")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         recorder = Recorder(arguments.executable.resolve(), Path(directory))
         mode = "--dealt" if arguments.dealt else ""
         recorder.run_command(f"cluster up cluster --parties {len(BANKS)} --latency-ms 100 {mode}")
         try:
-            recorder.record_ended_jobs()
-            recorder.run_command("cluster up cluster")
-            recorder.record_unfinished_jobs()
+            rows = (f"C{index}" for index in range(ROW_COUNT))
+            recorder.write_file("list.csv", ["counterparty_id", *rows])
+            if arguments.creator:
+                algorithms = ["shuffle", "radix-select"] + ["filter-first"] * arguments.dealt
+                recorder.record_algorithms(arguments.creator.resolve(), algorithms)
+            else:
+                recorder.record_ended_jobs()
+                recorder.run_command("cluster up cluster")
+                recorder.record_unfinished_jobs()
         finally:
             recorder.run_command("cluster down cluster")
         shutil.make_archive(str(arguments.output.resolve()), "xztar", Path(directory) / "snapshots")

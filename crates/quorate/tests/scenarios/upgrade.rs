@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
-use quorate_client::{ClientConfig, Job, JobResult, JobState};
+use quorate_client::{ClientConfig, Job, JobParameters, JobResult, JobState};
 use quorate_files::{Exposures, format_amount};
 use quorate_node::NodeConfig;
 use quorate_node::storage::{Storage, StorageEvent};
@@ -53,6 +53,12 @@ struct UpgradedCluster {
 
 impl UpgradedCluster {
     async fn start_from_archive(name: &str) -> Self {
+        let mut upgraded = Self::start_from_snapshot(name, "unfinished").await;
+        apply_counterparty_floor(upgraded.reports.get_mut("grouped").unwrap());
+        upgraded
+    }
+
+    async fn start_from_snapshot(name: &str, snapshot_name: &str) -> Self {
         let archive = format!(
             "{}/../../fixtures/{name}.tar.xz",
             env!("CARGO_MANIFEST_DIR")
@@ -61,10 +67,9 @@ impl UpgradedCluster {
         let mut tar = Command::new("tar");
         tar.args(["-xJf", &archive]).current_dir(&directory);
         assert!(tar.status().unwrap().success());
-        let snapshot = directory.path().join("unfinished");
+        let snapshot = directory.path().join(snapshot_name);
         let manifest = std::fs::read(snapshot.join("manifest.json")).unwrap();
-        let mut manifest: Manifest = serde_json::from_slice(&manifest).unwrap();
-        apply_counterparty_floor(manifest.reports.get_mut("grouped").unwrap());
+        let manifest: Manifest = serde_json::from_slice(&manifest).unwrap();
 
         let roster = load_membership(&snapshot.join("risk-desk")).roster;
         let identities: Vec<_> = (roster.get_members().iter())
@@ -268,6 +273,25 @@ async fn check_running_report(upgraded: &UpgradedCluster) {
     upgraded.verify_report("running").await;
 }
 
+/// The stages of 0.2.0 release no overflow bits, so a job that had started again from its inputs would
+/// have the longer view of a new job.
+async fn check_resumed_algorithms(archive: &str, algorithms: &[&str]) {
+    for &id in algorithms {
+        let upgraded = UpgradedCluster::start_from_snapshot(archive, id).await;
+        upgraded.verify_report(id).await;
+        let (cluster, job) = (&upgraded.cluster, upgraded.get_job(id).await);
+        let resumed_result = cluster.wait_for_result(&job).await.unwrap();
+
+        let mut parameters = JobParameters::new("new".parse().unwrap(), (*job.program).clone());
+        parameters.counterparties = job.counterparties.clone();
+        let new_job = cluster.create_job(&parameters).await.unwrap();
+        upgraded.submit_amounts(&new_job, id, 0..BANK_COUNT).await;
+        let new_result = cluster.wait_for_result(&new_job).await.unwrap();
+        assert_eq!(list_rows(&new_result), upgraded.reports[id].rows, "{id}");
+        assert!(resumed_result.output.len() < new_result.output.len(), "{id}");
+    }
+}
+
 /// The program computes the bitwise AND of the first two banks' inputs. The saved one is 0b1100.
 async fn check_open_program(upgraded: &UpgradedCluster) {
     let (cluster, job) = (&upgraded.cluster, upgraded.get_job("program").await);
@@ -410,10 +434,21 @@ mod from_0_2_0_prss {
     use super::*;
 
     define_0_2_0_tests!("0.2.0-prss");
+
+    #[tokio::test(start_paused = true)]
+    async fn each_algorithm_resumes_from_its_snapshot() {
+        check_resumed_algorithms("0.2.0-prss-algorithms", &["shuffle", "radix-select"]).await;
+    }
 }
 
 mod from_0_2_0_dealt {
     use super::*;
 
     define_0_2_0_tests!("0.2.0-dealt");
+
+    #[tokio::test(start_paused = true)]
+    async fn each_algorithm_resumes_from_its_snapshot() {
+        let algorithms = ["shuffle", "radix-select", "filter-first"];
+        check_resumed_algorithms("0.2.0-dealt-algorithms", &algorithms).await;
+    }
 }
