@@ -1,10 +1,10 @@
 # An amount beyond the limit gives a wrong report
 
-Found by a model that reviewed the manual against the promises. **Still open.**
+Found by a model that reviewed the manual against the promises. Fixed for reports, and **still open for users' programs**.
 
 ## Cause
 
-Since [ring inputs](ring-inputs.md), any field element is an input, and only the bank's own client checks the range. The conversion keeps the low
+Since [ring inputs](ring-inputs.md), any field element is an input, and only the bank's own client checks the range. The conversion kept the low
 bits of a total. It takes a client that was altered on purpose, and what the parties see stays independent of the amounts.
 
 ## It is more than a false amount
@@ -31,7 +31,7 @@ Each was run in the cleartext evaluator. The counts are for 11 banks and 40,000 
 
 If an overflow failed the job at the parties, each would learn whether the other banks' sum exceeds a threshold that the bank chose.
 
-## Totals of 61 bits: built, and not merged
+## Fix: totals of 61 bits
 
 A total is converted and ranked with all 61 bits of its field element. The conversion is exact below 2^60, and at most 1 too high from there on. So an
 offset total that is too large or negative ranks above every total in range, and is among the released rows. Each view carries its bits above the range,
@@ -57,18 +57,17 @@ can make the recipients refuse a report without being named, and `job status` st
 | random signed sums of a bank's amounts | Honest sums of 1,024 rows need a bound of about 2^58, so amounts of that size pass. A set's totals already use 60 bits. |
 | the same two comparisons for each input of a user's program | 4,194,304 elements of each of two banks already exceed the limit of about 14 million comparisons. |
 
-The test below passes with it, as do new ones for every algorithm and view in both modes, and the upgrade tests. Of 1,384 tests, two fault tests fail:
+## Two fault tests failed with it
 
-| test | with the check | without it |
-| --- | --- | --- |
-| `share_recovery_for_later_jobs_does_not_delay_the_first_job`, with a limit of 1.5x and seed 1 | 1.44, **1.65**, 1.77, 1.82 and 1.57 for seeds 0 to 4 | 1.57, **1.38**, 1.68, 1.69 and 1.51, so only its own seed passes |
-| `a_job_finishes_if_one_of_2t_plus_2_parties_corrupts_every_piece` | In 1 of 40 runs, that of seed 15, the job is correct without a retry, and the faulty party is not found. | It is found in 40 of 40. |
+- `share_recovery_for_later_jobs_does_not_delay_the_first_job` had passed only with its own seed. [The causes](bug-tied-dealt-jobs.md#the-bundles-were-tied-too) were tied bundles, and simulated links that did not interrupt a frame.
+- `a_job_finishes_if_one_of_2t_plus_2_parties_corrupts_every_piece` did not find the faulty party with seed 15. The plan's digest selects 7 of the 8 running parties, and left that one out: it sent no piece, and each
+  other party 91. Only a party whose shares were found wrong is named, so the assertion was wrong. The test now expects the name after the first job in which the party sends a piece, and none before.
 
-## What is left to try
+## What is left
 
-Remove the [delay by later jobs](bug-tied-dealt-jobs.md), and find why the corrupted pieces of seed 15 stop no attempt. Its committee has 7 parties, and may not
-include the faulty one. The check, in the reverted commit "Detect a report's overflowed totals", can then be merged. Integer programs have the same gap, and would need a range proof from the client.
+Integer programs have the same gap, and would need a range proof from the client.
 
-## Test
+## Tests
 
-`an_amount_beyond_the_limit_gives_no_wrong_report` is expected to fail.
+`an_amount_beyond_the_limit_gives_no_wrong_report`, `every_kind_of_report_is_exact_or_reports_the_overflow`, `an_overflowed_total_fails_the_job_for_its_recipient`, and for the upgrade
+`each_algorithm_resumes_from_its_snapshot`. `an_input_outside_its_declared_range_gives_no_wrong_output` is expected to fail.

@@ -14,11 +14,10 @@ pass on a seed without a new protocol for resharing under the new keys. That is 
 **Inherent for a running cluster; the rest is not attempted.**
 Test: `a_stored_input_stays_secret_from_a_thief_of_more_than_t_identity_keys`.
 
-## An altered client can overflow the totals
+## An altered client can overflow a program's integers
 
-That gives a bank more than false amounts within the range do. Wider totals and a comparison by the parties have failed, and the bit encoding
-would have to cover every kind of report ([the attempts](bug-amount-beyond-limit.md)). **It is a bug.** Test:
-`an_amount_beyond_the_limit_gives_no_wrong_report`.
+The recipients of a report detect an overflow. A user's program has no such check, because comparing every input with its range exceeds the limit on comparisons
+([the attempts](bug-amount-beyond-limit.md)). **It is a bug.** Test: `an_input_outside_its_declared_range_gives_no_wrong_output`.
 
 ## Rollbacks of too many machines
 
