@@ -49,6 +49,8 @@ labels. Preparations and dealt segments follow the continuity value, which an up
 | filter first, 100 parties | 30, 10.1 | 30, 10.2 |
 | radix select, 100 parties | 59, 110 | 69, 194 |
 
+The costs also choose the algorithm of a dealt job, so a very large k can get another one than under 0.2.0. Repeating the creation of such a job after the upgrade is then a conflict.
+
 It does not check single amounts. One beyond the limit whose total still fits is counted exactly, and several that cancel modulo p count as their small sum. A bank
 can make the recipients refuse a report without being named, and `job status` still says `finished`. A recipient learns the high bits of an overflowed total; a ranks view has those of one row.
 
@@ -56,6 +58,15 @@ can make the recipients refuse a report without being named, and `job status` st
 | --- | --- |
 | random signed sums of a bank's amounts | Honest sums of 1,024 rows need a bound of about 2^58, so amounts of that size pass. A set's totals already use 60 bits. |
 | the same two comparisons for each input of a user's program | 4,194,304 elements of each of two banks already exceed the limit of about 14 million comparisons. |
+
+## The recipient's requests showed the overflow
+
+A model that read the fix found that `--changes` skipped the previous report after an overflow, and fetched an earlier one in place of an overflowed
+previous report. The lists of carried inputs were not fetched either. Each would tell the parties one bit that depends on the amounts.
+
+The client now finds an overflow only when it decodes the rows, after all its requests. A comparison with an overflowed report has no previous report.
+The dashboard likewise requests the changes, and does not download the report again.
+Tests: `the_requests_for_changes_do_not_depend_on_an_overflow` and `test_an_overflowed_report_causes_the_requests_of_any_other`. What a recipient does on seeing the failure, such as a restatement, remains visible.
 
 ## Two fault tests failed with it
 

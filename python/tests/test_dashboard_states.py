@@ -185,6 +185,29 @@ def test_a_report_of_a_set_is_loaded_again_when_the_set_finishes(page, cluster, 
         page.unroute_all(behavior="ignoreErrors")
 
 
+@pytest.mark.parametrize("options", [{}, {"reports": REPORTS[:1]}], ids=["single", "set"])
+def test_an_overflowed_report_causes_the_requests_of_any_other(page, cluster, clients, options):
+    def answer_with_overflow(route):
+        result_urls.append(route.request.url)
+        error = {"code": "job_failed", "message": "a total has overflowed"}
+        route.fulfill(status=409, json=error)
+
+    desk, *banks = clients
+    series, result_urls = f"overflowed-{len(options)}", []
+    create_series(desk, series, **options)
+    submit_inputs(banks, f"{series}@1")
+    page.route(RESULT_URL, answer_with_overflow)
+    with cluster.start_server(RISK_DESK) as server:
+        with page.expect_response(re.compile(r"%401/changes\?")) as changes:
+            open_job(page, server, f"{series}@1")
+        assert changes.value.ok
+        expect(page.locator("#report")).to_contain_text("a total has overflowed")
+        for _ in range(2):
+            page.wait_for_event("response", lambda response: JOB_LIST_URL.search(response.url))
+        page.unroute_all(behavior="ignoreErrors")
+    assert len(result_urls) == 1
+
+
 def test_a_request_for_a_report_ends_when_another_is_chosen(page, cluster, clients):
     desk, *banks = clients
     desk.create_report("browsed", list(AMOUNTS), reports=REPORTS)

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
 use quorate_api::specification::SpecificationError;
-use quorate_circuit::Program;
 use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView};
+use quorate_circuit::{Program, ProgramError};
 use quorate_files::{CounterpartyList, Exposures, Groups, ListFile, Report, ReportRow};
 use quorate_types::time::Timestamp;
 
@@ -16,6 +17,7 @@ use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::job::Job;
 use crate::result::JobResult;
+use crate::series_results::FailedJob;
 use crate::status::format_time;
 
 const DEFAULT_TOP_COUNT: usize = 200;
@@ -189,7 +191,8 @@ pub(crate) fn compute_report_values<E: Environment>(
 }
 
 impl JobResult {
-    /// Decodes the result of a concentration report.
+    /// Decodes the result of a concentration report. If a total has overflowed, the error is
+    /// [`ClientError::JobFailed`]. No earlier step detects that, so no request to the parties depends on it.
     pub fn to_report(&self) -> Result<Report, ClientError> {
         let (list, groups) = self.job.get_input_rows()?;
         let build_error = || ClientError::InvalidCounterparties(self.job.get_id());
@@ -234,7 +237,11 @@ impl JobResult {
         };
 
         let rows = parameters
-            .decode_output(view, &self.output)?
+            .decode_output(view, &self.output)
+            .map_err(|error| match error {
+                ProgramError::Overflow => self.build_overflow_error(),
+                error => error.into(),
+            })?
             .into_iter()
             .zip(1..)
             .map(|(row, rank)| {
@@ -267,6 +274,26 @@ impl JobResult {
             stale_banks: self.stale_banks.clone(),
             stale_inputs: self.stale_inputs.clone(),
             group_floor_banks: self.group_floor_banks.clone(),
+        })
+    }
+
+    fn build_overflow_error(&self) -> ClientError {
+        let failure = JobFailure::Execution(ProgramError::Overflow.to_string());
+        ClientError::JobFailed(self.job.get_id(), failure)
+    }
+
+    /// Returns the failure of a report in which a total has overflowed.
+    pub fn find_overflow(&self) -> Option<FailedJob> {
+        let parameters = match (&self.set_report, &*self.job.program) {
+            (Some(report), _) => &report.parameters,
+            (None, Program::Report(parameters)) => parameters,
+            _ => return None,
+        };
+        let rows = parameters.decode_output(ReportView::from_index(self.view), &self.output);
+        (rows == Err(ProgramError::Overflow)).then(|| FailedJob {
+            job_id: self.job.get_id(),
+            report: self.get_report_name().map(str::to_owned),
+            failure: JobFailure::Execution(ProgramError::Overflow.to_string()).to_string(),
         })
     }
 }

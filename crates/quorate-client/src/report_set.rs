@@ -19,6 +19,7 @@ use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::job::{Job, download_content, download_job, read_instance};
 use crate::result::{JobResult, build_result, reconstruct_view};
+use crate::stale_inputs::add_list_changes;
 
 /// One report of a set, with its table.
 pub(crate) struct LoadedReport {
@@ -185,5 +186,8 @@ pub(crate) async fn get_named_result<E: Environment>(
         reconstruct_view(client, &job.instance, Some(index), should_wait, deadline),
         load_report
     )?;
-    build_result(client, job, Some(report), view, deadline).await
+    Ok(JobResult {
+        set_report: Some(Arc::new(report)),
+        ..add_list_changes(client, build_result(client, job, view), deadline).await?
+    })
 }

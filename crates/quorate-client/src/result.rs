@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::list_change::ListChange;
-use quorate_api::plan::{JobFailure, Participation, Plan};
+use quorate_api::plan::{Participation, Plan};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::{PlanFinished, ResultCertificate, Signatures, verify_statement};
-use quorate_circuit::report::ReportView;
-use quorate_circuit::{Program, ProgramError};
+use quorate_circuit::Program;
 use quorate_files::StaleInput;
 use quorate_math::Field;
 use quorate_types::identity::Signature;
@@ -27,7 +26,7 @@ use crate::group_floor::find_mixed_banks;
 use crate::job::Job;
 use crate::reconstruction::reconstruct_robustly;
 use crate::report_set::LoadedReport;
-use crate::stale_inputs::{add_list_changes, describe_stale_input};
+use crate::stale_inputs::describe_stale_input;
 
 /// How long a request that does not wait listens for a share after the first `Unfinished`.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -86,15 +85,11 @@ pub(crate) struct ReconstructedView {
     certificate: ResultCertificate,
 }
 
-/// Returns the result of `job` or of its `set_report`. An overflow of a total is a failure of the job,
-/// which only its recipients learn.
-pub(crate) async fn build_result<E: Environment>(
+pub(crate) fn build_result<E: Environment>(
     client: &Client<E>,
     job: Job,
-    set_report: Option<LoadedReport>,
     reconstructed: ReconstructedView,
-    deadline: Timestamp,
-) -> Result<JobResult, ClientError> {
+) -> JobResult {
     let plan = &reconstructed.certificate.plan;
     let describe_input = |bank: usize| {
         let saved_at = plan.inputs[bank].as_ref()?.committed_at;
@@ -107,13 +102,13 @@ pub(crate) async fn build_result<E: Environment>(
     };
     let has_groups = (job.counterparties.as_ref()).is_some_and(|list| list.has_groups());
     let is_floored_set = matches!(&*job.program, Program::ReportSet(set) if set.is_floored);
-    let result = JobResult {
+    JobResult {
         group_floor_banks: match has_groups && (job.is_floored_report() || is_floored_set) {
             true => get_bank_names(&client.roster, find_mixed_banks(plan, is_floored_set)),
             false => Vec::new(),
         },
         job,
-        set_report: set_report.map(Arc::new),
+        set_report: None,
         list_changes: Vec::new(),
         stale_inputs: plan
             .find_banks(&[Participation::Stale])
@@ -126,26 +121,6 @@ pub(crate) async fn build_result<E: Environment>(
         stale_banks: get_bank_names(&client.roster, plan.find_banks(&[Participation::Stale])),
         absent_banks: get_bank_names(&client.roster, plan.find_banks(&[Participation::Absent])),
         certificate: reconstructed.certificate,
-    };
-    let result = client
-        .environment
-        .run_blocking(move || check_overflow(result))
-        .await?;
-    add_list_changes(client, result, deadline).await
-}
-
-fn check_overflow(result: JobResult) -> Result<JobResult, ClientError> {
-    let parameters = match (&result.set_report, &*result.job.program) {
-        (Some(report), _) => &report.parameters,
-        (None, Program::Report(parameters)) => parameters,
-        _ => return Ok(result),
-    };
-    match parameters.decode_output(ReportView::from_index(result.view), &result.output) {
-        Err(error @ ProgramError::Overflow) => {
-            let failure = JobFailure::Execution(error.to_string());
-            Err(ClientError::JobFailed(result.job.get_id(), failure))
-        }
-        _ => Ok(result),
     }
 }
 

@@ -195,6 +195,19 @@ function createReport(id, result, options, signal) {
   return [heading, error, note, createElement("div.columns", {}, table, chart), ...changes];
 }
 
+/** Downloads the report at `path` and returns its content. A failed job is final, so it is not an error. */
+async function fetchReport(id, path, options, signal) {
+  try {
+    const result = await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS, signal);
+    return signal.aborted ? [] : createReport(id, result, options, signal);
+  } catch (error) {
+    if (error.code !== "job_failed") throw error;
+    // The parties would learn that a total has overflowed if the request for the changes were omitted.
+    if (id.includes("@")) createChanges(id, options.name, signal);
+    return [createNote(`The report cannot be loaded: ${error.message}.`, "error")];
+  }
+}
+
 /** Returns a menu of the `reports` of the set that `current` selects, and an area that shows the chosen one. */
 function createReportChoice(current, reports, options) {
   const area = createElement("div");
@@ -209,8 +222,8 @@ function createReportChoice(current, reports, options) {
     area.replaceChildren(createNote("Loading…"));
     try {
       const path = buildJobPath(current.id, `result?${new URLSearchParams({ report: report.name, wait: true })}`);
-      const result = await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS, signal);
-      if (!signal.aborted) area.replaceChildren(...createReport(current.id, result, { ...options, ...report }, signal));
+      const content = await fetchReport(current.id, path, { ...options, ...report }, signal);
+      if (!signal.aborted) area.replaceChildren(...content);
     } catch (error) {
       if (signal.aborted) return;
       current.retryReport = () => describeState(current.job) !== stateAtRequest && showChoice();
@@ -245,8 +258,7 @@ async function loadReport(current, organization) {
   }
   const reports = specification.report.reports?.filter(({ recipients }) => recipients.includes(organization.name));
   if (reports) return createReportChoice(current, reports, specification.report);
-  const result = await fetchJson(buildJobPath(id, "result"), DOWNLOAD_TIMEOUT_SECONDS, controller.signal);
-  return createReport(id, result, specification.report, controller.signal);
+  return fetchReport(id, buildJobPath(id, "result"), specification.report, controller.signal);
 }
 
 function showReport(...content) {

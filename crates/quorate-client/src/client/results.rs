@@ -12,6 +12,7 @@ use crate::error::ClientError;
 use crate::job::{Job, download_job, read_instance};
 use crate::result::{JobResult, build_result, reconstruct_view};
 use crate::series_results::{FailedJob, ResultCursor, get_previous_result};
+use crate::stale_inputs::add_list_changes;
 use crate::{report_set, series_results};
 
 impl<E: Environment> Client<E> {
@@ -40,7 +41,7 @@ impl<E: Environment> Client<E> {
             reconstruct_view(self, &instance, None, should_wait, deadline),
             download_job(self, party, instance.clone(), deadline)
         )?;
-        build_result(self, job, None, view, deadline).await
+        add_list_changes(self, build_result(self, job, view), deadline).await
     }
 
     /// Returns this member's view of the result. With `should_wait`, the parties send their shares
@@ -52,12 +53,13 @@ impl<E: Environment> Client<E> {
         deadline: Timestamp,
     ) -> Result<JobResult, ClientError> {
         let view = reconstruct_view(self, &job.instance, None, should_wait, deadline).await?;
-        build_result(self, job.clone(), None, view, deadline).await
+        add_list_changes(self, build_result(self, job.clone(), view), deadline).await
     }
 
     /// Returns the report in `result` with that of the latest earlier occurrence that has not failed.
     /// It waits for that occurrence, so the comparison does not depend on the time of the call.
-    /// A restatement is compared with its source.
+    /// A restatement is compared with its source. If a total of the previous report has overflowed, there is
+    /// none to compare with: a request for an earlier one would reveal the overflow to the parties.
     pub async fn compare_with_previous(
         &self,
         result: JobResult,
@@ -73,6 +75,7 @@ impl<E: Environment> Client<E> {
         }
         let previous = get_previous_result(self, &result, deadline).await?;
         let decode_reports = move || {
+            let previous = previous.filter(|result| result.find_overflow().is_none());
             Ok(ReportComparison {
                 current: result.to_report()?,
                 previous: previous.map(|result| result.to_report()).transpose()?,
@@ -98,6 +101,24 @@ impl<E: Environment> Client<E> {
     /// series has ended. `timeout` bounds each request, not the wait: the call times out only if no
     /// party answers.
     pub async fn wait_for_next_result(
+        &self,
+        cursor: &mut ResultCursor,
+        timeout: Duration,
+    ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError>
+    where
+        E: Clone,
+    {
+        let result = match self.wait_for_next_view(cursor, timeout).await? {
+            Some(Ok(result)) => result,
+            outcome => return Ok(outcome),
+        };
+        let check_overflow = move || result.find_overflow().map_or(Ok(result), Err);
+        Ok(Some(self.environment.run_blocking(check_overflow).await))
+    }
+
+    /// Like [`Self::wait_for_next_result`], but an overflowed report is a result. A follower that sends
+    /// further requests for each result must send them for that one too, or the parties learn of the overflow.
+    pub async fn wait_for_next_view(
         &self,
         cursor: &mut ResultCursor,
         timeout: Duration,

@@ -91,16 +91,11 @@ impl ResultCommand {
         let timeout = self.connection.timeout;
         let mut cursor = ResultCursor::new(id, self.report.clone());
         let mut header_columns = None;
-        while let Some(outcome) = client.wait_for_next_result(&mut cursor, timeout).await? {
+        while let Some(outcome) = client.wait_for_next_view(&mut cursor, timeout).await? {
             let result = match outcome {
                 Ok(result) => result,
-                Err(FailedJob {
-                    job_id,
-                    report,
-                    failure,
-                }) => {
-                    let prefix = report.map_or(String::new(), |name| format!("report {name} of "));
-                    print_progress(format_args!("{prefix}job {job_id} failed: {failure}"));
+                Err(failure) => {
+                    print_failure(failure);
                     continue;
                 }
             };
@@ -108,9 +103,15 @@ impl ResultCommand {
             save_certificate(client, &result, &mut certificate_file, deadline).await?;
             let has_header = header_columns.is_some();
             let columns = header_columns.get_or_insert_with(|| self.select_columns(&result));
-            let (text, notes) = self
-                .render_result(client, result, columns, deadline)
-                .await?;
+            // An overflowed report causes the same requests as any other.
+            let overflow = result.find_overflow();
+            let outcome = self.render_result(client, result, columns, deadline).await;
+            if let (Some(failure), Err(ClientError::JobFailed(..))) = (overflow, &outcome) {
+                print_failure(failure);
+                header_columns.take_if(|_| !has_header);
+                continue;
+            }
+            let (text, notes) = outcome?;
             let text = match self.format {
                 // JSON strings have no raw line breaks, so this only removes the indentation.
                 OutputFormat::Json => text.lines().map(str::trim_start).chain(["\n"]).collect(),
@@ -199,4 +200,10 @@ async fn save_certificate(
         file.save_document(client, &document, deadline).await?;
     }
     Ok(())
+}
+
+fn print_failure(job: FailedJob) {
+    let (id, failure) = (job.job_id, job.failure);
+    let prefix = (job.report).map_or(String::new(), |name| format!("report {name} of "));
+    print_progress(format_args!("{prefix}job {id} failed: {failure}"));
 }

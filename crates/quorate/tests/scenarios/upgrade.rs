@@ -288,7 +288,10 @@ async fn check_resumed_algorithms(archive: &str, algorithms: &[&str]) {
         upgraded.submit_amounts(&new_job, id, 0..BANK_COUNT).await;
         let new_result = cluster.wait_for_result(&new_job).await.unwrap();
         assert_eq!(list_rows(&new_result), upgraded.reports[id].rows, "{id}");
-        assert!(resumed_result.output.len() < new_result.output.len(), "{id}");
+        assert!(
+            resumed_result.output.len() < new_result.output.len(),
+            "{id}"
+        );
     }
 }
 

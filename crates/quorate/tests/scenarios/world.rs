@@ -50,6 +50,8 @@ pub struct World {
     pub packets: VecDeque<Packet>,
     /// The parties to which a client has cancelled uploads. The packets are still delivered.
     pub cancelled_upload_parties: PartySet,
+    /// If set, receives the encoded body of each request that a client sends.
+    pub request_log: Option<Vec<Vec<u8>>>,
     channels: BTreeMap<u64, UnboundedSender<ChannelEvent>>,
     channel_count: u64,
     random: ChaCha20Rng,
@@ -73,6 +75,7 @@ impl World {
             nodes: configs.map(build_node).collect(),
             packets: VecDeque::new(),
             cancelled_upload_parties: PartySet::default(),
+            request_log: None,
             channels: BTreeMap::new(),
             channel_count: 0,
             random: ChaCha20Rng::seed_from_u64(1),
@@ -273,6 +276,9 @@ impl Channel for TestChannel {
             .map(|party| Packet::Request(client, party, postcard::from_bytes(&frame).unwrap()));
         if let Ok(mut world) = self.environment.world.lock() {
             world.packets.extend(packets);
+            if let Some(log) = &mut world.request_log {
+                log.push(encode_value(body));
+            }
         }
     }
 
