@@ -13,6 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_protocol::storage::{BlobName, ReadError, ReadResult, WriteError};
 use quorate_types::ids::{Digest, PlanDigest};
+use rustix::fs::StatVfs;
 
 use super::data_stamp::{DirectoryId, SnapshotListing, get_change_time};
 use super::directory_watch::DirectoryWatch;
@@ -168,7 +169,8 @@ impl BlobFiles {
         Ok(())
     }
 
-    /// Records whether a blob could be written now. It writes files and reads them back only after a failed write or read.
+    /// Records whether a blob could be written now. It writes files and reads them back only after a failed write or read,
+    /// or if the volume reports no free inode. Some volumes report that although they accept files.
     pub(super) fn probe_directory(&self) {
         let _operation = self.statistics.health.start_operation();
         for name in BLOB_KINDS.map(|to_name| to_name(Digest::default())) {
@@ -179,7 +181,7 @@ impl BlobFiles {
             }
         }
         let probe = |size_bytes, has_failed_write| {
-            self.check_free_space(size_bytes)?;
+            let file_system = self.check_free_space(size_bytes)?;
             let used_bytes = self.statistics.blob_bytes.load(Ordering::Relaxed);
             if (self.config.quota_bytes)
                 .is_some_and(|quota_bytes| used_bytes + size_bytes > quota_bytes)
@@ -193,7 +195,7 @@ impl BlobFiles {
                     let message = format!("cannot open `{}/`: {error}", split_name(name).0);
                     io::Error::new(error.kind(), message)
                 })?;
-                if has_failed_write {
+                if has_failed_write || lacks_inodes(&file_system) {
                     files::replace_file(&path, &[&vec![0; size_bytes as usize]])?;
                     let outcome = files::sync_parent(&path).and_then(|()| fs::read(&path));
                     fs::remove_file(&path)?;
@@ -247,7 +249,7 @@ impl BlobFiles {
         files::sync_parent(&path)
     }
 
-    fn check_free_space(&self, size_bytes: u64) -> io::Result<()> {
+    fn check_free_space(&self, size_bytes: u64) -> io::Result<StatVfs> {
         let file_system = rustix::fs::statvfs(&self.config.data_directory)?;
         let free_bytes = file_system.f_bavail.saturating_mul(file_system.f_frsize);
         let reserve_bytes = self.config.reserve_bytes;
@@ -256,7 +258,7 @@ impl BlobFiles {
                 "{free_bytes} bytes are free and reserve_bytes is {reserve_bytes}"
             )));
         }
-        Ok(())
+        Ok(file_system)
     }
 
     fn reserve_bytes(&self, size_bytes: u64, replaced_bytes: u64) -> io::Result<()> {
@@ -325,6 +327,11 @@ fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64, Duration)>> {
     // A killed process may have renamed a file without syncing the directory.
     fs::File::open(directory)?.sync_all()?;
     Ok(blobs)
+}
+
+/// A volume without a limit of inodes reports a total of 0.
+pub(super) fn lacks_inodes(file_system: &StatVfs) -> bool {
+    file_system.f_files > 0 && file_system.f_favail == 0
 }
 
 fn build_full_error(message: String) -> io::Error {

@@ -301,3 +301,16 @@ fn a_record_log_that_is_overwritten_truncated_or_renamed_is_an_error() {
         assert!(error.contains("records.log"), "{error}");
     }
 }
+
+#[test]
+fn only_a_volume_with_a_limit_of_inodes_can_lack_them() {
+    let disk = Disk::new();
+    let mut file_system = rustix::fs::statvfs(disk.root.path()).unwrap();
+    for (total_count, free_count, expected) in [(100, 0, true), (100, 1, false), (0, 0, false)] {
+        (file_system.f_files, file_system.f_favail) = (total_count, free_count);
+        assert_eq!(
+            super::super::blob_files::lacks_inodes(&file_system),
+            expected
+        );
+    }
+}
