@@ -13,6 +13,11 @@ Both results follow from one plan, so they are equal, and a recipient accepts sh
 **The first attempt never ended.** A returned holder with a waiting recipient read its earlier result, did not load it because the new one was its target, and read it again. It fetched nothing
 while it read. Such a party now reads nothing until it has the target.
 
-**Test.** `a_dealt_job_with_intact_inputs_and_at_most_t_results_is_computed_again` in the scenarios.
+**Another model found two faults of that fix.** The job went back to `running` meanwhile, so `--last-finished` returned an older occurrence. A holder now keeps reporting it as finished,
+with its committed layer. And a holder that had dropped a large decoded program did not decode it again, since it had a stored result, so the new epoch never got its preparation.
+A result that is being replaced no longer counts there.
 
-**Cost.** A job can be computed again although an unresponsive holder would have returned. An archived result has no inputs, and still needs t+1 holders.
+**Tests.** `a_dealt_job_with_intact_inputs_and_at_most_t_results_is_computed_again`, `a_job_stays_finished_while_its_result_is_computed_again` and
+`the_holder_of_a_stranded_result_decodes_its_dropped_program_again` in the scenarios.
+
+**Cost.** The number of layers depends on the shuffle, so a finished job can later report fewer. A job can be computed again although an unresponsive holder would have returned. An archived result has no inputs, and still needs t+1 holders.

@@ -41,6 +41,12 @@ impl Engine {
         }
     }
 
+    /// Like [`Self::has_committed_result`], but also true while that result is computed again.
+    pub(crate) fn has_finished(&self, plan: PlanDigest) -> bool {
+        self.has_committed_result(plan)
+            || (self.scheduler.get_job(plan)).is_some_and(|job| job.state.commit.has_finished())
+    }
+
     /// Records that the job of `plan` is archived. It then only fetches and serves its result.
     pub(crate) fn mark_archived(&mut self, context: &mut Context, plan: PlanDigest) {
         self.update_job(context, plan, |job, _| job.state.is_archived = true);
@@ -58,11 +64,10 @@ impl Engine {
         (self.scheduler.get_job(plan)).is_some_and(|job| job.state.commit.is_reading())
     }
 
-    /// Returns the started plans of which this party has stored no result, and that have not failed.
+    /// Returns the started plans of which this party has stored no result or computes another, and that have not failed.
     pub(crate) fn iter_unfinished_plans(&self) -> impl Iterator<Item = PlanDigest> {
         let is_unfinished = |job: &JobState| {
-            !job.commit.get_stored().is_some_and(|own| own.is_result)
-                && job.outcome.get_failure().is_none()
+            !job.commit.has_current_result() && job.outcome.get_failure().is_none()
         };
         (self.scheduler.iter_active_jobs())
             .filter_map(move |(plan, job)| is_unfinished(&job.state).then_some(plan))

@@ -95,14 +95,14 @@ fn is_progress_unknown(resources: &Resources, job: &Job) -> bool {
     !job.has_ended() && (lacks_program || is_restoring(resources, job))
 }
 
-/// Returns whether the party knows that each result of the ended `job` is durable at 2t+1 parties.
+/// Returns whether the party knows that each result of the ended `job` has been durable at 2t+1 parties.
 fn has_committed_results(resources: &Resources, job: &Job) -> bool {
     let directory = &resources.directory;
     let mut reports = directory.iter_reports(&job.get_id()).peekable();
     // A set without its program has no reports, and no result of its own.
     let single_job = (reports.peek().is_none() && !job.is_outcome_provisional()).then_some(job);
     (reports.chain(single_job).filter_map(Job::get_plan))
-        .all(|plan| resources.engine.has_committed_result(plan.digest))
+        .all(|plan| resources.engine.has_finished(plan.digest))
 }
 
 /// Returns the jobs of `filter` that collect inputs, in the order of a page.

@@ -3,7 +3,7 @@
 mod conflicts;
 mod lost_amendments;
 mod lost_content;
-mod lost_snapshots;
+pub mod lost_snapshots;
 mod old_results;
 mod returned_holders;
 mod waiting;

@@ -185,3 +185,38 @@ async fn a_dealt_job_with_intact_inputs_and_at_most_t_results_is_computed_again(
     }
     assert_eq!(failures, []);
 }
+
+/// Leaves the results of a cluster of 4 parties only at party 0, and stops party 3.
+pub fn strand_results(cluster: &Cluster) {
+    cluster.stop_parties(1..4);
+    for node in &mut cluster.lock_world().nodes[1..] {
+        (node.blobs).retain(|name, _| !matches!(name, BlobName::Checkpoint(_)));
+        (node.stored.records).retain(|key, _| key[0] != b'e');
+    }
+    cluster.start_parties(1..3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_stays_finished_while_its_result_is_computed_again() {
+    let parameters = SharingParameters::new(4, 1).unwrap();
+    let parameters = parameters.with_dealt_randomness().unwrap();
+    let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    cluster.wait_for_total(&job).await;
+    sleep_seconds(5).await;
+    let read_progress = async || {
+        let (id, deadline) = (job.get_id(), cluster.get_deadline());
+        let status = cluster.desk.get_status(&id, deadline).await.unwrap();
+        (status.state, status.committed_layer, status.finished_at)
+    };
+    let expected = read_progress().await;
+    assert_eq!(expected.0, JobState::Finished);
+    strand_results(cluster);
+    // A full disk keeps the new result from being committed.
+    cluster.lock_world().nodes[2].is_disk_full = true;
+    assert!(cluster.wait_for_result(&job).await.is_err());
+    assert_eq!(read_progress().await, expected);
+    cluster.lock_world().nodes[2].is_disk_full = false;
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+}

@@ -13,6 +13,7 @@ use quorate_types::ids::Digest;
 use super::large_payloads::start_cluster;
 use super::small_budget::set_budget;
 use crate::cluster::{Cluster, sleep_seconds};
+use crate::completeness::lost_snapshots::strand_results;
 
 const BUDGET_BYTES: usize = 8 << 20;
 const ADDITION_COUNT: usize = 400;
@@ -228,5 +229,41 @@ async fn due_jobs_that_wait_for_their_programs_end_with_unequal_budgets_and_a_re
             assert_eq!(outputs.unwrap()[0].values, [expected]);
         }
         assert!(get_program_bytes(cluster).await <= BUDGET_BYTES / 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_holder_of_a_stranded_result_decodes_its_dropped_program_again() {
+    let cluster = &start_cluster(true).await;
+    set_budget(cluster, 0..4, BUDGET_BYTES).await;
+    let mut jobs = Vec::new();
+    for addend in 0..12 {
+        let (mut parameters, _) = build_parameters(cluster, &format!("job-{addend}"), addend);
+        let Program::Custom(program) = &parameters.program else {
+            panic!("the program is custom");
+        };
+        // A top-k needs a preparation, which a party derives from the decoded program.
+        let mut definition = program.get_definition().clone();
+        let (operand, shape) = (Array(ADDITION_COUNT + 1), vec![200]);
+        let broadcast = Operation::Broadcast { operand, shape };
+        let (operand, count) = (Array(ADDITION_COUNT + 2), 1);
+        (definition.operations).extend([broadcast, Operation::TopKValues { operand, count }]);
+        definition.outputs[0].array = Array(ADDITION_COUNT + 3);
+        let program = definition.try_into().unwrap();
+        let digest = compute_program_digest(&program);
+        parameters.program = Program::Custom(program);
+        let job = (cluster.create_job(&parameters).await.unwrap()).with_approval(digest);
+        let submission =
+            cluster.banks[0].submit_input(&job, vec![7], false, cluster.get_deadline());
+        submission.await.unwrap();
+        cluster.wait_for_result(&job).await.unwrap();
+        jobs.push(job);
+    }
+    assert!(get_program_bytes(cluster).await <= BUDGET_BYTES / 8);
+    strand_results(cluster);
+    for (addend, job) in (0..).zip(&jobs) {
+        let outputs = cluster.wait_for_result(job).await.unwrap().to_outputs();
+        let expected = 7 + addend * ADDITION_COUNT as i64;
+        assert_eq!(outputs.unwrap()[0].values, [expected]);
     }
 }

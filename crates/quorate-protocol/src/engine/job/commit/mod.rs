@@ -45,6 +45,8 @@ pub(crate) struct Commit {
     committed: Option<Position>,
     /// Whether the job is computed again, so that its stored result is neither served nor reported as committed.
     is_recomputing: bool,
+    /// The layer of a committed result that a recomputation replaces. The job counts as finished meanwhile.
+    replaced_result_layer: Option<u32>,
     finished_at: Option<Timestamp>,
     /// The peers that have asked for the snapshot, and whether each holds the job's preparation.
     waiting_peers: BTreeMap<PartyId, bool>,
@@ -68,6 +70,7 @@ impl Commit {
             read_errors: [false; 2],
             committed: None,
             is_recomputing: false,
+            replaced_result_layer: None,
             finished_at: None,
             waiting_peers: BTreeMap::new(),
             waiting_releases: Vec::new(),
@@ -115,7 +118,18 @@ impl Commit {
     }
 
     pub(crate) fn get_committed_layer(&self) -> u32 {
-        self.committed.map_or(0, |position| position.layer)
+        let layer = self.committed.map(|position| position.layer);
+        layer.max(self.replaced_result_layer).unwrap_or(0)
+    }
+
+    /// Returns whether the result is committed, or was before a recomputation started.
+    pub(crate) fn has_finished(&self) -> bool {
+        self.is_result_committed() || self.replaced_result_layer.is_some()
+    }
+
+    /// Returns whether a result is stored, and the party does not compute another.
+    pub(crate) fn has_current_result(&self) -> bool {
+        self.stored.is_some_and(|position| position.is_result) && !self.is_recomputing
     }
 
     pub(crate) fn get_finished_at(&self) -> Option<Timestamp> {
@@ -142,10 +156,7 @@ impl Commit {
 
     /// Returns whether the result on this party's disk is known to be durable at 2t+1 parties.
     pub(crate) fn is_result_committed(&self) -> bool {
-        let is_committed = self.slots.covers_position(self.committed, self.stored);
-        self.stored.is_some_and(|position| position.is_result)
-            && is_committed
-            && !self.is_recomputing
+        self.has_current_result() && self.slots.covers_position(self.committed, self.stored)
     }
 
     /// Returns whether this party has a result, or `None` until its disk has been read and written.

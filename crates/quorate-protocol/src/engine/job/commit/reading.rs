@@ -47,6 +47,7 @@ impl Commit {
     pub(crate) fn start_recomputation(&mut self, context: &mut Context, plan: PlanDigest) {
         // The summary of a result does not name its slot, which must not be overwritten.
         if self.is_result_committed() {
+            self.replaced_result_layer = Some(self.get_committed_layer());
             self.start_read(context, plan);
         }
         (self.cache, self.is_recomputing) = (None, true);
