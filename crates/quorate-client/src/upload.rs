@@ -15,7 +15,8 @@ use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::{BundleStored, Signatures, verify_statement};
 use quorate_api::transfer::{
-    BundleData, Output, Sender, StorageOutcome, Strategy, TransferId, TransferRange, TransferStatus,
+    BundleData, Output, Sender, StorageOutcome, Strategy, TransferId, TransferRange,
+    TransferStatus, compute_confirmation_timeout,
 };
 use quorate_types::identity::Signature;
 use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet};
@@ -292,8 +293,8 @@ impl<'a, E: Environment> Upload<'a, E> {
         let is_dealt = self.payloads.len() > 1;
         match &self.phase {
             Phase::Queued(gateway) | Phase::Delegated(gateway) => {
-                let stall_timeout = STALL_TIMEOUT
-                    + DEALT_STALL_TIMEOUT_PER_PARTY * (self.payloads.len() as u32 - 1);
+                let stall_timeout =
+                    compute_gateway_timeout(&self.payloads, self.client.get_quorum_size());
                 if now > gateway.silent_at
                     || now - gateway.active_at > stall_timeout
                     || !connected.contains(gateway.party)
@@ -524,5 +525,46 @@ async fn wait_for_final_tag<E: Environment>(client: &Client<E>, job: &JobId) -> 
             }
         }
         client.sleep_until(deadline).await;
+    }
+}
+
+/// Returns the longest pause in a gateway's progress. With dealt randomness, a gateway on a slow link
+/// interleaves the smallest `payloads` that complete `quorum_size` receipts.
+fn compute_gateway_timeout(payloads: &[Bytes], quorum_size: usize) -> Duration {
+    let mut sizes = Vec::from_iter(payloads.iter().map(|payload| payload.len() as u64));
+    sizes.sort_unstable();
+    sizes.truncate(quorum_size - 1);
+    (STALL_TIMEOUT + DEALT_STALL_TIMEOUT_PER_PARTY * (payloads.len() as u32 - 1)).max(
+        compute_confirmation_timeout(payloads.len(), sizes.into_iter()),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the timeout for 3t+1 parties, of which `threshold` get only a header.
+    fn compute_dealt_timeout(threshold: usize, share_bytes: usize) -> Duration {
+        let mut payloads = vec![Bytes::from(vec![0; share_bytes]); 3 * threshold + 1];
+        payloads[..threshold].fill(Bytes::from_static(b"header"));
+        compute_gateway_timeout(&payloads, 2 * threshold + 1)
+    }
+
+    #[test]
+    fn a_gateway_keeps_a_dealt_upload_for_a_round_of_ranges_on_a_slow_link() {
+        // At 49 parties, 16 ranges of 196 KiB take 25.7 s at 1 Mbit/s, and 36 s beside other traffic.
+        assert!(compute_dealt_timeout(16, 320_000) > Duration::from_secs(36));
+        assert_eq!(
+            compute_dealt_timeout(16, 1000),
+            Duration::from_millis(20_400)
+        );
+        assert_eq!(
+            compute_dealt_timeout(5, 320_000),
+            Duration::from_millis(10_500)
+        );
+        assert_eq!(
+            compute_gateway_timeout(&[vec![0; 320_000].into()], 7),
+            STALL_TIMEOUT
+        );
     }
 }

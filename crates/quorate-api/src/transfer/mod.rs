@@ -17,3 +17,4 @@ pub use self::message::{
 };
 pub use self::route::Strategy;
 pub use self::sender::{Output, Sender};
+pub use self::share_order::compute_confirmation_timeout;

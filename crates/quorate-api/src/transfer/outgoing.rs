@@ -16,9 +16,6 @@ const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(4);
 /// How long the second copy of a bundle at a silent forwarder yields to the first copies of others.
 const DEFERRAL_DURATION: Duration = Duration::from_secs(3);
-/// Explicit shares go to many parties at once. The size of their ranges grows with the cluster, so that
-/// the number of messages per bundle does not.
-const SHARE_RANGE_BYTES_PER_PARTY: u64 = 4 << 10;
 
 /// Whether a receiver has memory for its copy.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -149,11 +146,6 @@ impl Outgoing {
     /// Returns the number of different copies.
     pub(super) fn get_payload_count(&self) -> usize {
         self.payloads.len()
-    }
-
-    /// Returns the size of a range of explicit shares.
-    pub(super) fn get_share_range_bytes(&self) -> u64 {
-        SHARE_RANGE_BYTES_PER_PARTY * self.payloads.len() as u64
     }
 
     /// Returns the size of the largest copy.

@@ -13,7 +13,7 @@ use super::route::{
     Route, RouteSelector, SAMPLE_BYTES, SATURATION_MBIT, Strategy, compute_forwarding_timeout,
     compute_transmission_time,
 };
-use super::share_order::ShareOrder;
+use super::share_order::{ShareOrder, compute_share_range_bytes};
 
 /// On a link that may be slow, ranges grow from the first size to the second.
 const FIRST_RANGE_BYTES: u64 = 4 << 10;
@@ -442,7 +442,7 @@ fn fill_window(
         Route::Direct => FAST_WINDOW_BYTES.min(TOTAL_SHARE_WINDOW_BYTES / payload_count),
         _ => SLOW_WINDOW_BYTES.max(transfer.get_size_bytes() / 4),
     };
-    let share_range_bytes = transfer.get_share_range_bytes();
+    let share_range_bytes = compute_share_range_bytes(transfer.get_payload_count());
     *used_bytes += transfer.get_unconfirmed_bytes(party);
     while let Some(range) = transfer.take_range(now, party, |offset| match route {
         _ if *used_bytes >= window_bytes || offset >= end => 0,
@@ -565,36 +565,39 @@ mod tests {
         assert_eq!(find_first_send_step(10), Some(22));
     }
 
-    /// 16 parties. The link interleaves the five selected copies, so their ranges end together.
+    /// Returns when all 3t+1 parties get their copies, if the `threshold` selected ones confirm a range
+    /// every `confirmation_interval`. The link interleaves their copies, so their ranges end together.
+    fn find_fallback_time(threshold: u8, confirmation_interval: Duration) -> Option<Duration> {
+        const STEP: Duration = Duration::from_millis(100);
+        let parties = Vec::from_iter((0..=3 * threshold).map(PartyId));
+        let (last_party, required_count) = (PartyId(3 * threshold), usize::from(threshold) + 1);
+        let (mut sender, id) = start_transfer(parties.len());
+        let range_bytes = compute_share_range_bytes(parties.len());
+        let payloads = vec![Bytes::from(vec![0; 5 * range_bytes as usize]); parties.len()];
+        let receivers = PartySet::from_iter(parties.clone());
+        sender.add_transfer(id.clone(), payloads, receivers, required_count);
+        let times = (0..).map(|step| STEP * step);
+        times.take_while(|&time| time < 4 * confirmation_interval).find(|&time| {
+            for &party in &parties[..required_count] {
+    // The last chunks of the ranges cross the link one after another.
+    let party_time = time.saturating_sub(STEP * u32::from(party.0));
+    let range_count = party_time.div_duration_f64(confirmation_interval) as u64;
+    let status = TransferStatus { received_bytes: range_bytes * range_count, ..TransferStatus::default() };
+    sender.handle_status(START + time, party, &id, &status);
+}
+let outputs = sender.poll_outputs(START + time, &parties);
+            !time.is_zero() && outputs.iter().any(
+                |output| matches!(output, Output::Send(receivers, range) if receivers.contains(last_party) && !range.data.is_empty()),
+            )
+        })
+    }
+
     #[test]
     fn a_round_of_ranges_on_a_slow_link_is_no_silence() {
-        const STEP: Duration = Duration::from_millis(100);
-        let parties = Vec::from_iter((0..16).map(PartyId));
-        let find_fallback_step = |confirmation_interval: u32| {
-            let (mut sender, id) = start_transfer(parties.len());
-            let payloads = vec![Bytes::from(vec![0; 320_000]); parties.len()];
-            sender.add_transfer(
-                id.clone(),
-                payloads,
-                PartySet::from_iter(parties.clone()),
-                6,
-            );
-            (0..150).find(|&step| {
-                let now = START + STEP * step;
-                let status = TransferStatus {
-                    received_bytes: 65_536 * u64::from(step / confirmation_interval),
-                    ..TransferStatus::default()
-                };
-                for &party in &parties[..6] {
-                    sender.handle_status(now, party, &id, &status);
-                }
-                let outputs = sender.poll_outputs(now, &parties);
-                step > 0 && outputs.iter().any(
-                    |output| matches!(output, Output::Send(receivers, range) if receivers.contains(parties[15]) && !range.data.is_empty()),
-                )
-            })
-        };
-        assert_eq!(find_fallback_step(40), None);
-        assert!(find_fallback_step(u32::MAX).is_some_and(|step| step < 70));
+        // At 1 Mbit/s a round takes 2.6 s with 16 parties and 25.7 s with 49, without other traffic.
+        assert_eq!(find_fallback_time(5, Duration::from_secs(4)), None);
+        assert_eq!(find_fallback_time(16, Duration::from_secs(36)), None);
+        let silent_time = find_fallback_time(5, Duration::from_secs(3600));
+        assert!(silent_time.is_some_and(|time| time < Duration::from_secs(7)));
     }
 }

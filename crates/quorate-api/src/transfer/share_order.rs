@@ -21,6 +21,9 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The slowest supported link.
 const MIN_LINK_MBIT: u64 = 1;
+/// Explicit shares go to many parties at once. The size of their ranges grows with the cluster, so that
+/// the number of messages per bundle does not.
+const SHARE_RANGE_BYTES_PER_PARTY: u64 = 4 << 10;
 
 /// The parties whose receipts one bundle is expected to get.
 #[derive(Clone, Copy, Default)]
@@ -109,9 +112,10 @@ impl ShareOrder {
         let expires_at = match transfer.find_first_completion(started_at) {
             Some(time) => time + (time - started_at) + RECEIPT_TIMEOUT,
             None => {
+                let sizes = (transfer.selection.parties.iter())
+                    .map(|party| transfer.get_unconfirmed_bytes(party));
                 let silent_at = started_at.max(transfer.get_last_change_time())
-                    + compute_round_duration(transfer)
-                    + CONFIRMATION_TIMEOUT;
+                    + compute_confirmation_timeout(transfer.get_payload_count(), sizes);
                 // A slow party postpones `silent_at` with each confirmation. Copies that were complete
                 // before `started_at` bound its time.
                 (transfer.find_shortest_copy_duration()).map_or(silent_at, |duration| {
@@ -126,10 +130,20 @@ impl ShareOrder {
     }
 }
 
-/// Returns the time that the next range of every selected copy takes on the slowest link. The link
-/// interleaves these ranges, so none is confirmed before about all of them have crossed it.
-fn compute_round_duration(transfer: &Outgoing) -> Duration {
-    let sizes = (transfer.selection.parties.iter())
-        .map(|party| (transfer.get_unconfirmed_bytes(party)).min(transfer.get_share_range_bytes()));
-    compute_transmission_time(sizes.sum(), MIN_LINK_MBIT)
+/// Returns how long copies of explicit shares with `unconfirmed_sizes` may go without a confirmation in a
+/// cluster of `party_count`. The link interleaves them, so none is confirmed before about one range of each
+/// has crossed it, and other traffic may take half of the link.
+pub fn compute_confirmation_timeout(
+    party_count: usize,
+    unconfirmed_sizes: impl Iterator<Item = u64>,
+) -> Duration {
+    let range_bytes = compute_share_range_bytes(party_count);
+    let round_bytes = unconfirmed_sizes.map(|size| size.min(range_bytes)).sum();
+    let round_duration = compute_transmission_time(round_bytes, MIN_LINK_MBIT);
+    round_duration + round_duration.max(CONFIRMATION_TIMEOUT)
+}
+
+/// Returns the size of a range of explicit shares.
+pub(super) fn compute_share_range_bytes(party_count: usize) -> u64 {
+    SHARE_RANGE_BYTES_PER_PARTY * party_count as u64
 }
