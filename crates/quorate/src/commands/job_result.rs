@@ -89,9 +89,10 @@ impl ResultCommand {
         mut certificate_file: Option<AuditFile>,
     ) -> anyhow::Result<()> {
         let timeout = self.connection.timeout;
-        let mut cursor = ResultCursor::new(id, self.report.clone());
-        let mut header_columns = None;
+        let mut cursor = ResultCursor::new(id.clone(), self.report.clone());
+        let (mut header_columns, mut has_outcome) = (None, false);
         while let Some(outcome) = client.wait_for_next_view(&mut cursor, timeout).await? {
+            has_outcome = true;
             let result = match outcome {
                 Ok(result) => result,
                 Err(failure) => {
@@ -123,6 +124,11 @@ impl ResultCommand {
                 outcome => outcome?,
             }
             self.print_notes(&notes);
+        }
+        if !has_outcome {
+            print_progress(format_args!(
+                "The series has ended, so no result follows from {id}; --last-finished fetches its last one"
+            ));
         }
         Ok(())
     }

@@ -174,6 +174,16 @@ fn following_yields_each_report_once_and_ends_with_the_series() {
 }
 
 #[test]
+fn following_after_the_end_of_a_series_names_that_cause() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    cluster.create_generated_job("hourly", 3, "--every 1day");
+    (cluster.run_as(RISK_DESK, "job cancel hourly")).expect_success();
+    let outcome = (cluster.run_as(RISK_DESK, "job result hourly@9 --follow")).expect_success();
+    assert_eq!(outcome.stdout, "");
+    assert!(outcome.stderr.contains("has ended"), "{outcome:?}");
+}
+
+#[test]
 fn following_over_http_starts_although_the_list_outlasts_the_timeout() {
     let cluster = TestCluster::start_cluster("--parties 4 --latency-ms 0");
     cluster.create_generated_job("large", 40_000, "");
