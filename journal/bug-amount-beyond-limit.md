@@ -80,5 +80,6 @@ Integer programs have the same gap, and would need a range proof from the client
 
 ## Tests
 
-`an_amount_beyond_the_limit_gives_no_wrong_report`, `every_kind_of_report_is_exact_or_reports_the_overflow`, `an_overflowed_total_fails_the_job_for_its_recipient`, and for the upgrade
+`an_amount_beyond_the_limit_gives_no_wrong_report`, `every_kind_of_report_is_exact_or_reports_the_overflow`, `an_overflowed_total_fails_the_job_for_its_recipient`,
+`commands_report_an_overflow_and_followers_continue`, and for the upgrade
 `each_algorithm_resumes_from_its_snapshot`. `an_input_outside_its_declared_range_gives_no_wrong_output` is expected to fail.

@@ -22,6 +22,7 @@ mod http_server;
 mod input_options;
 mod lifecycle;
 mod options;
+mod overflow;
 mod privacy;
 mod programs;
 mod refused_requests;

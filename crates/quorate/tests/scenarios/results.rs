@@ -1,5 +1,6 @@
 //! Deadlines, status, recipients and certificates.
 
+mod altered_client;
 mod default_policy;
 mod ended_jobs;
 mod overflow;

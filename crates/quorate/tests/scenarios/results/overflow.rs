@@ -1,28 +1,16 @@
 //! A bank whose client does not check the range of its amounts.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::plan::JobFailure;
-use quorate_circuit::custom::{Input, MAX_MAGNITUDE, ProgramBuilder};
+use quorate_circuit::custom::MAX_MAGNITUDE;
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::{Program, ProgramError};
-use quorate_client::{ClientError, Job, JobOptions, ResultCursor, format_time};
+use quorate_client::{ClientError, JobOptions, ResultCursor, format_time};
 use quorate_math::SharingParameters;
 
+use super::altered_client::remove_range_check;
 use crate::cluster::{Cluster, build_parameters};
-
-/// Returns `job` with a program that has the same input layout, and encodes any field element.
-fn remove_range_check(job: &Job) -> Job {
-    let mut builder = ProgramBuilder::new(["bank-01"]);
-    let input = Input::new("amounts", [3], -MAX_MAGNITUDE..=MAX_MAGNITUDE).with_bank("bank-01");
-    let amounts = builder.declare_input(input).unwrap();
-    (builder.declare_output("amounts", amounts, ["bank-01"])).unwrap();
-    let digest = job.instance.get_specification().program.digest;
-    let mut job = job.clone().with_approval(digest);
-    job.program = Arc::new(Program::Custom(builder.build_program().unwrap()));
-    job
-}
 
 #[tokio::test(start_paused = true)]
 async fn an_overflowed_total_fails_the_job_for_its_recipient() {
