@@ -34,6 +34,7 @@ use crate::exchange::Exchange;
 use crate::group_floor::{is_earlier_tag, mark_salt};
 use crate::job::Job;
 use crate::upload::Upload;
+use crate::upload_seeds::Seed;
 
 /// How long the parties that lack an input have to get it, while a quorum of signatures needs them.
 const MISSING_INPUT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -143,12 +144,23 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         AmountsFingerprint::new(&client.identity, job.instance.compute_digest(), &values)
     });
     let (roster, identity, owned) = (client.roster.clone(), client.identity.clone(), job.clone());
-    let seed = Zeroizing::new(client.environment.generate_seed());
-    let seed = (client.upload_seeds).get_or_insert(job.instance.compute_digest(), bank, seed);
-    let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
-    let build_bundle = client.environment.run_blocking(build);
-    let read_status = client.read_with_clock(read_slot(client, &id, true, deadline), deadline);
-    let ((payloads, bundle, fingerprint), status) = tokio::try_join!(build_bundle, read_status)?;
+    let digest = job.instance.compute_digest();
+    let build_bundle = |derived_seed: Option<Seed>| {
+        let seed = derived_seed.unwrap_or_else(|| client.environment.generate_seed().into());
+        let seed = client.upload_seeds.get_or_insert(digest, bank, seed);
+        let build = move || build_upload(&roster, &identity, bank, &owned, &values, &seed);
+        client.environment.run_blocking(build)
+    };
+    let read_status = |is_optimistic| {
+        client.read_with_clock(read_slot(client, &id, is_optimistic, deadline), deadline)
+    };
+    let ((payloads, bundle, fingerprint), status) = if client.upload_seeds.has_secret() {
+        let status = read_status(false).await?;
+        let seed = (client.upload_seeds).derive_seed(digest, bank, status.position);
+        (build_bundle(seed).await?, status)
+    } else {
+        tokio::try_join!(build_bundle(None), read_status(true))?
+    };
     let terms = job.instance.occurrence.map(|_| {
         let terms = InputTerms::new(
             &job.instance,

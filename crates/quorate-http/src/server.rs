@@ -94,7 +94,7 @@ impl Server {
         let listener = TcpListener::bind(address).await.map_err(to_error)?;
         let metrics = Arc::new(Metrics::new());
         let allowed_hosts: Arc<[String]> = config.allowed_hosts.clone().into();
-        let client = client.without_cache_writes();
+        let client = client.without_cache_writes(token.derive_seed_secret());
         let router = api::build_router(ApiState::new(client, metrics.clone()), token)
             .merge(dashboard::build_router())
             .fallback(async || {

@@ -30,6 +30,12 @@ impl Token {
         Ok(Self(blake3::hash(token)))
     }
 
+    /// Returns the secret of the upload seeds. Like the token, it outlasts a restart and is independent
+    /// of the identity.
+    pub(crate) fn derive_seed_secret(&self) -> Zeroizing<[u8; 32]> {
+        blake3::derive_key("quorate v1 upload seed secret", self.0.as_bytes()).into()
+    }
+
     /// Returns whether `authorization` is the header value `Bearer <token>`.
     pub(crate) fn matches_header(&self, authorization: &str) -> bool {
         authorization

@@ -19,6 +19,7 @@ use quorate_types::identity::Identity;
 use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
 use quorate_types::time::{Timestamp, scale_timeout};
+use zeroize::Zeroizing;
 
 use self::clock::ClockOffset;
 use crate::environment::{Channel, Environment};
@@ -75,10 +76,11 @@ impl<E: Environment> Client<E> {
         self
     }
 
-    /// Keeps new counterparty lists and the seeds of unfinished uploads only in memory.
-    pub fn without_cache_writes(mut self) -> Self {
+    /// Keeps new counterparty lists and the seeds of unfinished uploads only in memory. A later client
+    /// with the same `seed_secret` resumes those uploads. It must be independent of the identity.
+    pub fn without_cache_writes(mut self, seed_secret: Zeroizing<[u8; 32]>) -> Self {
         self.list_cache.redirect_writes_to_memory();
-        self.upload_seeds = UploadSeeds::default();
+        self.upload_seeds = UploadSeeds::from_secret(seed_secret);
         self
     }
 

@@ -14,6 +14,7 @@ use quorate_protocol::message::Message;
 use quorate_protocol::storage::BlobName;
 use quorate_types::ids::{Digest, PartyId};
 
+use crate::amendments::choose_parameters;
 use crate::cluster::{
     Cluster, JOB_DEADLINE, build_parameters, build_values, get_refusal, get_total, sleep_seconds,
 };
@@ -484,5 +485,55 @@ async fn progress_extends_the_deadline_of_a_slow_upload() {
     tokio::select! {
         () = delay_ranges => {}
         () = submit_twice => {}
+    }
+}
+
+/// Each submission has a new client, and the party that answers first has missed the earlier ones.
+#[tokio::test(start_paused = true)]
+async fn a_restarted_server_does_not_repeat_the_bundle_of_a_replaced_input() {
+    let cluster = &Cluster::start_default().await;
+    let mut parameters = build_parameters("job");
+    parameters.deadline = Duration::from_secs(600);
+    let job = cluster.create_job(&parameters).await.unwrap();
+    let submit_input = async |amount| {
+        let server = (cluster.banks[1].clone()).without_cache_writes([7; 32].into());
+        let receipt = server.submit_input(&job, build_values(amount), true, cluster.get_deadline());
+        receipt.await.unwrap().record.bundle
+    };
+    let submit_inputs = async {
+        cluster.lock_world().nodes[0].ignores_clients = true;
+        let first = submit_input(1).await;
+        submit_input(2).await;
+        cluster.lock_world().nodes[0].ignores_clients = false;
+        assert_ne!(submit_input(1).await, first);
+    };
+    let is_dropped =
+        |_, receiver, message: &Message| receiver == 0 && matches!(message, Message::Register(_));
+    cluster.run_with_drops(is_dropped, submit_inputs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_server_repeats_the_bundle_of_an_unsaved_input_and_a_running_one_does_not() {
+    for is_dealt in [false, true] {
+        let parameters = choose_parameters(is_dealt);
+        let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+        let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+        let start_server = || (cluster.banks[0].clone()).without_cache_writes([7; 32].into());
+        for (amount, is_restarted) in [(5, true), (6, true), (7, false)] {
+            let (mut server, deadline) = (start_server(), cluster.get_deadline());
+            let stored = server.store_input(&job, build_values(amount), true, deadline);
+            stored.await.unwrap();
+            sleep_seconds(1).await;
+            let blobs = cluster.lock_world().nodes[1].blobs.clone();
+            if is_restarted {
+                server = start_server();
+            }
+            let receipt = server.submit_input(&job, build_values(amount), true, deadline);
+            let header = BlobName::Content(receipt.await.unwrap().record.bundle.header.digest);
+            assert_eq!(blobs.contains_key(&header), is_restarted);
+        }
+        cluster.submit_inputs(&job, 1..4, 1).await;
+        assert_eq!(cluster.wait_for_total(&job).await, 10);
+        cluster.stop_parties(0..4);
     }
 }
