@@ -95,6 +95,9 @@ pub enum Refusal {
         "the program or the counterparty list of the job is not stored; repeating its creation or amendment stores it"
     )]
     ContentMissing,
+    /// The party has no reservation for the proposed job. If a quorum has none, the client reserves again.
+    #[error("no capacity is reserved for the job within the limit of active jobs")]
+    NotReserved,
 }
 
 impl Refusal {
@@ -107,6 +110,7 @@ impl Refusal {
                 | Self::ContentMissing
                 | Self::NotOpen(_)
                 | Self::NotRecipient(_)
+                | Self::NotReserved
                 | Self::NotRestatable(_)
                 | Self::ReportRequired(_)
                 | Self::ClockSkew

@@ -302,7 +302,9 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 // A quorum may need the party's answer once the cause has passed.
                 if refusal.is_transient() {
                     let delay = match refusal {
-                        Refusal::UnknownJob(_) | Refusal::ContentMissing => BUSY_RETRY_DELAY,
+                        Refusal::UnknownJob(_) | Refusal::ContentMissing | Refusal::NotReserved => {
+                            BUSY_RETRY_DELAY
+                        }
                         _ => REFUSAL_RETRY_DELAY + estimate_upload_time(self.client, &self.body),
                     };
                     self.repeat_request(party, delay);

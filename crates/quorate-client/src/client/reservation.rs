@@ -61,8 +61,15 @@ pub(crate) async fn reserve_and_propose<E: Environment>(
     if client.environment.get_time() > renew_at {
         reserve_capacity().await?;
     }
-    (propose_definition(client, specification.clone(), deadline).await)
-        .map_err(|error| weaken_refusal("creating the job", error))
+    let propose = async {
+        loop {
+            match propose_definition(client, specification.clone(), deadline).await {
+                Err(ClientError::Refused(Refusal::NotReserved)) => reserve_capacity().await?,
+                outcome => return outcome,
+            };
+        }
+    };
+    (propose.await).map_err(|error| weaken_refusal("creating the job", error))
 }
 
 /// Returns once a quorum has accepted any `definition`, and lets `job` count as `job_count` active jobs.

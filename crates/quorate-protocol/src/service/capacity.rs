@@ -21,11 +21,10 @@ use crate::runs::Runs;
 /// A reservation ends after this time unless its job is being decided.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(15);
 
+#[derive(Clone, Copy)]
 struct Reservation {
     job_count: usize,
     is_granted: bool,
-    /// Whether `job_count` is only an upper bound, which ends when the job opens.
-    is_estimate: bool,
     expires_at: Timestamp,
 }
 
@@ -35,6 +34,7 @@ pub(super) struct Reservations(BTreeMap<JobId, Reservation>);
 
 impl Reservations {
     /// Reserves capacity for `id` to count as `job_count` jobs, in place of its earlier reservation.
+    /// A proposal cannot be withdrawn, so it keeps at least the capacity that it has.
     pub(super) fn reserve_jobs(
         &mut self,
         now: Timestamp,
@@ -42,7 +42,24 @@ impl Reservations {
         id: &JobId,
         job_count: usize,
     ) -> ReservationState {
-        self.0.remove(id);
+        let earlier =
+            (self.0.remove(id)).filter(|entry| entry.is_granted && is_proposed(directory, id));
+        let state = self.add_reservation(now, (directory, runs), id, job_count);
+        if let Some(earlier) = earlier {
+            let entry = self.0.entry(id.clone()).or_insert(earlier);
+            entry.is_granted = true;
+            entry.job_count = entry.job_count.max(earlier.job_count);
+        }
+        state
+    }
+
+    fn add_reservation(
+        &mut self,
+        now: Timestamp,
+        (directory, runs): (&Directory, &Runs),
+        id: &JobId,
+        job_count: usize,
+    ) -> ReservationState {
         let added_count = job_count.saturating_sub(count_jobs(directory, id));
         if added_count == 0 {
             return ReservationState::Granted;
@@ -61,7 +78,6 @@ impl Reservations {
         let reservation = Reservation {
             job_count,
             is_granted: state == ReservationState::Granted,
-            is_estimate: false,
             expires_at: now + RESERVATION_TIMEOUT,
         };
         self.0.insert(id.clone(), reservation);
@@ -80,45 +96,28 @@ impl Reservations {
     }
 
     /// Counts the job `id`, for which a quorum has reserved capacity. Returns false if this party has no
-    /// record of that, and no free capacity for the largest set either.
-    pub(super) fn admit_job(
-        &mut self,
-        now: Timestamp,
-        (directory, runs): (&Directory, &Runs),
-        id: &JobId,
-    ) -> bool {
-        match self.0.get_mut(id).filter(|entry| now < entry.expires_at) {
-            Some(entry) => entry.is_granted = true,
-            None => {
-                let state = self.reserve_jobs(now, (directory, runs), id, MAX_REPORT_COUNT);
-                if state != ReservationState::Granted {
-                    self.0.remove(id);
-                    return false;
-                }
-                (self.0.entry(id.clone())).and_modify(|entry| entry.is_estimate = true);
-            }
-        }
-        true
+    /// record of that. Its own free capacity proves nothing, since a peer may give that to another job.
+    pub(super) fn admit_job(&mut self, now: Timestamp, id: &JobId) -> bool {
+        let entry = self.0.get_mut(id).filter(|entry| now < entry.expires_at);
+        entry.map(|entry| entry.is_granted = true).is_some()
     }
 
     /// Drops the reservations that have ended, and returns the number of jobs that the granted ones add.
     fn count_reserved_jobs(&mut self, now: Timestamp, directory: &Directory) -> usize {
         let mut reserved_count = 0;
         self.0.retain(|id, entry| {
-            let added_count = match count_jobs(directory, id) {
-                1.. if entry.is_estimate => 0,
-                job_count => entry.job_count.saturating_sub(job_count),
-            };
-            let is_proposed = || {
-                let key = id.to_register_key(JobRegister::Definition);
-                directory.get_registers().is_pending(&key)
-            };
-            let is_kept = added_count > 0 && (now < entry.expires_at || is_proposed());
+            let added_count = entry.job_count.saturating_sub(count_jobs(directory, id));
+            let is_kept = added_count > 0 && (now < entry.expires_at || is_proposed(directory, id));
             reserved_count += added_count * usize::from(is_kept && entry.is_granted);
             is_kept
         });
         reserved_count
     }
+}
+
+fn is_proposed(directory: &Directory, id: &JobId) -> bool {
+    let key = id.to_register_key(JobRegister::Definition);
+    directory.get_registers().is_pending(&key)
 }
 
 /// Returns the number of jobs in memory that the job, or the last occurrence of the series, `id` has.

@@ -325,8 +325,15 @@ impl Service {
             _ if is_loaded != Ok(true) => is_loaded.map(|_| None),
             _ if lacks_content(&resources.content, body) => Err(Refusal::ContentMissing),
             RequestBody::CreateJob(definition) => {
-                let capacity = (&*runs, &mut self.reservations);
-                create_job(context, resources, capacity, member, definition, is_started)
+                let reservations = &mut self.reservations;
+                create_job(
+                    context,
+                    resources,
+                    reservations,
+                    member,
+                    definition,
+                    is_started,
+                )
             }
             RequestBody::ReserveJobs {
                 job_count,

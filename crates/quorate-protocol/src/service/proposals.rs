@@ -64,7 +64,7 @@ pub(super) fn reserve_jobs(
 pub(super) fn create_job(
     context: &mut Context,
     resources: &mut Resources,
-    (runs, reservations): (&Runs, &mut Reservations),
+    reservations: &mut Reservations,
     member: MemberId,
     definition: &Signed<Definition>,
     is_started: &mut bool,
@@ -76,10 +76,13 @@ pub(super) fn create_job(
     if !directory.is_synced() || std::mem::replace(is_started, true) {
         return Ok(None);
     }
-    if !check_creation(context, directory, member, definition)?
-        || !reservations.admit_job(context.now, (directory, runs), &specification.id)
-        || !reserve_restatement(context, resources, specification)?
-    {
+    if !check_creation(context, directory, member, definition)? {
+        return Ok(Some(ResponseBody::Busy));
+    }
+    if !reservations.admit_job(context.now, &specification.id) {
+        return Err(Refusal::NotReserved);
+    }
+    if !reserve_restatement(context, resources, specification)? {
         return Ok(Some(ResponseBody::Busy));
     }
     resources.propose_value(

@@ -227,6 +227,16 @@ impl Cluster {
         get_total(&self.wait_for_result(job).await.unwrap())
     }
 
+    /// Reserves capacity at the first party, which then accepts a `CreateJob` for the job `name`.
+    pub async fn reserve_job(&self, name: &str) {
+        let request = RequestBody::ReserveJobs {
+            job: name.parse().unwrap(),
+            job_count: 1,
+            definition: None,
+        };
+        self.send_request(self.banks.len(), request).await;
+    }
+
     /// Sends `body` to the first party without any client-side check, and returns its first answer.
     /// The answer to a range is the status with the receipt, or the refusal in that status.
     pub async fn send_request(&self, member: usize, body: RequestBody) -> ResponseBody {

@@ -274,6 +274,7 @@ async fn a_report_fails_if_its_table_covers_only_a_prefix_of_the_inputs() {
             desk.get_member(),
             definition,
         );
+        cluster.reserve_job("set").await;
         for request in [
             RequestBody::StoreContent(vec![program, table]),
             RequestBody::CreateJob(Box::new(signed)),

@@ -126,6 +126,7 @@ async fn a_stored_job_with_an_oversized_program_fails_and_can_be_cancelled() {
             desk.get_member(),
             definition,
         );
+        cluster.reserve_job(name).await;
         for request in [
             RequestBody::StoreContent(vec![program.clone()]),
             RequestBody::CreateJob(Box::new(signed)),

@@ -6,9 +6,10 @@ use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::RequestBody;
 use quorate_circuit::report::MAX_REPORT_COUNT;
-use quorate_client::{AmendmentOptions, JobOptions, JobParameters, ListSource};
+use quorate_client::{AmendmentOptions, ClientError, Job, JobOptions, JobParameters, ListSource};
 use quorate_protocol::message::Message;
-use tokio::task::JoinSet;
+use quorate_types::ids::PartyId;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
 use crate::packet_filter::has_job_register;
@@ -242,9 +243,7 @@ async fn due_jobs_count_while_restarted_parties_ask_whether_they_have_finished()
     cluster.create_job(&build_parameters("x")).await.unwrap();
 }
 
-/// A known issue: each party admits a proposal without a reservation by its own count.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the limit is exceeded")]
 async fn forgotten_proposals_at_different_parties_fit_the_limit_together() {
     let cluster = &Cluster::start_default().await;
     create_sets(cluster, 1..MAX_SET_COUNT).await;
@@ -269,6 +268,74 @@ async fn forgotten_proposals_at_different_parties_fit_the_limit_together() {
         sleep_seconds(1).await;
     }
     cluster.lock_world().packets.extend(delayed_packets);
+    let job_count = count_jobs(cluster).await;
+    assert!(job_count <= MAX_SET_COUNT, "the limit is exceeded");
+}
+
+fn is_proposal(packet: &Packet) -> bool {
+    matches!(packet, Packet::Request(.., request) if matches!(request.body, RequestBody::CreateJob(_)))
+}
+
+/// Starts to create a job, and returns once it has its reservations and its proposal is under way.
+async fn start_creation(
+    cluster: &Cluster,
+    parameters: JobParameters,
+) -> JoinHandle<Result<Job, ClientError>> {
+    let (desk, deadline) = (cluster.desk.clone(), cluster.get_deadline());
+    let creation = tokio::spawn(async move { desk.create_job(&parameters, deadline).await });
+    while !cluster.lock_world().packets.iter().any(is_proposal) {
+        tokio::time::sleep(LATENCY / 4).await;
+    }
+    creation
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_creation_whose_reservations_are_forgotten_takes_the_last_capacity() {
+    let cluster = &Cluster::start_default().await;
+    create_sets(cluster, 1..MAX_SET_COUNT).await;
+    let mut parameters = build_parameters("first");
+    parameters.deadline = Duration::from_secs(600);
+    cluster.create_job(&parameters).await.unwrap();
+    let creation = start_creation(cluster, build_parameters("second")).await;
+    cluster.start_parties(0..4);
+    creation.await.unwrap().unwrap();
+}
+
+/// Returns the proposal of set 100 to party 0, whose client has ended. One set fits the limit.
+async fn delay_last_proposal(cluster: &Cluster) -> Vec<Packet> {
+    create_sets(cluster, 1..MAX_SET_COUNT).await;
+    let creation = start_creation(cluster, build_set(100)).await;
+    creation.abort();
+    _ = creation.await;
+    let is_delayed = |packet: &Packet| {
+        is_proposal(packet) && matches!(packet, Packet::Request(_, PartyId(0), _))
+    };
+    Vec::from_iter(cluster.lock_world().packets.drain(..).filter(is_delayed))
+}
+
+/// A known issue: one party's proposal can take effect, whatever the others have reserved since.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the limit is exceeded")]
+async fn a_reservation_that_only_one_party_keeps_fits_the_limit() {
+    let cluster = &Cluster::start_default().await;
+    let delayed_packets = delay_last_proposal(cluster).await;
+    cluster.start_parties(1..4);
+    create_sets(cluster, 101..102).await;
+    cluster.lock_world().packets.extend(delayed_packets);
+    let job_count = count_jobs(cluster).await;
+    assert!(job_count <= MAX_SET_COUNT, "the limit is exceeded");
+}
+
+/// A known issue: the same, after the reservations of the other parties have expired.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the limit is exceeded")]
+async fn the_proposal_of_a_party_that_was_cut_off_fits_the_limit() {
+    let cluster = &Cluster::start_default().await;
+    let delayed_packets = delay_last_proposal(cluster).await;
+    cluster.lock_world().packets.extend(delayed_packets);
+    let is_cut = |sender, receiver, _: &Message| sender == 0 || receiver == 0;
+    (cluster.run_with_drops(is_cut, create_sets(cluster, 101..102))).await;
+    sleep_seconds(30).await;
     let job_count = count_jobs(cluster).await;
     assert!(job_count <= MAX_SET_COUNT, "the limit is exceeded");
 }
