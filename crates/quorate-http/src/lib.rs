@@ -10,6 +10,7 @@ mod extract;
 mod guard;
 mod monitoring;
 mod server;
+mod socket_table;
 mod timed_stream;
 mod token;
 mod upload;

@@ -271,12 +271,16 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "ConnectionReset")]
-    async fn a_very_slow_reader_gets_a_response_that_exceeds_the_send_buffer() {
-        let (mut client, task) = request_large_response().await.unwrap();
-        let _ = tokio::time::timeout(30 * TEST_TIMEOUT, task).await;
-        let outcome = tokio::io::copy(&mut client, &mut tokio::io::sink()).await;
-        assert!(outcome.unwrap() as usize > RESPONSE_BYTES);
+    async fn a_very_slow_reader_gets_a_response_that_exceeds_the_send_buffer() -> io::Result<()> {
+        const READ_COUNT: usize = 40;
+        let (mut client, _task) = request_large_response().await?;
+        for _ in 0..READ_COUNT {
+            client.read_u8().await?;
+            tokio::time::sleep(TEST_TIMEOUT / 10).await;
+        }
+        let remaining_bytes = tokio::io::copy(&mut client, &mut tokio::io::sink()).await?;
+        assert!(remaining_bytes as usize + READ_COUNT > RESPONSE_BYTES);
+        Ok(())
     }
 
     #[tokio::test]
