@@ -383,9 +383,10 @@ fn a_subtotal_is_found_among_the_operands_of_an_array() {
     let cases = [
         ("=SUM(C2:C3)->300", "totals other rows"),
         ("350", "[A 1300.00]"),
+        ("350|=SUM(D2:D3)->0", "[A 1300.00]"),
     ];
     assert_cases(&cases, |operand| {
-        let amount = if operand == "350" { 700 } else { 600 };
+        let amount = if operand.starts_with("350") { 700 } else { 600 };
         let rows = format!("A|=C2:C4*2->200|100\nA|400|200\nA|{amount}|{operand}");
         let bytes = build_workbook(&[&format!("counterparty_id|exposure|a\n{rows}")]);
         let bytes = edit_parts(&bytes, |text| {

@@ -177,3 +177,34 @@ fn the_usual_functions_of_text_are_evaluated() {
         ),
     ]);
 }
+
+#[test]
+fn a_criterion_that_may_be_a_date_contradicts_no_saved_value() {
+    assert_sheet_cases(&[
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C99,\"31-Dec-2026\",D2:D99)->5|46387|5",
+            "[A 5.00]",
+        ),
+        (
+            "exposure|a|b|c\nA|=SUMIFS(D2:D2,A2:A2,A2,C2:C2,E2)->5|46387|5|Dec 31, 2026",
+            "[A 5.00]",
+        ),
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C99,\"CP-1\",D2:D99)->7|CP-1|5",
+            OUTDATED_REFUSAL,
+        ),
+        (
+            "exposure|a|b\nA|=VLOOKUP(\"CP-1\",C2:D99,2,0)->7|CP-1|5\nB|0|46387|1",
+            OUTDATED_REFUSAL,
+        ),
+    ]);
+}
+
+#[test]
+fn a_boolean_may_be_saved_as_a_negative_zero() {
+    let bytes = build_calculated_workbook(&[
+        "counterparty_id|exposure|a|b\nA|=5+C2->5|=-(D2=\"Y\")->FALSE|N",
+    ]);
+    let bytes = edit_parts(&bytes, |text| text.replace("</f><v>0</v>", "</f><v>-0</v>"));
+    assert_eq!(read_amounts(bytes, json!({})), "[A 5.00]");
+}

@@ -409,12 +409,18 @@ fn sum_matches<'a>(
     let mut conditions = conditions.collect::<Option<Vec<_>>>()?;
     // A key from a cell, such as an ID, usually has fewer matches than a constant such as "EUR".
     conditions.sort_by_key(|(_, key)| !matches!(key, Argument::Range(_)));
-    let (&(keys, key), others) = conditions.split_first()?;
-    let mut offsets = find_matches(keys, key, read_range)?;
-    for &(keys, key) in others {
-        if !matches!(key, Argument::Criterion(..)) {
-            CellValue::EmptyText.matches_key(key.read_value(read_range)??)?;
+    let conditions = conditions.into_iter().map(|(keys, key)| {
+        if matches!(key, Argument::Criterion(..)) {
+            return Some((keys, key.clone()));
         }
+        let key = key.read_value(read_range)??.into_criterion();
+        CellValue::EmptyText.matches_key(key)?;
+        Some((keys, Argument::Value(key)))
+    });
+    let conditions = conditions.collect::<Option<Vec<_>>>()?;
+    let ((keys, key), others) = conditions.split_first()?;
+    let mut offsets = find_matches(keys, key, read_range)?;
+    for (keys, key) in others {
         for offset in std::mem::take(&mut offsets) {
             let position = (keys.first.0 + offset.0, keys.first.1 + offset.1);
             let matches = find_matches(&keys.select_cells(position, position), key, read_range)?;

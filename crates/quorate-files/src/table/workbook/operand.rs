@@ -44,6 +44,8 @@ pub(super) struct TextKey {
     is_pattern: bool,
     /// Whether the text may be a date or an amount in some locale, as `2-Jan` and `EUR 5` are.
     may_be_value: bool,
+    /// Whether the text is a criterion of `SUMIF` that may be such a value, and so may match a number.
+    may_match_number: bool,
     /// The size and the bytes of a short text.
     content: Option<(u8, [u8; MAX_OPERAND_TEXT_BYTES])>,
 }
@@ -79,6 +81,7 @@ impl TextKey {
         .is_some();
         Self {
             content: is_short.then_some((text.len() as u8, bytes)),
+            may_match_number: false,
             exact_hash: (!is_trimmed && !is_long).then(|| hash_text(text.to_ascii_lowercase())),
             folded_hash: hash_text(folded.replace('Æ', "AE").replace('Œ', "OE")),
             may_be_value: iter_words(&text[..text.floor_char_boundary(MAX_EXAMINED_BYTES)])
@@ -177,6 +180,17 @@ impl CellValue {
         })
     }
 
+    /// Returns this key as `SUMIF` takes it, which converts text such as `31-Dec-2026`.
+    pub(super) fn into_criterion(self) -> Self {
+        match self {
+            Self::Label(key) => Self::Label(TextKey {
+                may_match_number: key.may_be_value,
+                ..key
+            }),
+            _ => self,
+        }
+    }
+
     /// Returns the class of this cell, unless it matches no key.
     pub(super) fn classify_key(self) -> Option<KeyClass> {
         Some(match self {
@@ -206,8 +220,11 @@ impl CellValue {
             Self::Label(key) if !key.may_be_value => KeyClass::Unknown,
             _ => KeyClass::Numeral,
         };
+        let numbers = matches!(self, Self::Label(key) if key.may_match_number)
+            .then_some([0, u64::MAX].map(KeyClass::Magnitude));
         own_classes
             .into_iter()
+            .chain(numbers)
             .chain([[KeyClass::Unknown, last_uncertain_class]])
             .collect()
     }
@@ -218,6 +235,7 @@ impl CellValue {
         match (self, key) {
             (Unknown, _) | (_, Unknown | EmptyText) => None,
             (_, Label(key)) if key.is_pattern => None,
+            (Number(_) | Digits(..), Label(key)) if key.may_match_number => None,
             (Numeral(_), Label(key)) if !key.may_be_value => Some(false),
             (Numeral(_), _) | (_, Numeral(_)) => None,
             (_, Number(key)) if key.is_nan() => None,

@@ -21,6 +21,9 @@ const SUM_FUNCTIONS: &[&str] = &[
     "sumproduct",
 ];
 
+/// The ranges of an array formula that are examined in each of its rows.
+const MAX_ARRAY_OPERAND_COUNT: usize = 64;
+
 /// Finds an amount whose formula sums operands of other rows, and which equals the amounts of those rows.
 pub(super) struct SummedRows {
     header_line: usize,
@@ -29,6 +32,8 @@ pub(super) struct SummedRows {
     running_totals: Vec<(usize, f64)>,
     /// The line of each such formula, and the first and the last line that it sums.
     candidates: Vec<(usize, [usize; 2])>,
+    /// The ranges of the last formula of an amount that start in its row. An array reads them row by row.
+    array_operands: Vec<CellRange>,
 }
 
 impl SummedRows {
@@ -38,6 +43,7 @@ impl SummedRows {
             id_index,
             running_totals: vec![(header_line, 0.0)],
             candidates: Vec::new(),
+            array_operands: Vec::new(),
         }
     }
 
@@ -103,7 +109,15 @@ pub(super) fn find_operand_total(
         .iter()
         .any(|(_, formula)| &*formula.text == ARRAY_RESULT_FORMULA)
     {
-        pending.extend(std::mem::take(&mut unread));
+        for range in summed_rows
+            .array_operands
+            .iter()
+            .filter(|range| line <= range.last.1)
+        {
+            pending.extend(unread.extract_if(range.first.0..=range.last.0, |_, _| true));
+        }
+    } else {
+        summed_rows.array_operands.clear();
     }
     while let Some((index, formula)) = pending.pop() {
         let text = match index == amount_index {
@@ -144,6 +158,12 @@ pub(super) fn find_operand_total(
             tokens = rest;
             if range.sheet_name.is_some() {
                 continue;
+            }
+            if index == amount_index
+                && range.first.1 == line
+                && summed_rows.array_operands.len() < MAX_ARRAY_OPERAND_COUNT
+            {
+                summed_rows.array_operands.push(range.clone());
             }
             summed_rows.add_range(line, functions.last().copied().unwrap_or_default(), &range);
             if (range.first.1, range.last.1) == (line, line) && !parameters.contains(&range.first) {

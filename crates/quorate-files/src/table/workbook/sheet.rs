@@ -334,7 +334,8 @@ impl<'a> SheetReader<'a> {
                 ValueType::Text
             }
             Some("b") if !text.is_empty() => {
-                text = if text == "0" { "false" } else { "true" }.into();
+                let is_false = text == "false" || text.parse() == Ok(0.0);
+                text = if is_false { "false" } else { "true" }.into();
                 ValueType::Text
             }
             Some(_) => ValueType::Text,

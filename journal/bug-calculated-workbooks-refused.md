@@ -1,0 +1,16 @@
+# Three workbooks that a spreadsheet had just calculated were refused
+
+**Found by** a model testing the fixes of the file readers, with LibreOffice.
+
+**How it showed.** `SUMIFS` with the criterion `"31-Dec-2026"` over dates was "outdated", and so was the operand `-(C2="Y")`. Amounts from an array
+were refused as subtotals if a table beside them had a `SUM`.
+
+**Cause.** Text with letters matched no number, but `SUMIF` converts it. A Boolean saved as `-0` was read as true. The further cells of an array were
+[taken to read](bug-subtotal-over-operands.md) every formula of their row.
+
+**Fix.** A criterion that may be a date or an amount may match any number. Any zero is false. An array reads only the ranges of its first cell.
+
+**Tests.** `a_criterion_that_may_be_a_date_contradicts_no_saved_value` and `a_boolean_may_be_saved_as_a_negative_zero` in `exports/text_formulas.rs`,
+and `a_subtotal_is_found_among_the_operands_of_an_array` in `exports/formulas.rs`.
+
+**Cost.** A `SUMIF` with a key such as `CP-1` over a column that also has numbers keeps its saved value.
