@@ -8,7 +8,8 @@ that read a formula with a saved 0.
 **Cause.** Each lookup read its whole column, so the limit of 64 reads per cell ended the check after a few hundred rows. A saved 0 may stand for
 no calculation, so it had no value, and neither had the formulas that read it.
 
-**Fix.** A column of keys is indexed once, and a lookup reads only the cells that may match. `SUMIFS` tests its further conditions on those rows.
+**Fix.** A column of keys is indexed once, and a lookup reads only the cells that may match. `SUMIFS` starts with a condition that has few matches, and tests the others on those rows.
+Its first version started with the first key from a cell, and a tester's 40,000 formulas with one shared key then exceeded the timeout of a submission.
 An operand that may be uncalculated takes the value of its formula, through up to 4 such cells.
 
 Checking the text columns would have refused a library's correct `TRIM(A2)` or `A2&B2`, so the evaluator has the usual functions of text. Where they give no

@@ -76,6 +76,8 @@ fn each_lookup_of_a_long_table_is_checked() {
         "SUMIF(Sheet2!A:A,KEY,Sheet2!C:C)",
         "SUMIFS(Sheet2!C:C,Sheet2!A:A,KEY,Sheet2!B:B,\"EUR\")",
         "SUMIFS(Sheet2!C:C,Sheet2!B:B,\"EUR\",Sheet2!A:A,KEY)",
+        "SUMIFS(Sheet2!C:C,Sheet2!B:B,Sheet2!$B$1,Sheet2!A:A,KEY)",
+        "SUMIFS(Sheet2!C:C,Sheet2!C:C,\">0\",Sheet2!A:A,KEY)",
     ] {
         for prefix in ["k", "10"] {
             let cases = [("1", "[A 2000.00]"), ("2", "\"Sheet1!B2001\" is outdated")];

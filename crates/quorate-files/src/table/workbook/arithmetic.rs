@@ -420,6 +420,7 @@ pub(super) fn parse_range<'a>(tokens: &'a [&'a str]) -> Option<(CellRange, &'a [
             first,
             last,
             sought_key: None,
+            max_read_count: usize::MAX,
         },
         rest,
     ))

@@ -11,6 +11,9 @@ const ROUNDING_MARGIN: f64 = 1e-3;
 /// Numbers whose relative difference is below this may compare as equal.
 pub(super) const COMPARISON_MARGIN: f64 = 1e-9;
 
+/// The growing limits under which `SUMIFS` tries each of its conditions.
+const SEARCH_READ_COUNTS: [usize; 4] = [8, 64, 1024, usize::MAX];
+
 /// Why a formula has no value here.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum EvaluationError {
@@ -29,6 +32,8 @@ pub(super) struct CellRange {
     pub(super) last: Position,
     /// The key of a lookup. A reader may omit the cells that certainly lack it.
     pub(super) sought_key: Option<CellValue>,
+    /// A reader fails once it has examined more cells than this.
+    pub(super) max_read_count: usize,
 }
 
 impl CellRange {
@@ -406,10 +411,8 @@ fn sum_matches<'a>(
         [Argument::Range(keys), key] if keys.get_size() == amounts.get_size() => Some((keys, key)),
         _ => None,
     });
-    let mut conditions = conditions.collect::<Option<Vec<_>>>()?;
-    // A key from a cell, such as an ID, usually has fewer matches than a constant such as "EUR".
-    conditions.sort_by_key(|(_, key)| !matches!(key, Argument::Range(_)));
-    let conditions = conditions.into_iter().map(|(keys, key)| {
+    let conditions = conditions.map(|condition| {
+        let (keys, key) = condition?;
         if matches!(key, Argument::Criterion(..)) {
             return Some((keys, key.clone()));
         }
@@ -418,9 +421,20 @@ fn sum_matches<'a>(
         Some((keys, Argument::Value(key)))
     });
     let conditions = conditions.collect::<Option<Vec<_>>>()?;
-    let ((keys, key), others) = conditions.split_first()?;
-    let mut offsets = find_matches(keys, key, read_range)?;
-    for (keys, key) in others {
+    // The search starts with a condition that has few matches, such as an ID, and not a currency.
+    let mut attempts = (SEARCH_READ_COUNTS.into_iter())
+        .flat_map(|max_read_count| (0..conditions.len()).map(move |index| (index, max_read_count)));
+    let (first_index, mut offsets) = attempts.find_map(|(index, max_read_count)| {
+        let (keys, key) = &conditions[index];
+        let keys = CellRange {
+            max_read_count,
+            ..(*keys).clone()
+        };
+        Some((index, find_matches(&keys, key, read_range)?))
+    })?;
+    for (_, (keys, key)) in
+        (conditions.iter().enumerate()).filter(|&(index, _)| index != first_index)
+    {
         for offset in std::mem::take(&mut offsets) {
             let position = (keys.first.0 + offset.0, keys.first.1 + offset.1);
             let matches = find_matches(&keys.select_cells(position, position), key, read_range)?;

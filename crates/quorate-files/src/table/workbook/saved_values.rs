@@ -22,6 +22,9 @@ use crate::table::header::{Header, Schema};
 /// Overlapping ranges are evaluated until each cell has been read this many times on average.
 const MAX_READS_PER_CELL: usize = 64;
 
+/// A match of a lookup counts as this many reads, since the other cells of its row are read singly.
+const READS_PER_MATCH: usize = 16;
+
 /// A range of up to this many cells is read regardless of that limit.
 const SMALL_RANGE_CELL_COUNT: usize = 8;
 
@@ -258,35 +261,39 @@ impl SavedCells<'_, '_> {
         let index = self.find_sheet_index(index, range)?;
         self.load_sheet(index)?;
         let read_cost = usize::from(range.count_cells() > SMALL_RANGE_CELL_COUNT);
-        let mut positions = Vec::new();
-        if let Some(key) = range
-            .sought_key
-            .filter(|_| read_cost > 0 && range.first.0 == range.last.0)
+        // A value is `None` until `read_cell` gives it.
+        let mut cells = Vec::new();
+        if let Some(key) =
+            (range.sought_key).filter(|_| read_cost > 0 && range.first.0 == range.last.0)
         {
-            positions = self.find_candidates(index, range, key, pending)?;
+            let positions = self.find_candidates(index, range, key, pending)?;
+            cells.extend(positions.into_iter().map(|position| (position, None)));
         } else {
             let sheet = self.sheets[&index].as_ref()?;
             for column_index in range.first.0..=range.last.0 {
                 self.remaining_read_count = self.remaining_read_count.checked_sub(read_cost)?;
-                for (&position, _) in
+                for (&position, cell) in
                     sheet.range((column_index, range.first.1)..=(column_index, range.last.1))
                 {
                     self.remaining_read_count = self.remaining_read_count.checked_sub(read_cost)?;
-                    positions.push(position);
+                    if cells.len() == range.max_read_count {
+                        return None;
+                    }
+                    if cell.formula.is_some() && self.reached.insert((index, position)) {
+                        pending.push((index, position));
+                    }
+                    cells.push((position, (!cell.is_uncalculated).then_some(cell.value)));
                 }
             }
         }
-        let read_operand = |position: Position| {
-            let (value, has_formula) = self.read_cell(index, position, pending)?;
-            if has_formula && self.reached.insert((index, position)) {
-                pending.push((index, position));
-            }
+        let read_operand = |(position, value): (Position, Option<CellValue>)| {
+            let value = value.or_else(|| Some(self.read_cell(index, position, pending)?.0))?;
             Some((
                 (position.0 - range.first.0, position.1 - range.first.1),
                 value,
             ))
         };
-        positions.into_iter().map(read_operand).collect()
+        cells.into_iter().map(read_operand).collect()
     }
 
     /// Returns the cells of the column `range` that may match `key`, and appends all its formulas to `pending`.
@@ -315,10 +322,15 @@ impl SavedCells<'_, '_> {
             .map(|line| (index, (column_index, line)));
         pending.extend(formulas.filter(|&formula| self.reached.insert(formula)));
         let mut positions = Vec::new();
-        for line in key_index.iter_candidates(key) {
+        for (read_count, line) in key_index.iter_candidates(key).enumerate() {
+            if read_count == range.max_read_count {
+                return None;
+            }
             self.remaining_read_count = self.remaining_read_count.checked_sub(1)?;
             positions.extend(lines.contains(&line).then_some((column_index, line)));
         }
+        self.remaining_read_count =
+            (self.remaining_read_count).saturating_sub(READS_PER_MATCH * positions.len());
         positions.sort_unstable();
         Some(positions)
     }
