@@ -1,6 +1,6 @@
 //! The currencies that the cell formats of a workbook's amounts display, as `[$JPY] #,##0` does.
 
-use crate::error::{FileErrorKind, LineError};
+use crate::error::{FileErrorKind, LineError, truncate_cell};
 
 /// The codes that count as a currency within other text, where `NET` or `MIO` is none.
 const CURRENCY_CODES: &[&str] = &[
@@ -27,6 +27,33 @@ const SYMBOLS: &[(&str, &[&str])] = &[
     ("zł", &["PLN"]),
     ("Kč", &["CZK"]),
     ("Ft", &["HUF"]),
+    ("Euro", &["EUR"]),
+    ("円", &["JPY"]),
+    ("元", &["CNY", "CNH", "TWD"]),
+    ("RMB", &["CNY", "CNH"]),
+    ("Fr", &["CHF", "XAF", "XOF", "XPF"]),
+    ("fr", &["CHF", "XAF", "XOF", "XPF"]),
+    ("SFr", &["CHF"]),
+    ("sFr", &["CHF"]),
+    ("R", &["ZAR"]),
+    ("Rp", &["IDR"]),
+    ("RM", &["MYR"]),
+    ("lei", &["RON", "MDL"]),
+    ("฿", &["THB"]),
+    ("₫", &["VND"]),
+    ("₴", &["UAH"]),
+    ("₱", &["PHP"]),
+    ("₦", &["NGN"]),
+    ("US$", &["USD"]),
+    ("A$", &["AUD"]),
+    ("AU$", &["AUD"]),
+    ("C$", &["CAD", "NIO"]),
+    ("CA$", &["CAD"]),
+    ("HK$", &["HKD"]),
+    ("NT$", &["TWD"]),
+    ("NZ$", &["NZD"]),
+    ("R$", &["BRL"]),
+    ("S$", &["SGD"]),
     ("kr", &["DKK", "ISK", "NOK", "SEK"]),
     (
         "$",
@@ -37,9 +64,14 @@ const SYMBOLS: &[(&str, &[&str])] = &[
     ),
 ];
 
+/// The currencies whose symbols are all in [`SYMBOLS`]. Any other may have a symbol that is not.
+const FULLY_LISTED_CODES: &[&str] = &["CHF", "EUR", "GBP", "JPY", "USD"];
+
 /// Returns the code or the symbol of the currency that the number format `code` displays.
 pub(crate) fn find_format_currency(code: &str) -> Option<String> {
     let (mut characters, mut text) = (code.chars(), String::new());
+    // The text of a tag such as `[$lei-418]` is a currency, whether it is known here or not.
+    let mut tag_symbol = None;
     while let Some(character) = characters.next() {
         match character {
             ';' => break,
@@ -55,18 +87,29 @@ pub(crate) fn find_format_currency(code: &str) -> Option<String> {
                     return Some(symbol.to_owned());
                 }
                 text += symbol;
+                if !symbol.trim().is_empty() {
+                    tag_symbol = Some(truncate_cell(symbol.trim()));
+                }
             }
             _ => text.push(character),
         }
     }
-    let words = Vec::from_iter(text.split(|character: char| !character.is_alphabetic()));
-    let has_symbol = |symbol: &&str| match symbol.starts_with(char::is_alphabetic) {
-        true => words.contains(symbol),
+    let mut words = text.split(|character: char| !character.is_alphabetic());
+    // A dollar sign belongs to the letters before it, as in `HK$`.
+    let symbols = Vec::from_iter(
+        (text.split(|character: char| !character.is_alphabetic() && character != '$'))
+            .flat_map(|word| word.split_inclusive('$')),
+    );
+    let has_symbol = |symbol: &&str| match symbol.starts_with(char::is_alphabetic) || *symbol == "$"
+    {
+        true => symbols.contains(symbol),
         false => text.contains(symbol),
     };
-    let code = (words.iter().copied()).find(|word| CURRENCY_CODES.contains(word));
+    let code = words.find(|word| CURRENCY_CODES.contains(word));
     code.or_else(|| SYMBOLS.iter().map(|&(symbol, _)| symbol).find(has_symbol))
         .map(str::to_owned)
+        .or(tag_symbol)
+        .or_else(|| text.contains('$').then(|| "$".to_owned()))
 }
 
 /// The first line of each code or symbol that a nonzero amount displays, in the order of the lines.
@@ -90,8 +133,11 @@ impl FormatCurrencies {
     pub(crate) fn check_uniformity(&self) -> Result<(), LineError> {
         for (index, (line, label)) in self.0.iter().enumerate() {
             let is_compatible = |other: &str| {
-                (CURRENCY_CODES.iter().copied().chain([other, label]))
-                    .any(|code| matches_label(code, label) && matches_label(code, other))
+                (CURRENCY_CODES
+                    .iter()
+                    .copied()
+                    .chain([other, label].into_iter().filter(|code| is_code(code))))
+                .any(|code| matches_label(code, label) && matches_label(code, other))
             };
             if let Some((first_line, other)) =
                 (self.0[..index].iter()).find(|(_, other)| !is_compatible(other))
@@ -124,9 +170,11 @@ fn is_code(text: &str) -> bool {
 }
 
 fn matches_label(code: &str, label: &str) -> bool {
-    code == label
-        || label == "$" && code.ends_with('D')
-        || (SYMBOLS.iter()).any(|(symbol, codes)| *symbol == label && codes.contains(&code))
+    match SYMBOLS.iter().find(|(symbol, _)| *symbol == label) {
+        Some((_, codes)) => codes.contains(&code) || label == "$" && code.ends_with('D'),
+        None if is_code(label) => code == label,
+        None => !FULLY_LISTED_CODES.contains(&code),
+    }
 }
 
 fn build_error(line: usize, label: &str, expected: String) -> LineError {

@@ -150,3 +150,31 @@ fn the_currency_in_the_format_of_an_amount_must_be_that_of_the_job() {
     let amounts = read_amounts(bytes, json!({"column": "currency="}));
     assert_eq!(amounts, "[A 5.00, B 7.00]");
 }
+
+#[test]
+fn a_symbol_in_a_format_fits_only_its_own_currencies() {
+    let refusal = "the cell format shows the currency";
+    let cases = [
+        ("USD [$HK$-C04]", refusal),
+        ("USD \"R$\"", refusal),
+        ("USD [$RD$-1C0A]", refusal),
+        ("USD [$R-1C09]", refusal),
+        ("EUR [$Fr.-807]", refusal),
+        ("EUR [$\u{e3f}-41E]", refusal),
+        ("GBP [$lei-418]", refusal),
+        ("USD [$US$-409]", "accepted"),
+        ("USD [$$-409]", "accepted"),
+        ("HKD [$HK$-C04]", "accepted"),
+        ("DOP [$RD$-1C0A]", "accepted"),
+        ("CHF [$Fr.-807]", "accepted"),
+        ("CNY [$RMB]", "accepted"),
+        ("RON [$lei-418]", "accepted"),
+    ];
+    assert_cases(&cases, |case| {
+        let (currency, symbol) = case.split_once(' ').unwrap();
+        let bytes = build_workbook(&[&format!("counterparty_id|exposure\nA|5~{symbol}0.00")]);
+        let exposures = Exposures::parse_bytes("bank", &bytes).unwrap();
+        (exposures.check_qualifiers(Some(currency), None))
+            .map_or_else(|error| error.to_string(), |()| "accepted".to_owned())
+    });
+}
