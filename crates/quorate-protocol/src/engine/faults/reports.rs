@@ -14,6 +14,8 @@ pub(crate) struct FaultReports {
     findings: BTreeMap<PartyId, Timestamp>,
     reports: Vec<PartySet>,
     faulty_parties: PartySet,
+    /// Each party that has been found or become faulty, the latest first.
+    latest_parties: Vec<PartyId>,
 }
 
 impl FaultReports {
@@ -24,6 +26,7 @@ impl FaultReports {
             findings: BTreeMap::new(),
             reports: vec![PartySet::default(); party_count],
             faulty_parties: PartySet::default(),
+            latest_parties: Vec::new(),
         }
     }
 
@@ -32,12 +35,14 @@ impl FaultReports {
         self.faulty_parties
     }
 
-    /// Returns as many faulty parties as a quorum among `responsive_parties` can do without.
+    /// Returns as many faulty parties as a quorum among `responsive_parties` can do without. The latest
+    /// go first, since an earlier one may have been repaired.
     pub(crate) fn select_excluded_parties(&self, responsive_parties: PartySet) -> PartySet {
         let spare_count = responsive_parties
             .len()
             .saturating_sub(2 * self.threshold + 1);
-        let responsive = (self.faulty_parties & responsive_parties).iter();
+        let responsive = (self.latest_parties.iter().copied())
+            .filter(|&party| (self.faulty_parties & responsive_parties).contains(party));
         (self.faulty_parties - responsive_parties) | responsive.take(spare_count).collect()
     }
 
@@ -54,6 +59,7 @@ impl FaultReports {
         party: PartyId,
         found_parties: PartySet,
     ) -> bool {
+        self.record_latest_parties(found_parties);
         self.findings
             .extend(found_parties.iter().map(|found| (found, now)));
         self.findings
@@ -77,11 +83,19 @@ impl FaultReports {
                 .iter()
                 .filter(is_faulty)
                 .collect();
-            for party in (parties - std::mem::replace(&mut self.faulty_parties, parties)).iter() {
+            let new_parties = parties - std::mem::replace(&mut self.faulty_parties, parties);
+            self.record_latest_parties(new_parties);
+            for party in new_parties.iter() {
                 tracing::warn!(%party, "a party sends corrupted shares and is excluded");
             }
         }
         is_changed
+    }
+
+    fn record_latest_parties(&mut self, parties: PartySet) {
+        self.latest_parties
+            .retain(|&party| !parties.contains(party));
+        self.latest_parties.splice(0..0, parties.iter());
     }
 }
 
@@ -110,5 +124,30 @@ mod tests {
             PartySet::default()
         ));
         assert!(reports.get_faulty_parties().is_empty());
+    }
+
+    #[test]
+    fn a_quorum_with_one_spare_party_excludes_the_latest_faulty_party() {
+        let mut reports = FaultReports::new(11, 3);
+        let (own_party, responsive_parties) = (PartyId(7), PartySet::with_all(8));
+        let mut report = PartySet::default();
+        for party in [PartyId(1), PartyId(2), PartyId(0)] {
+            let expected = PartySet::from_iter([party]);
+            report = report | expected;
+            for reporter in 3..7 {
+                reports.set_report(PartyId(reporter), report);
+            }
+            assert_eq!(
+                reports.select_excluded_parties(responsive_parties),
+                expected
+            );
+        }
+        // A repeated fault changes no peer's report.
+        let expected = PartySet::from_iter([PartyId(1)]);
+        reports.update_findings(Timestamp(0), own_party, expected);
+        assert_eq!(
+            reports.select_excluded_parties(responsive_parties),
+            expected
+        );
     }
 }
