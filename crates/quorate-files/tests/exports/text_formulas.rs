@@ -208,3 +208,38 @@ fn a_boolean_may_be_saved_as_a_negative_zero() {
     let bytes = edit_parts(&bytes, |text| text.replace("</f><v>0</v>", "</f><v>-0</v>"));
     assert_eq!(read_amounts(bytes, json!({})), "[A 5.00]");
 }
+
+#[test]
+fn a_date_as_text_confirms_no_zero() {
+    let refusal = "may not have been calculated";
+    assert_sheet_cases(&[
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C99,\"31-Dec-2026\",D2:D99)->0|46387|5",
+            refusal,
+        ),
+        (
+            "exposure|a|b|c\nA|=SUMIF(C2:C99,E2,D2:D99)->0|31-Dec-2026|5|46387",
+            refusal,
+        ),
+        (
+            "exposure|a|b|c\nA|=SUMIF(C2:C99,E2,D2:D99)->0|CP-1|5|46387",
+            "[]",
+        ),
+    ]);
+}
+
+#[test]
+fn the_rounding_error_of_a_difference_contradicts_no_saved_value() {
+    let cases = [
+        ("IF(C2-D2-E2=0,5,1)->5", "[A 5.00]"),
+        ("IF(SUM(C2,-D2,-E2)>0,1,5)->5", "[A 5.00]"),
+        ("C2-D2-E2->0", "[]"),
+        ("IF(C2-D2-E2+0.01>0,1,5)->5", OUTDATED_REFUSAL),
+    ];
+    assert_cases(&cases, |formula| {
+        let sheet = format!(
+            "counterparty_id|exposure|a|b|c\nA|={formula}|75000000.4|50000000.1|25000000.3"
+        );
+        read_amounts(build_workbook(&[&sheet]), json!({}))
+    });
+}

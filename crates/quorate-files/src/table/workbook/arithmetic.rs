@@ -17,6 +17,9 @@ use crate::table::cell::is_any_of;
 /// Spreadsheets allow 64 levels of functions.
 const MAX_DEPTH: usize = 64;
 
+/// The part of its largest operand that may remain of a difference, and that a spreadsheet may drop.
+pub(super) const CANCELLATION_MARGIN: f64 = 1e-14;
+
 /// Returns the value of `formula`, whose references must be resolved. It is NaN if the formula gives an error,
 /// and 0 if it gives an empty cell.
 pub(super) fn evaluate_formula(
@@ -25,14 +28,21 @@ pub(super) fn evaluate_formula(
 ) -> Result<CellValue, EvaluationError> {
     let tokens = Vec::from_iter(iter_tokens(formula).filter(|token| !token.trim().is_empty()));
     let empty_cell_count = &Cell::new(0);
+    let max_operand = &Cell::new(0f64);
     let mut parser = Parser {
         tokens: &tokens,
         read_range: &mut |range| {
             let cells = read_range(range)?;
             let is_empty_cell = cells.is_empty() && range.first == range.last;
             empty_cell_count.set(empty_cell_count.get() + usize::from(is_empty_cell));
+            for (_, value) in &cells {
+                if let CellValue::Number(number) = value {
+                    max_operand.set(max_operand.get().max(number.abs()));
+                }
+            }
             Some(cells)
         },
+        max_operand,
         empty_cell_count,
         error: EvaluationError::Unsupported,
     };
@@ -61,6 +71,8 @@ struct Parser<'a, 'b> {
     read_range: RangeReader<'b>,
     /// How often a single cell has been read that is empty.
     empty_cell_count: &'b Cell<usize>,
+    /// The largest absolute value of the cells that have been read.
+    max_operand: &'b Cell<f64>,
     /// The cause, once a method has returned `None`.
     error: EvaluationError,
 }
@@ -313,7 +325,9 @@ impl Parser<'_, '_> {
         });
         let is_true = match numbers {
             [Some(left), Some(right)] => (left == right
-                || (left - right).abs() > COMPARISON_MARGIN * left.abs().max(1.0))
+                || (left - right).abs()
+                    > (COMPARISON_MARGIN * left.abs().max(1.0))
+                        .max(CANCELLATION_MARGIN * self.max_operand.get()))
             .then_some(
                 is_less && left < right || is_greater && left > right || is_equal && left == right,
             ),

@@ -20,6 +20,7 @@ impl KeyIndex {
     pub(super) fn push_cell(&mut self, line: usize, value: CellValue, has_formula: bool) {
         self.lines.push(line);
         (self.lines_by_class).extend(value.classify_key().map(|class| (class, line)));
+        (self.lines_by_class).extend(value.may_be_date().then_some((KeyClass::Date, line)));
         self.unread_formula_lines
             .extend(has_formula.then_some(line));
     }

@@ -15,6 +15,12 @@ const MAX_OPERAND_TEXT_BYTES: usize = 36;
 /// The 0 that a formula gives, which some spreadsheets treat like the empty cell that it may have read.
 pub(super) const FORMULA_ZERO: f64 = -0.0;
 
+/// The first letters of the months in English, German and French.
+const MONTH_PREFIXES: &[&str] = &[
+    "jan", "feb", "fév", "mar", "mär", "mrz", "apr", "avr", "may", "mai", "jun", "jui", "jul",
+    "aug", "aoû", "sep", "oct", "okt", "nov", "dec", "dez", "déc",
+];
+
 /// A cell as an operand.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum CellValue {
@@ -44,6 +50,8 @@ pub(super) struct TextKey {
     is_pattern: bool,
     /// Whether the text may be a date or an amount in some locale, as `2-Jan` and `EUR 5` are.
     may_be_value: bool,
+    /// Whether it also has the name of a month, so that `SUMIF` may match it with a date.
+    may_be_date: bool,
     /// Whether the text is a criterion of `SUMIF` that may be such a value, and so may match a number.
     may_match_number: bool,
     /// The size and the bytes of a short text.
@@ -57,6 +65,8 @@ pub(super) enum KeyClass {
     Numeral,
     /// The folded hash.
     Label(u64),
+    /// A label that may be a date has this class too.
+    Date,
     /// The bits of the absolute value, which are ordered like it.
     Magnitude(u64),
 }
@@ -74,6 +84,8 @@ impl TextKey {
         // The upper case of `ß` is `SS`.
         let folded = String::from_iter(visible.flat_map(char::to_uppercase));
         let is_long = text.len() > MAX_EXAMINED_BYTES;
+        let examined = &text[..text.floor_char_boundary(MAX_EXAMINED_BYTES)];
+        let may_be_value = iter_words(examined).any(|word| word.chars().all(char::is_numeric));
         let mut bytes = [0; MAX_OPERAND_TEXT_BYTES];
         let is_short = (bytes
             .get_mut(..text.len())
@@ -84,8 +96,15 @@ impl TextKey {
             may_match_number: false,
             exact_hash: (!is_trimmed && !is_long).then(|| hash_text(text.to_ascii_lowercase())),
             folded_hash: hash_text(folded.replace('Æ', "AE").replace('Œ', "OE")),
-            may_be_value: iter_words(&text[..text.floor_char_boundary(MAX_EXAMINED_BYTES)])
-                .any(|word| word.chars().all(char::is_numeric)),
+            may_be_value,
+            may_be_date: may_be_value
+                && iter_words(examined).any(|word| {
+                    let end = word
+                        .char_indices()
+                        .nth(3)
+                        .map_or(word.len(), |(offset, _)| offset);
+                    is_any_of(MONTH_PREFIXES, &word[..end])
+                }),
             is_pattern: is_long
                 || text.trim().is_empty()
                 || text.contains(['*', '?', '~', '<', '>', '=', '"']),
@@ -191,6 +210,11 @@ impl CellValue {
         }
     }
 
+    /// Returns whether this is text such as `31-Dec-2026`.
+    pub(super) fn may_be_date(self) -> bool {
+        matches!(self, Self::Label(text) if text.may_be_date)
+    }
+
     /// Returns the class of this cell, unless it matches no key.
     pub(super) fn classify_key(self) -> Option<KeyClass> {
         Some(match self {
@@ -225,6 +249,7 @@ impl CellValue {
         own_classes
             .into_iter()
             .chain(numbers)
+            .chain(matches!(self, Self::Number(_)).then_some([KeyClass::Date; 2]))
             .chain([[KeyClass::Unknown, last_uncertain_class]])
             .collect()
     }
@@ -236,6 +261,7 @@ impl CellValue {
             (Unknown, _) | (_, Unknown | EmptyText) => None,
             (_, Label(key)) if key.is_pattern => None,
             (Number(_) | Digits(..), Label(key)) if key.may_match_number => None,
+            (Label(text), Number(_)) if text.may_be_date => None,
             (Numeral(_), Label(key)) if !key.may_be_value => Some(false),
             (Numeral(_), _) | (_, Numeral(_)) => None,
             (_, Number(key)) if key.is_nan() => None,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 
-use super::arithmetic::evaluate_formula;
+use super::arithmetic::{CANCELLATION_MARGIN, evaluate_formula};
 use super::functions::{CellRange, EvaluationError};
 use super::key_index::KeyIndex;
 use super::operand::{CellValue, FORMULA_ZERO};
@@ -136,7 +136,10 @@ pub(super) fn check_saved_values<const N: usize>(
                 }
                 Some(operands)
             });
-            if has_spill_operand || needs_proof && value != Ok(CellValue::Number(0.0)) {
+            let max_residue = (CANCELLATION_MARGIN * magnitude).min(0.001);
+            let is_zero =
+                matches!(value, Ok(CellValue::Number(number)) if number.abs() <= max_residue);
+            if has_spill_operand || needs_proof && !is_zero {
                 return Err(FileErrorKind::UncalculatedFormula(column.name).attach_line(root.1));
             }
             let is_id =
