@@ -109,3 +109,17 @@ fn an_outdated_key_of_a_lookup_is_refused() {
         ),
     ]);
 }
+
+#[test]
+fn sums_over_a_whole_column_leave_the_lookups_checked() {
+    let (mut sheet, mut data) = ("counterparty_id|exposure".to_owned(), String::new());
+    for line in 2..=2001 {
+        sheet += &format!("\n=VLOOKUP({line},Sheet2!A:B,2,0)->A|=MAX(Sheet2!A:A)->2001");
+        data += &format!("{line}|{}\n", if line == 2001 { "B" } else { "A" });
+    }
+    let amounts = read_amounts(build_workbook(&[&sheet, &data]), json!({"sheet": "Sheet1"}));
+    assert!(
+        amounts.contains("\"Sheet1!A2001\" is outdated"),
+        "{amounts}"
+    );
+}

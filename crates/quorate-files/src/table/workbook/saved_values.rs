@@ -22,10 +22,14 @@ use crate::table::header::{Header, Schema};
 /// Overlapping ranges are evaluated until each cell has been read this many times on average.
 const MAX_READS_PER_CELL: usize = 64;
 
+/// From this many cells of a sheet on, a further one allows only [`MAX_READS_PER_FURTHER_CELL`] reads.
+const LARGE_SHEET_CELL_COUNT: usize = 100_000;
+const MAX_READS_PER_FURTHER_CELL: usize = 4;
+
 /// A match of a lookup counts as this many reads, since the other cells of its row are read singly.
 const READS_PER_MATCH: usize = 16;
 
-/// A range of up to this many cells is read regardless of that limit.
+/// A range or a lookup with up to this many cells is read regardless of that limit.
 const SMALL_RANGE_CELL_COUNT: usize = 8;
 
 /// The longest chain of uncalculated operands that is calculated, which bounds the stack.
@@ -222,7 +226,9 @@ impl SavedCells<'_, '_> {
             });
             self.first_formula_columns
                 .extend(first_formula.map(|(position, _)| (index, position.0)));
-            self.remaining_read_count += MAX_READS_PER_CELL * cells.len();
+            self.remaining_read_count += MAX_READS_PER_CELL
+                * cells.len().min(LARGE_SHEET_CELL_COUNT)
+                + MAX_READS_PER_FURTHER_CELL * cells.len().saturating_sub(LARGE_SHEET_CELL_COUNT);
             Some(cells)
         };
         self.sheets.entry(index).or_insert_with(read_cells).as_ref()
@@ -312,7 +318,6 @@ impl SavedCells<'_, '_> {
             let column =
                 (self.sheets[&index].as_ref()?).range((column_index, 0)..(column_index + 1, 0));
             let positions = Vec::from_iter(column.map(|(&position, _)| position));
-            self.remaining_read_count = self.remaining_read_count.checked_sub(positions.len())?;
             let mut key_index = KeyIndex::default();
             for position in positions {
                 let (value, has_formula) = self.read_cell(index, position, pending)?;
@@ -329,11 +334,13 @@ impl SavedCells<'_, '_> {
             if read_count == range.max_read_count {
                 return None;
             }
-            self.remaining_read_count = self.remaining_read_count.checked_sub(1)?;
+            let read_cost = usize::from(read_count >= SMALL_RANGE_CELL_COUNT);
+            self.remaining_read_count = self.remaining_read_count.checked_sub(read_cost)?;
             positions.extend(lines.contains(&line).then_some((column_index, line)));
         }
-        self.remaining_read_count =
-            (self.remaining_read_count).saturating_sub(READS_PER_MATCH * positions.len());
+        self.remaining_read_count = (self.remaining_read_count).saturating_sub(
+            READS_PER_MATCH * positions.len().saturating_sub(SMALL_RANGE_CELL_COUNT),
+        );
         positions.sort_unstable();
         Some(positions)
     }
