@@ -14,17 +14,18 @@ A set with any other report refuses that input under every policy, and names the
 
 **Tests.** `amendments/group_totals.rs`. All four failed without the fix.
 
-**Cost.** Such an occurrence now fails also under `allow_regrouping`. The rows of one that an earlier release computed keep their totals, and their `missing_banks` follow the new comparison.
+**Cost.** Such an occurrence now fails also under `allow_regrouping`.
 
-## The new map reused the old masks
+## The first fix changed the outcomes of release 0.2.0
 
-**Found by** a model that read the fix. It was never released.
+**Found by** a model testing the upgrade. It was never released.
 
-**Cause.** The map is not part of the plan, whose digest labels the PRSS masks of a report without a preparation. A run that had opened layer 0 under 0.2.0
-and started again from its inputs after the upgrade would mask another value with the same mask, and the parties could subtract the two.
+**How it showed.** After the upgrade, a finished occurrence was failed and a failed one ran. A stored result lost its `missing_banks`, and a dealt one that was computed again differed from the first.
+Another model saw that a restarted run would also use one mask for two values.
 
-**Fix.** A run from the inputs with any map takes the labels and the snapshot format of the [overflow check](bug-amount-beyond-limit.md), which 0.2.0 never used.
-That check alone omitted reports of all exact totals. Preparations and dealt segments follow the continuity value, which the upgrade changes.
-A snapshot of 0.2.0 keeps its labels, and the later stages of a shuffle read no input.
+**Cause.** Neither the map nor a refusal is stored. Parties and clients derive both from the plan, so the new rule applied to old plans too.
 
-**Test.** `a_run_with_input_maps_has_other_masks_than_that_of_an_earlier_release`. **Cost.** None.
+**Fix.** The rule follows the release that saved the input, which its amounts tag shows. An input of 0.2.0 is compared as that release did, in every job, so a restatement agrees with its source.
+Its group totals still fail the occurrence or are named in `missing_banks`, until the bank submits once. New labels for runs with maps were tried first, and removed: they covered only the masks.
+
+**Test.** `the_group_totals_of_an_input_of_release_0_2_are_mapped_as_that_release_did`.

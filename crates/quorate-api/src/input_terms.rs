@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use self::encoding::EncodedTerms;
 use crate::limits::MAX_DURATION;
-use crate::list_change::{InputRows, ListChange};
-use crate::plan::{InputRecord, Plan};
+use crate::list_change::{ChangedRows, InputRows, ListChange};
+use crate::plan::{InputRecord, Plan, is_earlier_tag};
 use crate::policy::{FloorRule, Policy, PolicyViolation, count_report_rows};
 use crate::specification::JobInstance;
 
@@ -93,16 +93,15 @@ impl InputRecord {
     }
 
     /// Returns the rows of this input and those of `job`, if they differ.
-    pub fn find_changed_rows(
-        &self,
-        job: &JobInstance,
-        program: &Program,
-    ) -> Option<[InputRows; 2]> {
+    pub fn find_changed_rows(&self, job: &JobInstance, program: &Program) -> Option<ChangedRows> {
         let (old, new) = (
             self.get_terms()?.rows?,
             InputRows::from_job(job.get_specification(), program)?,
         );
-        (old != new).then_some([old, new])
+        (old != new).then_some(ChangedRows {
+            rows: [old, new],
+            matches_ids_only: is_earlier_tag(self.amounts_tag),
+        })
     }
 
     /// Checks that `job` may use this input. `change` compares [`Self::find_changed_rows`].
@@ -209,27 +208,26 @@ impl Plan {
 
 #[cfg(test)]
 mod tests {
-    use quorate_circuit::report::ReportParameters;
+    use quorate_circuit::report::{ReportParameters, ReportSet, RowMap};
     use quorate_math::SharingParameters;
+    use quorate_types::identity::Identity;
     use quorate_types::ids::{MemberId, encode_value};
     use quorate_types::signed::Signed;
     use rand::SeedableRng;
 
     use super::*;
     use crate::content_id::ContentId;
-    use crate::plan::BundleId;
+    use crate::plan::{BundleId, TAG_PREFIX};
     use crate::specification::{Definition, Origin, Specification};
 
-    #[test]
-    fn a_report_can_use_only_an_input_to_a_report_with_the_same_floor() {
+    fn build_job(counterparties: Option<ContentId>) -> (Roster, Vec<Identity>, JobInstance) {
         let generator = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (roster, identities) =
             Roster::generate_local(SharingParameters::new(3, 1).unwrap(), generator);
-        let (blob, report) = (ContentId::from_bytes(b""), ReportParameters::new(3, 1));
         let specification = Specification {
             id: "hourly".parse().unwrap(),
-            program: blob,
-            counterparties: None,
+            program: ContentId::from_bytes(b""),
+            counterparties,
             recipients: Vec::new(),
             suppliers: roster.get_parties(),
             deadline: Duration::ZERO,
@@ -250,20 +248,64 @@ mod tests {
             definition: Signed::new(&identities[3], MemberId(3), definition),
             occurrence: Some(2),
         };
-        let program = Program::Report(report.clone());
-        let check_terms = |terms| {
-            let record = InputRecord {
-                bundle: BundleId {
-                    header: blob,
-                    parts: Vec::new(),
-                },
-                amounts_tag: blob.digest,
-                committed_at: Timestamp(0),
-                occurrence: Some(1),
-                terms: Some(Signed::new(&identities[0], MemberId(0), terms).into()),
-            };
-            record.check_use(&roster, &job, &program, None)
+        (roster, identities, job)
+    }
+
+    fn build_record(identity: &Identity, terms: InputTerms) -> InputRecord {
+        let blob = ContentId::from_bytes(b"");
+        InputRecord {
+            bundle: BundleId {
+                header: blob,
+                parts: Vec::new(),
+            },
+            amounts_tag: blob.digest,
+            committed_at: Timestamp(0),
+            occurrence: Some(1),
+            terms: Some(Signed::new(identity, MemberId(0), terms).into()),
+        }
+    }
+
+    #[test]
+    fn the_group_totals_of_an_input_of_release_0_2_are_mapped_as_that_release_did() {
+        let list = encode_value(&vec![
+            ("A", "", Some("G")),
+            ("B", "", Some("G")),
+            ("C", "", None),
+        ]);
+        let (_, identities, job) = build_job(Some(ContentId::from_bytes(&list)));
+        let report = Program::Report(ReportParameters::new(2, 1));
+        let terms = InputTerms::new(&job, &report, Digest::default(), &Policy::default());
+        let mut record = build_record(&identities[0], terms);
+        let set = Program::ReportSet(ReportSet {
+            counterparty_count: 3,
+            is_floored: false,
+            reports: Vec::new(),
+        });
+        let compare_lists = |record: &InputRecord| {
+            let changed = record.find_changed_rows(&job, &set).unwrap();
+            ListChange::compare_lists(changed, &list, &list).unwrap()
         };
+        let earlier = compare_lists(&record);
+        assert_eq!(*earlier.map, RowMap::new([None, Some(2)], 3));
+        assert_eq!(earlier.is_mismatched, [true, true, false]);
+        assert_eq!(
+            (earlier.regrouped_count, earlier.has_group_totals),
+            (2, false)
+        );
+
+        record.amounts_tag.0[..TAG_PREFIX.len()].copy_from_slice(&TAG_PREFIX);
+        let later = compare_lists(&record);
+        assert_eq!(*later.map, RowMap::new([Some(0), Some(2)], 3));
+        assert_eq!((later.regrouped_count, later.has_group_totals), (0, true));
+    }
+
+    #[test]
+    fn a_report_can_use_only_an_input_to_a_report_with_the_same_floor() {
+        let (roster, identities, job) = build_job(None);
+        let (blob, report) = (ContentId::from_bytes(b""), ReportParameters::new(3, 1));
+        let program = Program::Report(report.clone());
+        let check_terms =
+            |terms| build_record(&identities[0], terms).check_use(&roster, &job, &program, None);
         let policy = Policy::new_for_local_cluster();
         let mut terms = InputTerms::new(&job, &program, blob.digest, &policy);
         assert_eq!(check_terms(terms.clone()), Ok(()));

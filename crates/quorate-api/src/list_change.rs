@@ -30,6 +30,16 @@ impl InputRows {
     }
 }
 
+/// Everything that a [`ListChange`] is a function of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChangedRows {
+    /// The rows of the input, and those of the job.
+    pub rows: [InputRows; 2],
+    /// Whether a group's total goes only to a row with the group's ID. That is the rule for the inputs of
+    /// release 0.2.0, whose jobs derive their stored outcomes from the comparison again.
+    pub matches_ids_only: bool,
+}
+
 /// The difference between the list of an input and the list of a job that uses it. It is public.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ListChange {
@@ -99,19 +109,20 @@ impl<'a> IndexedList<'a> {
 }
 
 impl ListChange {
-    /// Compares two encoded lists. Returns `None` if one is malformed.
-    pub fn compare_lists(old: (InputRows, &[u8]), new: (InputRows, &[u8])) -> Option<Self> {
-        let (old_sums_groups, new_sums_groups) = (old.0.sums_groups, new.0.sums_groups);
-        let (old_ids, _) = decode_list(old.1, old_sums_groups)?;
-        let (new_ids, has_groups) = decode_list(new.1, true)?;
+    /// Compares the encoded lists `old` and `new` of `changed`. Returns `None` if one is malformed.
+    pub fn compare_lists(changed: ChangedRows, old: &[u8], new: &[u8]) -> Option<Self> {
+        let [old_sums_groups, new_sums_groups] = changed.rows.map(|rows| rows.sums_groups);
+        let places_totals = old_sums_groups && !new_sums_groups && !changed.matches_ids_only;
+        let (old_ids, _) = decode_list(old, old_sums_groups)?;
+        let (new_ids, has_groups) = decode_list(new, new_sums_groups || places_totals)?;
         let mut group_sizes = BTreeMap::<&str, usize>::new();
-        if old_sums_groups && !new_sums_groups {
+        if places_totals {
             for (_, group_id) in &old_ids {
                 *group_sizes.entry(group_id).or_default() += 1;
             }
             group_sizes.retain(|_, size| *size > 1);
         }
-        let is_summed = |group_id: &str| new_sums_groups || group_sizes.contains_key(group_id);
+        let is_summed = |group_id: &str| !places_totals || group_sizes.contains_key(group_id);
         let old = IndexedList::new(&old_ids, old_sums_groups, is_summed);
         let new = IndexedList::new(&new_ids, new_sums_groups, is_summed);
         let mut targets = vec![None; old.row_count];
@@ -164,7 +175,11 @@ mod tests {
             list: ContentId::from_bytes(&old),
             sums_groups: true,
         };
-        ListChange::compare_lists((rows, &old), (rows, &new)).unwrap()
+        let changed = ChangedRows {
+            rows: [rows; 2],
+            matches_ids_only: false,
+        };
+        ListChange::compare_lists(changed, &old, &new).unwrap()
     }
 
     #[test]

@@ -19,6 +19,14 @@ use crate::input_terms::InputTerms;
 use crate::names::get_bank_names;
 use crate::specification::JobInstance;
 
+/// The start of every [`InputRecord::amounts_tag`] after release 0.2.0. An earlier tag starts with part of a digest.
+pub const TAG_PREFIX: [u8; 6] = *b"tag v2";
+
+/// Returns whether a release up to 0.2.0 has saved the input with the amounts tag `tag`.
+pub fn is_earlier_tag(tag: Digest) -> bool {
+    !tag.0.starts_with(&TAG_PREFIX)
+}
+
 /// The blobs of one input bundle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BundleId {

@@ -4,12 +4,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorate_api::plan::Plan;
+use quorate_api::plan::{Plan, TAG_PREFIX, is_earlier_tag};
 use quorate_types::ids::Digest;
 use zeroize::Zeroizing;
-
-/// The start of every amounts tag since then. An earlier tag starts with part of a digest.
-const TAG_PREFIX: [u8; 6] = *b"tag v2";
 
 type Values = Zeroizing<Vec<i64>>;
 
@@ -35,10 +32,6 @@ impl EarlierValues {
 pub(crate) fn mark_salt(mut salt: Digest) -> Digest {
     salt.0[..TAG_PREFIX.len()].copy_from_slice(&TAG_PREFIX);
     salt
-}
-
-pub(crate) fn is_earlier_tag(tag: Digest) -> bool {
-    !tag.0.starts_with(&TAG_PREFIX)
 }
 
 /// Returns the banks whose inputs in `plan` an earlier release saved for a single report, unless those are all its inputs.

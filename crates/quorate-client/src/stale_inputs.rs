@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_api::list_change::{InputRows, ListChange};
+use quorate_api::list_change::{ChangedRows, ListChange};
 use quorate_files::StaleInput;
 use quorate_types::ids::{PartyId, encode_value};
 use quorate_types::roster::Roster;
@@ -41,26 +41,32 @@ pub(crate) async fn add_list_changes<E: Environment>(
         .0
         .first()
         .map_or(PartyId(0), |(party, _)| *party);
-    let mut changes: Vec<([InputRows; 2], Arc<ListChange>)> = Vec::new();
+    let mut changes: Vec<(ChangedRows, Arc<ListChange>)> = Vec::new();
     for (bank, record) in (0..).map(PartyId).zip(&certificate.plan.inputs) {
-        let Some(rows) = (record.as_ref())
+        let Some(changed) = (record.as_ref())
             .and_then(|record| record.find_changed_rows(&job.instance, &job.program))
         else {
             continue;
         };
         let index = changes
             .iter()
-            .position(|(other, _)| *other == rows)
+            .position(|(other, _)| *other == changed)
             .unwrap_or(changes.len());
         if index == changes.len() {
-            let old = download_through_cache(client, &job.get_id(), rows[0].list, party, deadline)
-                .await?;
+            let old = download_through_cache(
+                client,
+                &job.get_id(),
+                changed.rows[0].list,
+                party,
+                deadline,
+            )
+            .await?;
             let new = job.require_counterparties()?.clone();
             let compare_lists =
-                move || ListChange::compare_lists((rows[0], &old), (rows[1], &encode_value(&new)));
+                move || ListChange::compare_lists(changed, &old, &encode_value(&new));
             let change = client.environment.run_blocking(compare_lists).await;
             changes.push((
-                rows,
+                changed,
                 Arc::new(change.ok_or(ClientError::InvalidCounterparties(job.get_id()))?),
             ));
         }

@@ -31,10 +31,11 @@ use crate::client::Client;
 use crate::environment::Environment;
 use crate::error::ClientError;
 use crate::exchange::Exchange;
-use crate::group_floor::{is_earlier_tag, mark_salt};
+use crate::group_floor::mark_salt;
 use crate::job::Job;
 use crate::upload::Upload;
 use crate::upload_seeds::Seed;
+use quorate_api::plan::is_earlier_tag;
 
 /// How long the parties that lack an input have to get it, while a quorum of signatures needs them.
 const MISSING_INPUT_TIMEOUT: Duration = Duration::from_secs(2);

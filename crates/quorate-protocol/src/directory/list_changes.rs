@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
-use quorate_api::list_change::{InputRows, ListChange};
+use quorate_api::list_change::{ChangedRows, InputRows, ListChange};
 use quorate_api::names::get_member_name;
 use quorate_api::plan::{JobFailure, Plan};
 use quorate_circuit::Program;
@@ -22,7 +22,7 @@ use crate::context::Context;
 pub(crate) type InputMaps = BTreeMap<usize, Arc<RowMap>>;
 
 /// The comparison of these lists, or `None` if one is malformed.
-pub struct ComparedLists([InputRows; 2], Option<ListChange>);
+pub struct ComparedLists(ChangedRows, Option<ListChange>);
 
 enum ComparisonState {
     Loading([Option<Bytes>; 2]),
@@ -31,7 +31,7 @@ enum ComparisonState {
 }
 
 struct Comparison {
-    rows: [InputRows; 2],
+    rows: ChangedRows,
     state: ComparisonState,
     jobs: BTreeSet<JobId>,
 }
@@ -47,10 +47,10 @@ impl ListChanges {
         context: &mut Context,
         content: &mut Content,
         id: &JobId,
-        rows: [InputRows; 2],
+        rows: ChangedRows,
     ) -> Result<Option<&ListChange>, JobFailure> {
         let index = (self.0.iter().position(|entry| entry.rows == rows)).unwrap_or_else(|| {
-            for InputRows { list, .. } in rows {
+            for InputRows { list, .. } in rows.rows {
                 content.load_blob(context, list.digest, CLIENT_PRIORITY);
             }
             let (state, jobs) = (ComparisonState::Loading([None, None]), BTreeSet::new());
@@ -74,6 +74,7 @@ impl ListChanges {
                 continue;
             };
             for (_, blob) in rows
+                .rows
                 .iter()
                 .zip(&mut *blobs)
                 .filter(|(rows, _)| rows.list.digest == digest)
@@ -83,10 +84,7 @@ impl ListChanges {
             if let [Some(old), Some(new)] = blobs.clone() {
                 *state = ComparisonState::Computing;
                 context.outbox.spawn_task(CLIENT_PRIORITY, move || {
-                    ComparedLists(
-                        rows,
-                        ListChange::compare_lists((rows[0], &old), (rows[1], &new)),
-                    )
+                    ComparedLists(rows, ListChange::compare_lists(rows, &old, &new))
                 });
             }
         }
@@ -142,7 +140,8 @@ impl ListChanges {
         let mut jobs = Vec::new();
         for entry in &mut self.0 {
             let is_lost = |rows: &InputRows| content.is_lost(rows.list.digest);
-            if matches!(entry.state, ComparisonState::Loading(_)) && entry.rows.iter().any(is_lost)
+            if matches!(entry.state, ComparisonState::Loading(_))
+                && entry.rows.rows.iter().any(is_lost)
             {
                 entry.state = ComparisonState::Ready(None);
                 jobs.extend(entry.jobs.iter().cloned());
@@ -186,11 +185,15 @@ mod tests {
             list: ContentId::from_bytes(data),
             sums_groups: false,
         });
+        let changed = ChangedRows {
+            rows,
+            matches_ids_only: false,
+        };
         let ids = [0, 1].map(|number| get_job_id().with_occurrence(Some(number)));
         let mut changes = ListChanges::default();
         for index in 0..2 {
             assert_eq!(
-                changes.request_change(context, content, &ids[index], rows),
+                changes.request_change(context, content, &ids[index], changed),
                 Ok(None)
             );
             changes.handle_blob(context, rows[index].list.digest, &lists[index]);
@@ -205,7 +208,7 @@ mod tests {
         }
         assert_eq!(waiting_jobs, [BTreeSet::from(ids.clone())]);
         changes.remove_job(&ids[0]);
-        let change = changes.request_change(context, content, &ids[1], rows)?;
+        let change = changes.request_change(context, content, &ids[1], changed)?;
         Ok(change.unwrap().removed_count)
     }
 

@@ -68,11 +68,7 @@ impl Assignment {
     /// Returns whether the stages before and after `base` have the overflow check.
     pub(super) fn has_overflow_check(&self, base: &Snapshot) -> bool {
         match base.position.layer {
-            // Release 0.2.0 mapped some carried inputs differently, so a run with maps needs the new labels.
-            0 => {
-                self.program_context.has_overflow_check
-                    || !self.program_context.input_maps.is_empty()
-            }
+            0 => self.program_context.has_overflow_check,
             _ => base.has_overflow_check,
         }
     }

@@ -64,7 +64,7 @@ impl RandomnessSource for PrssKeys {
 mod tests {
     use std::sync::Arc;
 
-    use quorate_circuit::report::{ReportParameters, RowMap};
+    use quorate_circuit::report::ReportParameters;
     use quorate_circuit::stage::VariableId;
     use quorate_circuit::{Builder, Phase, Program, ProgramContext};
     use quorate_math::{
@@ -89,14 +89,10 @@ mod tests {
             true => Phase::Preparation,
             false => Phase::Remainder,
         };
-        open_permutation_after(plan, &base, |context| context.phase = phase)
+        open_permutation_after(plan, phase, &base)
     }
 
-    fn open_permutation_after(
-        plan: u8,
-        base: &Snapshot,
-        configure_context: impl Fn(&mut ProgramContext),
-    ) -> (Vec<u8>, Vec<u8>) {
+    fn open_permutation_after(plan: u8, phase: Phase, base: &Snapshot) -> (Vec<u8>, Vec<u8>) {
         let parameters = SharingParameters::new(3, 1).unwrap();
         let dealer =
             PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
@@ -113,14 +109,15 @@ mod tests {
         let stage = Arc::new(builder.compile_stage());
         let shares = [0, 1, 2].map(|party| {
             let keys = Arc::new(dealer.build_party_keys(party).unwrap());
-            let mut program_context = ProgramContext::from_cluster(parameters);
-            configure_context(&mut program_context);
             let assignment = Assignment {
                 plan: PlanDigest(Digest([plan; 32])),
                 position: crate::job_order::JobPosition::from_index(0),
                 due_at: Timestamp::default(),
                 program: Arc::new(Program::Report(ReportParameters::new(64, 1))).into(),
-                program_context,
+                program_context: ProgramContext {
+                    phase,
+                    ..ProgramContext::from_cluster(parameters)
+                },
                 randomness: keys,
                 needs_dealers: true,
                 v1_preparation: None,
@@ -152,29 +149,10 @@ mod tests {
         let open_masked_value = |layer, has_overflow_check| {
             let mut base = Snapshot::with_no_layers(Default::default());
             (base.position.layer, base.has_overflow_check) = (layer, has_overflow_check);
-            open_permutation_after(1, &base, |_| {}).1
+            open_permutation_after(1, Phase::Whole, &base).1
         };
         assert_eq!(open_masked_value(0, false), open_masked_value(1, true));
         assert_ne!(open_masked_value(0, false), open_masked_value(1, false));
-    }
-
-    /// All exact totals need no overflow check, but release 0.2.0 had other maps of carried inputs.
-    #[test]
-    fn a_run_with_input_maps_has_other_masks_than_that_of_an_earlier_release() {
-        let open_masked_value = |layer, has_input_map| {
-            let mut base = Snapshot::with_no_layers(Default::default());
-            base.position.layer = layer;
-            let (_, masked) = open_permutation_after(1, &base, |context| {
-                context.has_overflow_check = false;
-                if has_input_map {
-                    (context.input_maps).insert(0, Arc::new(RowMap::new([Some(0)], 64)));
-                }
-            });
-            masked
-        };
-        let earlier_value = open_masked_value(1, true);
-        assert_eq!(open_masked_value(0, false), earlier_value);
-        assert_ne!(open_masked_value(0, true), earlier_value);
     }
 
     #[test]
