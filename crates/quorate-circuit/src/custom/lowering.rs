@@ -354,7 +354,7 @@ impl<'a> Lowering<'a> {
         *self.sorted.entry((operand, count)).or_insert_with(|| {
             let ranking = self
                 .planner
-                .rank_largest(self.vectors[operand.0], range, count);
+                .rank_largest(self.vectors[operand.0], range, count, false);
             self.planner.sort_ranking(ranking)
         })
     }

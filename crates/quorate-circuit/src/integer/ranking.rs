@@ -16,15 +16,28 @@ pub(crate) struct Ranking {
 
 impl Planner {
     /// Returns the `count` largest elements of `value`. `count` must be from 1 to the length, and
-    /// the elements within `range`, at most [`super::MAX_DIFFERENCE`] apart.
-    pub fn rank_largest(&mut self, value: Vector, range: [i64; 2], count: usize) -> Ranking {
+    /// the elements within `range`. They are at most [`super::MAX_DIFFERENCE`] apart or, with
+    /// `compares_signs`, at most that far from zero.
+    pub fn rank_largest(
+        &mut self,
+        value: Vector,
+        range: [i64; 2],
+        count: usize,
+        compares_signs: bool,
+    ) -> Ranking {
         let [values, indices] = if count == value.length {
             [value, self.create_matrix(count, 1, |index, _| index as i64)]
         } else {
             let flags = self.mark_largest(value, range, count);
             self.compact_flagged(flags, value, count)
         };
-        let ranks = self.compute_ranks(values, range[1].abs_diff(range[0]));
+        let ranks = if compares_signs {
+            let magnitude = range[0].unsigned_abs().max(range[1].unsigned_abs());
+            let signs = self.test_non_negative(values, magnitude);
+            self.compute_ranks(values, magnitude, Some(signs))
+        } else {
+            self.compute_ranks(values, range[1].abs_diff(range[0]), None)
+        };
         Ranking {
             values,
             indices,
@@ -67,7 +80,13 @@ impl Planner {
         })
     }
 
-    fn compute_ranks(&mut self, values: Vector, max_difference: u64) -> Vector {
+    /// With `signs`, which are 1 for the non-negative values, `max_difference` bounds only pairs of one sign.
+    fn compute_ranks(
+        &mut self,
+        values: Vector,
+        max_difference: u64,
+        signs: Option<Vector>,
+    ) -> Vector {
         let count = values.length;
         let zero = self.create_constant(0, 1);
         if count == 1 {
@@ -75,13 +94,26 @@ impl Planner {
         }
         let get_pair_index = |earlier: usize, later: usize| later * (later - 1) / 2 + earlier;
         let pair_count = get_pair_index(0, count);
-        let earlier = self.gather_list(values, pair_count, move || {
-            (1..count).flat_map(|later| 0..later)
-        });
-        let later = self.gather_list(values, pair_count, move || {
-            (1..count).flat_map(|later| std::iter::repeat_n(later, later))
-        });
-        let earlier_wins = self.test_at_least(earlier, later, max_difference);
+        let gather_pairs = |planner: &mut Self, elements| {
+            let earlier = planner.gather_list(elements, pair_count, move || {
+                (1..count).flat_map(|later| 0..later)
+            });
+            let later = planner.gather_list(elements, pair_count, move || {
+                (1..count).flat_map(|later| std::iter::repeat_n(later, later))
+            });
+            (earlier, later)
+        };
+        let (earlier, later) = gather_pairs(self, values);
+        let mut earlier_wins = self.test_at_least(earlier, later, max_difference);
+        if let Some(signs) = signs {
+            // If the signs differ, the earlier one's replaces the comparison, which may have wrapped around.
+            let (earlier, later) = gather_pairs(self, signs);
+            let difference = self.combine_vectors(&[(1, earlier), (-1, later)], 0);
+            let is_different = self.multiply_vectors(difference, difference);
+            let correction = self.combine_vectors(&[(1, earlier), (-1, earlier_wins)], 0);
+            let correction = self.multiply_vectors(is_different, correction);
+            earlier_wins = self.combine_vectors(&[(1, earlier_wins), (1, correction)], 0);
+        }
         let later_wins = self.combine_vectors(&[(-1, earlier_wins)], 1);
         let outcomes = self.concatenate_vectors(&[earlier_wins, later_wins, zero]);
         // `[rival][element]`: whether the rival precedes the element.

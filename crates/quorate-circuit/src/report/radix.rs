@@ -17,7 +17,7 @@ use super::input::read_amounts;
 use super::mapping::ReportMapping;
 use super::output::ReportRow;
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
-use crate::integer::decode_integers;
+use crate::integer::{MAX_DIFFERENCE, decode_integers};
 use crate::planner::{Planner, StagePlan, TaskCost, Vector};
 
 use crate::{ProgramContext, ProgramError};
@@ -46,7 +46,7 @@ pub(super) fn plan_stages(
         Some(mapping) => map_totals(&mut planner, mapping, totals),
         None => (totals, range),
     };
-    let mut views = plan_views(&mut planner, parameters, totals, range);
+    let mut views = plan_views(&mut planner, parameters, context, totals, range);
     if context.has_overflow_check && parameters.has_comparisons() {
         // The unread operand schedules the check after the selection, whose first stage is the largest.
         let (operands, cost) = ([totals, views[0][0]], TaskCost::default());
@@ -61,6 +61,7 @@ pub(super) fn plan_stages(
 fn plan_views(
     planner: &mut Planner,
     parameters: &ReportParameters,
+    context: &ProgramContext,
     mut totals: Vector,
     mut range: [i64; 2],
 ) -> Vec<Vec<Vector>> {
@@ -75,7 +76,9 @@ fn plan_views(
         let view = planner.multiply_vectors(is_selected, biased_totals);
         return vec![vec![view]];
     }
-    let ranking = planner.rank_largest(totals, range, row_count);
+    // A run that continues from a snapshot of release 0.2.0 must keep the stages of that release.
+    let compares_signs = context.has_overflow_check && range[1].abs_diff(range[0]) > MAX_DIFFERENCE;
+    let ranking = planner.rank_largest(totals, range, row_count, compares_signs);
     let unit = parameters.rounding_unit_hundredths as i64;
     let shifted_totals = planner.combine_vectors(&[(1, ranking.values)], unit / 2);
     let rounded_totals =

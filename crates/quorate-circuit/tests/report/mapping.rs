@@ -100,6 +100,27 @@ fn every_algorithm_matches_the_cleartext_report() -> TestResult {
 }
 
 #[test]
+fn every_algorithm_ranks_the_largest_groups_at_both_ends_of_their_range() -> TestResult {
+    const GROUP_COUNT: usize = 12;
+    let targets = (0..52 * GROUP_COUNT).map(|row| Some(row % GROUP_COUNT));
+    let rows = RowMap::new(targets, GROUP_COUNT);
+    let draw: Distribution = |rng, row| match row % 3 {
+        0 => MAX_AMOUNT - rng.random_range(0..2),
+        1 => -MAX_AMOUNT,
+        _ => 0,
+    };
+    for (seed, algorithm) in (0..12).zip(ALGORITHMS.into_iter().cycle()) {
+        let parameters = ReportParameters {
+            algorithm,
+            has_ranks_view: true,
+            ..build_parameters(rows.clone(), None, GROUP_COUNT - seed as usize % 2)
+        };
+        build_job(parameters, draw, seed)?.verify_result()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn views_do_not_depend_on_the_rows_that_are_not_above_their_limits() -> TestResult {
     let draw: Distribution = |rng, row| {
         if row == 40 {
