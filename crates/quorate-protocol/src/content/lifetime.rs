@@ -150,7 +150,8 @@ impl Content {
             {
                 return true;
             }
-            if entry.file != FileState::Absent {
+            // A write can fail after it has created the file.
+            if entry.file != FileState::Absent || entry.has_failed_write {
                 let name = BlobName::Content(*digest);
                 context.outbox.push_action(Action::DeleteBlob(name));
             }

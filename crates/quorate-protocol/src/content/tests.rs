@@ -19,6 +19,7 @@ struct Harness {
     messages: Vec<(PartyId, Message)>,
     read_count: usize,
     deletion_count: usize,
+    write_outcome: Result<(), WriteError>,
 }
 
 impl Harness {
@@ -32,6 +33,7 @@ impl Harness {
             messages: Vec::new(),
             read_count: 0,
             deletion_count: 0,
+            write_outcome: Ok(()),
         }
     }
 
@@ -67,7 +69,10 @@ impl Harness {
                 }
                 Action::ReadBlob(_) => self.read_count += 1,
                 Action::DeleteBlob(_) => self.deletion_count += 1,
-                Action::WriteBlob { id, .. } => self.content.handle_written(context, id, &Ok(())),
+                Action::WriteBlob { id, .. } => {
+                    self.content
+                        .handle_written(context, id, &self.write_outcome)
+                }
                 Action::Compute(task) => match (task.run)() {
                     action::TaskOutput::Content(output) => {
                         self.content.handle_computed(context, *output);
@@ -404,4 +409,17 @@ fn a_sweep_keeps_referenced_and_pinned_blobs_and_unrequested_data_is_dropped() {
         blobs.map(|(id, _)| harness.content.is_durable(id.digest)),
         [true, true, false, false]
     );
+}
+
+/// A write that fails in the `fsync` of its directory leaves the file.
+#[test]
+fn a_sweep_deletes_a_blob_whose_write_has_failed() {
+    let mut harness = Harness::new();
+    harness.write_outcome = Err(WriteError::DiskFull);
+    let (id, data) = build_blob(1, 100);
+    harness.run_event(|content, context| {
+        content.store_blob_with_priority(context, id.digest, data, Timestamp(1), 0);
+    });
+    harness.run_event(|content, context| content.sweep_blobs(context, Timestamp(2), false));
+    assert_eq!(harness.deletion_count, 1);
 }
