@@ -1,4 +1,4 @@
-# A retry after corrupted memory fell behind the committed layer (fixed), and is slow (open)
+# A retry after corrupted memory fell behind the committed layer (fixed), and was slow (partly open)
 
 **Found by** a model that compared the threat model and the checkers with the promises.
 
@@ -25,9 +25,25 @@ It now also checks that the committed layer of a status with `has_quorum` never 
 
 **Cost.** Each retry hashes one snapshot. A dealt retry waits for the decision of its base.
 
-## The time of a retry (open)
+## The time of a retry (partly open)
 
-A retry that meets a wrong value pauses twice for 1 s, so that all parties send the shares that locate the fault. With exactly 2t+1 responsive parties, the 2t right shares of an opening
-of degree 2t do not determine its value, so the job must wait while the fault lasts. With a spare party, a layer could be opened from other subsets of its shares until the tag matches. That was not attempted.
+A retry that met a wrong value paused for 1 s, up to twice, so that all parties send the shares that locate the fault. But the faulty party is usually excluded after 30 ms.
+These are the slowdowns with 8 of 10 parties on simulated links of 10 to 20 ms. Each change includes those above it.
 
-`a_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time` is expected to fail. It measures about 5 times with 8 of 10 parties on links of 10 to 20 ms.
+| change | 4 seeds | 100 seeds |
+| --- | --- | --- |
+| none | about 5 | not run |
+| The exclusion of a further party ends the pause. | 2.4 to 3.1 | not run |
+| The shares that it sent before are dropped. They had spoiled the next layer, and ended the attempt. | 1.8 to 2.4 | 1.8 to 3.3, with 7 above 3 |
+| The value is pulled at once from a peer that has it. That peer has no shares to repeat, so the others had waited 160 ms. | 1.8 to 1.9 | 1.7 to 2.99 |
+
+All three only change when a message is requested or ignored. Every value is still checked against its tag. A pause that ends early does not count toward the two, so a second fault has as much time to be located.
+
+**Test.** `a_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time`.
+
+**What remains.** The timers between attempts, and a pause that no exclusion ends, do not shrink with the job. On links of 1 to 2 ms, 2 of 16 seeds exceeded the factor 3: 4.0 with PRSS and 11.4 with dealt randomness.
+`a_short_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time` is the expected failure, on links of 0.05 to 0.1 ms, where 24 seeds gave 3.0 to 5.1.
+On links of 100 to 500 ms, PRSS is near the bound, with 2.4 to 3.0. At 400 to 800 ms a round trip outlasts the pause, and half of 24 seeds gave 5 to 10.
+
+With exactly 2t+1 responsive parties, the 2t right shares of an opening of degree 2t do not determine its value, so the job must wait while the fault lasts. With a spare party, a layer could be opened
+from other subsets of its shares until the tag matches. That was not attempted.

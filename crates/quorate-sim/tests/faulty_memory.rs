@@ -304,22 +304,22 @@ fn a_retry_after_corrupted_memory_continues_from_the_committed_layer() -> TestRe
     })
 }
 
-/// A known issue: P3 has no exception for corrupted memory.
-#[test]
-#[should_panic(expected = "slowdowns")]
-fn a_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time() {
+/// Checks P3 for a job with one faulty party among 8 of 10, on links of `min_latency` to twice that.
+fn check_slowdowns(min_latency: Duration) {
     let measure_slowdown = |seed| {
         let [no_fault_time, time] = [false, true].map(|has_fault| {
-            let mut config = ClusterConfig::new(SharingParameters::new(PARTY_COUNT, 3).unwrap());
-            config.latency = Duration::from_millis(10)..=Duration::from_millis(20);
-            let mut simulation = start_cluster(config, seed).unwrap();
+            let mut config = ClusterConfig::new(
+                SharingParameters::new(PARTY_COUNT, 3).expect("the parameters are allowed"),
+            );
+            config.latency = min_latency..=2 * min_latency;
+            let mut simulation = start_cluster(config, seed).expect("the cluster starts");
             simulation.start_fault(FaultKind::Kill, select_parties([8, 9]));
             if has_fault {
                 simulation.set_message_filter(corrupt_pieces);
                 record_corruption(&mut simulation);
             }
             start_job(&mut simulation, "job");
-            measure_job_times(&simulation.finish_run().unwrap())["job"]
+            measure_job_times(&simulation.finish_run().expect("the job finishes"))["job"]
         });
         time.div_duration_f64(no_fault_time)
     };
@@ -328,4 +328,16 @@ fn a_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time
         slowdowns.iter().all(|&slowdown| slowdown <= 3.0),
         "slowdowns: {slowdowns:?}"
     );
+}
+
+#[test]
+fn a_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time() {
+    check_slowdowns(Duration::from_millis(10));
+}
+
+/// A known issue: P3 has no exception for corrupted memory, and the timers of a retry do not shrink with the job.
+#[test]
+#[should_panic(expected = "slowdowns")]
+fn a_short_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time() {
+    check_slowdowns(Duration::from_micros(50));
 }

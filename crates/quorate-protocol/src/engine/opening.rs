@@ -233,6 +233,13 @@ impl Opening {
         Ok(())
     }
 
+    /// Drops the shares of `senders`, as if they had been lost.
+    pub(crate) fn discard_shares(&mut self, senders: PartySet) {
+        for pieces in self.symbol_shares.values_mut().chain([&mut self.shares]) {
+            pieces.retain(|&sender, _| !senders.contains(sender));
+        }
+    }
+
     /// Returns 2 if any party has used the coded form, and otherwise 1.
     pub(crate) fn get_hop_count(&self) -> u64 {
         1 + u64::from(self.is_coded)

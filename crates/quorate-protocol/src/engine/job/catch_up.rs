@@ -99,9 +99,16 @@ impl CatchUp {
 
     /// Returns whether `peer` has faulty memory, and the job can do without its pieces and votes.
     pub(crate) fn is_excluded(&self, context: &JobContext, peer: PartyId) -> bool {
-        let parties = context.get_responsive_parties();
-        !self.needs_all_parties
-            && (context.engine.faults.select_excluded_parties(parties)).contains(peer)
+        self.get_excluded_parties(context).contains(peer)
+    }
+
+    pub(crate) fn get_excluded_parties(&self, context: &JobContext) -> PartySet {
+        match self.needs_all_parties {
+            true => PartySet::default(),
+            false => {
+                (context.engine.faults).select_excluded_parties(context.get_responsive_parties())
+            }
+        }
     }
 
     /// Requests the missing pieces, or the values from `first_layer` on. Returns a peer's later
@@ -114,6 +121,10 @@ impl CatchUp {
         first_layer: u32,
     ) -> Option<Attempt> {
         let (now, peers, attempt) = (context.now, context.responsive_peers, job.channel.attempt);
+        if let Some(layer) = (self.reopening).end_pause(now, self.get_excluded_parties(context)) {
+            // A peer that has opened the right value no longer has its shares.
+            self.missed_layer_count = self.missed_layer_count.max(layer + 1);
+        }
         if self.reopening.is_paused(now, layers.get_opened_count()) {
             return None;
         }

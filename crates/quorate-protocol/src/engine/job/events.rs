@@ -338,6 +338,8 @@ impl Job {
             request_item(context, &job, body, None, sources);
         }
         let run = run.filter(|_| is_member && !self.mode.lacks_base())?;
+        let excluded_peers = run.catch_up.get_excluded_parties(context) & context.peers;
+        run.openings.discard_shares(excluded_peers);
         let stage = (run.openings.get_layers(), &run.executor);
         let (catch_up, pending_layer) = (&mut run.catch_up, run.certifier.get_pending_layer());
         (catch_up.request_layers(context, &job, stage, first_layer))

@@ -81,6 +81,13 @@ impl Layers {
         self.opened_count = self.opened_count.min(layer);
     }
 
+    /// Drops the shares of `senders` from the unopened layers.
+    pub(crate) fn discard_shares(&mut self, senders: PartySet) {
+        for (_, opening) in self.openings.range_mut(self.opened_count..) {
+            opening.discard_shares(senders);
+        }
+    }
+
     /// Removes the opening with `header`, or creates it.
     pub(crate) fn take_opening(
         &mut self,

@@ -53,6 +53,13 @@ impl Openings {
         self.layers.discard_layer(layer);
     }
 
+    /// Drops the shares that `excluded_peers` sent before their exclusion.
+    pub(crate) fn discard_shares(&mut self, excluded_peers: PartySet) {
+        if !excluded_peers.is_empty() {
+            self.layers.discard_shares(excluded_peers);
+        }
+    }
+
     /// Adds a piece of `sender`, which may be this party, and starts the work that it allows.
     pub(crate) fn add_piece(
         &mut self,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
-/// After a wrong value, the peers' pieces of its layer are ignored for this long.
+/// After a wrong value, the peers' pieces of its layer are ignored for at most this long.
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
 /// After the pause, no value is requested from a peer that may have sent a wrong one for this long.
 const SUSPICION_DURATION: Duration = Duration::from_secs(3);
@@ -17,6 +17,8 @@ pub(super) struct Reopening {
     layer: u32,
     paused_until: Timestamp,
     is_request_due: bool,
+    /// The excluded parties that have ended a pause.
+    located_parties: PartySet,
     /// The peers that have sent values since the last wrong one.
     value_senders: PartySet,
     /// The peers that may have sent a wrong value, and until when they are avoided.
@@ -38,6 +40,18 @@ impl Reopening {
             self.suspected_sources = self.get_suspected_sources(now) | senders;
             self.suspected_until = self.paused_until + SUSPICION_DURATION;
         }
+    }
+
+    /// Ends a pause if a further one of `excluded_parties` explains its wrong value, and returns its layer.
+    /// That value then does not count, so another fault has as many pauses in which to be located.
+    pub(super) fn end_pause(&mut self, now: Timestamp, excluded_parties: PartySet) -> Option<u32> {
+        if now >= self.paused_until || (excluded_parties - self.located_parties).is_empty() {
+            return None;
+        }
+        self.located_parties = self.located_parties | excluded_parties;
+        self.paused_until = now;
+        self.wrong_value_count -= 1;
+        Some(self.layer)
     }
 
     pub(super) fn get_wrong_value_count(&self) -> usize {
