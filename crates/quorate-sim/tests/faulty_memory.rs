@@ -341,3 +341,32 @@ fn a_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time
 fn a_short_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_fault_time() {
     check_slowdowns(Duration::from_micros(50));
 }
+
+/// A known issue: the others follow a party that the quorum needs into each of its later attempts.
+#[test]
+#[should_panic(expected = "the job has failed")]
+fn a_job_waits_while_one_of_2t_plus_1_parties_stops_every_attempt() {
+    let mut simulation = start_variant(8).unwrap();
+    simulation.start_fault(FaultKind::Kill, select_parties([8]));
+    let outage = simulation.start_fault(FaultKind::Kill, select_parties([7]));
+    // A party that has stopped an attempt reports the next one, and adds no piece to that of the others.
+    simulation.set_message_filter(|sender, message| match message {
+        _ if sender != FAULTY_PARTY => {}
+        Message::Engine(engine::Message::Progress { jobs, .. }) => {
+            for (_, progress) in jobs {
+                match progress.attempt.0 {
+                    ..7 => progress.attempt.0 += 1,
+                    _ => progress.has_failed = true,
+                }
+            }
+        }
+        _ => get_piece(message).into_iter().for_each(Bytes::clear),
+    });
+    record_corruption(&mut simulation);
+    start_job(&mut simulation, "job");
+    simulation.run_for(Duration::from_secs(90));
+    assert_eq!(count_failures(&simulation), 0, "the job has failed");
+    simulation.end_fault(outage);
+    let has_result = |simulation: &Simulation| simulation.count_results() > 0;
+    (simulation.run_until("the job finishes", Duration::from_secs(30), has_result)).unwrap();
+}
