@@ -10,7 +10,9 @@ no calculation, so it had no value, and neither had the formulas that read it.
 
 **Fix.** A column of keys is indexed once, and a lookup reads only the cells that may match. `SUMIFS` starts with a condition that has few matches, and tests the others on those rows.
 Its first version started with the first key from a cell, and a tester's 40,000 formulas with one shared key then exceeded the timeout of a submission.
-An operand that may be uncalculated takes the value of its formula, through up to 4 such cells.
+An operand that may be uncalculated takes the value of its formula, through up to 4 such cells. If a formula may spill into its operands, that value
+can contradict an amount but confirms no 0. If its function is not evaluated, it is refused like one with any other saved value; a tester showed that both cases still passed.
+One case of `a_formula_that_cannot_be_evaluated_keeps_its_saved_value` had such an operand, and now expects the refusal.
 
 Checking the text columns would have refused a library's correct `TRIM(A2)` or `A2&B2`, so the evaluator has the usual functions of text. Where they give no
 certain value, the formula counts as not evaluated, as before. A comparison with 40,000 further random formulas that LibreOffice had calculated showed

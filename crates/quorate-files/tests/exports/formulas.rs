@@ -87,7 +87,7 @@ fn a_formula_that_cannot_be_evaluated_keeps_its_saved_value() {
         ),
         ("exposure|a\nA|=C2^2->25|5", "[A 25.00]"),
         ("exposure|a\nA|=C2*2->10|5.0 ", "[A 10.00]"),
-        ("exposure|a\nA|=C2+1->8|=X()->0", "[A 8.00]"),
+        ("exposure|a\nA|=C2+1->8|=X()->0", "asks to be recalculated"),
         ("exposure|a\nA|=ROUND(C2,2)->1.01|1.005", "[A 1.01]"),
         ("exposure|a\nA|=[1]Sheet1!C2->7|5", "[A 7.00]"),
         ("exposure|a\nA|=C2->7|=B2->7", "[A 7.00]"),
@@ -423,5 +423,26 @@ fn an_operand_with_a_saved_zero_hides_no_outdated_amount() {
         ),
         ("exposure|a|b|c\nA|=C2+1->7|=D2->0|=C2->0", "[A 7.00]"),
         ("exposure|a|b|c\nA|=C2*D2->0|5|=E2*2->0|0", "[]"),
+        (
+            "exposure|a|b|c\nA|=C2+D2->5|9|=ROUNDUP(E2,0)->0|0",
+            "\"Sheet1!D2\" may be outdated",
+        ),
+        (
+            "exposure|a|b|c\nA|=C2+D2->5|9|=E2+F2->0|0",
+            OUTDATED_REFUSAL,
+        ),
+        (
+            "exposure|a|b|c\nA|=C2+D2->5|5|=E2+F2->0|3",
+            OUTDATED_REFUSAL,
+        ),
+        ("exposure|a|b|c\nA|=C2+D2->5|5|=E2+F2->0|0", "[A 5.00]"),
+        (
+            "exposure|a|b|c\nA|=C2->0|=E2->0|=X()->0",
+            "may not have been calculated",
+        ),
+        (
+            "exposure|a|b|c\nA|=C2+1->1|=E2->0|=X()->0\nB|=C2->0",
+            "line 3: exposure is a formula that may not",
+        ),
     ]);
 }

@@ -60,6 +60,9 @@ struct SavedCells<'a, 'b> {
     /// The uncalculated formulas whose calculation has started, and how many have not finished.
     calculated: HashSet<(usize, Position)>,
     calculation_depth: usize,
+    /// The calculated cells that read an empty cell into which a formula may spill. They confirm no 0.
+    spill_dependents: HashSet<(usize, Position)>,
+    spill_dependent_read_count: usize,
     /// The sheet index and the position of each formula that an operand has led to.
     reached: HashSet<(usize, Position)>,
     /// The sheet index and the column index of the amounts.
@@ -96,6 +99,8 @@ pub(super) fn check_saved_values<const N: usize>(
         key_indexes: HashMap::default(),
         calculated: HashSet::default(),
         calculation_depth: 0,
+        spill_dependents: HashSet::default(),
+        spill_dependent_read_count: 0,
         reached: HashSet::default(),
         amount_column,
         first_formula_columns: HashMap::default(),
@@ -121,18 +126,22 @@ pub(super) fn check_saved_values<const N: usize>(
             };
             let is_root = (index, position) == (sheet_index, root);
             // An amount without a trusted value is a 0 that a library may have saved instead of calculating.
-            let needs_proof = is_uncalculated;
-            if is_uncalculated && !is_root {
-                continue;
-            }
+            let needs_proof = is_uncalculated && is_root;
+            let saved = if is_uncalculated {
+                CellValue::Unknown
+            } else {
+                saved
+            };
             let sheet = &workbook.sheets[index];
             let formula = formula.clone();
             let text = cells.resolver.resolve_formula(&formula, sheet, position)?;
             let (mut magnitude, mut has_spill_operand) = (0f64, false);
             let value = evaluate_formula(&text, &mut |range| {
+                let read_count = cells.spill_dependent_read_count;
                 let operands = cells.read_range(index, range, &mut pending)?;
-                has_spill_operand |=
-                    needs_proof && cells.may_receive_spill(index, range, operands.len());
+                has_spill_operand |= needs_proof
+                    && (cells.spill_dependent_read_count > read_count
+                        || cells.may_receive_spill(index, range, operands.len()));
                 for (_, operand) in &operands {
                     if let CellValue::Number(number) = operand {
                         magnitude = magnitude.max(number.abs());
@@ -321,6 +330,13 @@ impl SavedCells<'_, '_> {
             let mut key_index = KeyIndex::default();
             for position in positions {
                 let (value, has_formula) = self.read_cell(index, position, pending)?;
+                // Such a key is a candidate of every lookup, so that its read is counted.
+                let is_certain = !self.spill_dependents.contains(&(index, position));
+                let value = if is_certain {
+                    value
+                } else {
+                    CellValue::Unknown
+                };
                 key_index.push_cell(position.1, value, has_formula);
             }
             self.key_indexes.insert((index, column_index), key_index);
@@ -359,6 +375,8 @@ impl SavedCells<'_, '_> {
                 && self.calculation_depth < MAX_CALCULATION_DEPTH
                 && self.calculated.insert((index, position))
         }) else {
+            self.spill_dependent_read_count +=
+                usize::from(self.spill_dependents.contains(&(index, position)));
             return Some((cell.value, cell.formula.is_some()));
         };
         let sheet = &self.workbook.sheets[index];
@@ -367,18 +385,22 @@ impl SavedCells<'_, '_> {
             .resolve_formula(formula, sheet, position)
             .ok()?;
         self.calculation_depth += 1;
-        let mut has_spill_operand = false;
+        let (mut has_spill_operand, read_count) = (false, self.spill_dependent_read_count);
         let value = evaluate_formula(&text, &mut |range| {
             let operands = self.read_range(index, range, pending)?;
             has_spill_operand |= self.may_receive_spill(index, range, operands.len());
             Some(operands)
         });
         self.calculation_depth -= 1;
+        if has_spill_operand || self.spill_dependent_read_count > read_count {
+            self.spill_dependents.insert((index, position));
+            self.spill_dependent_read_count += 1;
+        }
         let value = match value {
             Ok(CellValue::Number(error)) if error.is_nan() => CellValue::Unknown,
-            Ok(CellValue::Number(0.0)) if !has_spill_operand => CellValue::Number(FORMULA_ZERO),
-            Ok(value) if !has_spill_operand => value,
-            _ => CellValue::Unknown,
+            Ok(CellValue::Number(0.0)) => CellValue::Number(FORMULA_ZERO),
+            Ok(value) => value,
+            Err(_) => CellValue::Unknown,
         };
         self.sheets
             .get_mut(&index)?
