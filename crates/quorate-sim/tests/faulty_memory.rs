@@ -342,6 +342,23 @@ fn a_short_job_that_locates_a_faulty_party_takes_at_most_three_times_its_no_faul
     check_slowdowns(Duration::from_micros(50));
 }
 
+/// Lets the faulty party act as if it stopped the first `stop_count` of the 8 attempts: it reports the
+/// next one or the failure, and adds no piece to the attempt of the others.
+fn stop_attempts(sender: PartyId, message: &mut Message, stop_count: u32) {
+    match message {
+        _ if sender != FAULTY_PARTY => {}
+        Message::Engine(engine::Message::Progress { jobs, .. }) => {
+            for (_, progress) in jobs {
+                let next_retry =
+                    (progress.attempt.0 / engine::EPOCHS_PER_RETRY + 1).min(stop_count);
+                progress.attempt.0 = next_retry.min(7) * engine::EPOCHS_PER_RETRY;
+                progress.has_failed |= next_retry == 8;
+            }
+        }
+        _ => get_piece(message).into_iter().for_each(Bytes::clear),
+    }
+}
+
 /// A known issue: the others follow a party that the quorum needs into each of its later attempts.
 #[test]
 #[should_panic(expected = "the job has failed")]
@@ -349,19 +366,7 @@ fn a_job_waits_while_one_of_2t_plus_1_parties_stops_every_attempt() {
     let mut simulation = start_variant(8).unwrap();
     simulation.start_fault(FaultKind::Kill, select_parties([8]));
     let outage = simulation.start_fault(FaultKind::Kill, select_parties([7]));
-    // A party that has stopped an attempt reports the next one, and adds no piece to that of the others.
-    simulation.set_message_filter(|sender, message| match message {
-        _ if sender != FAULTY_PARTY => {}
-        Message::Engine(engine::Message::Progress { jobs, .. }) => {
-            for (_, progress) in jobs {
-                match progress.attempt.0 {
-                    ..7 => progress.attempt.0 += 1,
-                    _ => progress.has_failed = true,
-                }
-            }
-        }
-        _ => get_piece(message).into_iter().for_each(Bytes::clear),
-    });
+    simulation.set_message_filter(|sender, message| stop_attempts(sender, message, 8));
     record_corruption(&mut simulation);
     start_job(&mut simulation, "job");
     simulation.run_for(Duration::from_secs(90));
@@ -369,4 +374,45 @@ fn a_job_waits_while_one_of_2t_plus_1_parties_stops_every_attempt() {
     simulation.end_fault(outage);
     let has_result = |simulation: &Simulation| simulation.count_results() > 0;
     (simulation.run_until("the job finishes", Duration::from_secs(30), has_result)).unwrap();
+}
+
+/// A known issue: the last attempt starts from the inputs, in case a snapshot's randomness fails the checks.
+#[test]
+#[should_panic(expected = "was committed")]
+fn the_eighth_attempt_continues_from_the_committed_layer() {
+    let mut simulation = start_configured_variant(8, |config| {
+        config.latency = Duration::from_millis(200)..=Duration::from_millis(250);
+    })
+    .unwrap();
+    simulation.start_fault(FaultKind::Kill, select_parties([7, 8]));
+    // From the first stored snapshot on, the faulty party sends no piece until a client has seen its commit.
+    let mut has_snapshot = false;
+    simulation.set_message_filter(move |sender, message| {
+        if let Message::Engine(engine::Message::Progress { jobs, .. }) = message {
+            has_snapshot |= jobs.iter().any(|(_, progress)| progress.stored.is_some());
+        }
+        if let Some(payload) = get_piece(message).filter(|_| has_snapshot && sender == FAULTY_PARTY)
+        {
+            payload.clear();
+        }
+    });
+    start_job(&mut simulation, "job");
+    simulation
+        .run_until_commit(Duration::from_secs(60))
+        .unwrap();
+    let corruption = record_corruption(&mut simulation);
+    simulation.set_message_filter(|sender, message| stop_attempts(sender, message, 7));
+    let is_last_attempt = |simulation: &Simulation| {
+        (simulation.get_statistics(OBSERVER))
+            .is_some_and(|statistics| statistics.engine.stopped_attempt_count >= 7)
+    };
+    (simulation.run_until(
+        "seven attempts stop",
+        Duration::from_secs(60),
+        is_last_attempt,
+    ))
+    .unwrap();
+    simulation.set_message_filter(|_, _| {});
+    simulation.record_fault_end(corruption);
+    simulation.finish_run().unwrap();
 }
