@@ -13,6 +13,7 @@ Its first version started with the first key from a cell, and a tester's 40,000 
 An operand that may be uncalculated takes the value of its formula, through up to 4 such cells. If a formula may spill into its operands, that value
 can contradict an amount but confirms no 0. If its function is not evaluated, it is refused like one with any other saved value; a tester showed that both cases still passed.
 One case of `a_formula_that_cannot_be_evaluated_keeps_its_saved_value` had such an operand, and now expects the refusal.
+A key of 12 digits counted as the largest operand, and so widened the tolerance to 10; an integer operand now counts a thousandth.
 
 Checking the text columns would have refused a library's correct `TRIM(A2)` or `A2&B2`, so the evaluator has the usual functions of text. Where they give no
 certain value, the formula counts as not evaluated, as before. A comparison with 40,000 further random formulas that LibreOffice had calculated showed

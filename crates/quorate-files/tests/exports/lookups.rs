@@ -123,3 +123,21 @@ fn sums_over_a_whole_column_leave_the_lookups_checked() {
         "{amounts}"
     );
 }
+
+#[test]
+fn a_key_that_differs_by_a_rounding_error_confirms_no_zero() {
+    assert_sheet_cases(&[
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C99,0.3,D2:D99)->0|=0.1+0.2->0|84",
+            "may not have been calculated",
+        ),
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C99,0.3,D2:D99)->84|=0.1+0.2->0|84",
+            "[A 84.00]",
+        ),
+        (
+            "exposure|a|b\nA|=SUMIF(C2:C99,100000000000001,D2:D99)->7|100000000000002|7",
+            "is outdated",
+        ),
+    ]);
+}

@@ -271,6 +271,14 @@ impl CellValue {
                 Some(true)
             }
             (Label(text), Label(key)) => (text.folded_hash != key.folded_hash).then_some(false),
+            // Spreadsheets may ignore a rounding error, as that of 0.1 + 0.2. Integers have none.
+            (Number(number), Number(key))
+                if number != key
+                    && (number.fract() != 0.0 || key.fract() != 0.0)
+                    && (number - key).abs() <= DIGIT_MARGIN * key.abs() =>
+            {
+                None
+            }
             (Number(_), Number(_)) | (Boolean(_), Boolean(_)) => Some(self == key),
             // `SUMIF` compares the first 15 digits as a number, and `VLOOKUP` does not.
             (Digits(number, _) | Number(number), Digits(key, _) | Number(key)) => {

@@ -38,6 +38,9 @@ const MAX_CALCULATION_DEPTH: usize = 4;
 /// The error of floating point, relative to the largest operand or to the result.
 const RELATIVE_TOLERANCE: f64 = 1e-11;
 
+/// An integer is saved exactly, so a key such as an account number adds little to that error.
+const INTEGER_OPERAND_WEIGHT: f64 = 1e-3;
+
 struct SavedCell {
     value: CellValue,
     formula: Option<Formula>,
@@ -144,7 +147,12 @@ pub(super) fn check_saved_values<const N: usize>(
                         || cells.may_receive_spill(index, range, operands.len()));
                 for (_, operand) in &operands {
                     if let CellValue::Number(number) = operand {
-                        magnitude = magnitude.max(number.abs());
+                        let weight = if number.fract() == 0.0 {
+                            INTEGER_OPERAND_WEIGHT
+                        } else {
+                            1.0
+                        };
+                        magnitude = magnitude.max(weight * number.abs());
                     }
                 }
                 Some(operands)
