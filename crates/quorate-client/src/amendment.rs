@@ -186,7 +186,12 @@ async fn prepare_amendment<E: Environment>(
     deadline: Timestamp,
 ) -> Result<AmendedJob, ClientError> {
     let amended = apply_changes(client, changes, current).await?;
-    store_blobs(client, &amended.blobs, deadline).await?;
+    let is_unchanged = amended.specification == *current.instance.get_specification();
+    match store_blobs(client, &amended.blobs, deadline).await {
+        // The amendment is in effect, so its repetition needs no disk space.
+        Err(ClientError::Refused(Refusal::Storage(_))) if is_unchanged => {}
+        outcome => outcome?,
+    }
     Ok(amended)
 }
 

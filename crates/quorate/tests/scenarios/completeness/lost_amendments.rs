@@ -51,3 +51,26 @@ async fn a_repeated_amendment_restores_its_lost_program_or_list() {
         cluster.stop_parties(0..4);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_amendment_succeeds_while_the_disks_are_full() {
+    let cluster = &start_archiving_cluster(false, 3600).await;
+    let id = (create_series(cluster, None).await.get_id()).with_occurrence(None);
+    let amend_series = async |top| {
+        let options = AmendmentOptions {
+            top: Some(top),
+            ..AmendmentOptions::default()
+        };
+        let amendment = (cluster.desk).amend_series(&id, options, None, cluster.get_deadline());
+        amendment.await.map(|job| job.instance)
+    };
+    let amended = amend_series(2).await.unwrap();
+    (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.is_disk_full = true);
+    // A failed write makes each party refuse further content.
+    assert!(matches!(
+        get_refusal(amend_series(1).await),
+        Refusal::Storage(_)
+    ));
+    let repeated = amend_series(2).await.unwrap();
+    assert_eq!(repeated.get_specification(), amended.get_specification());
+}
