@@ -13,6 +13,8 @@ pub(crate) struct Progress {
     /// The time that progress adds, and the deadline that the last progress has set.
     extension: Option<(Duration, Arc<AtomicU64>)>,
     observer: Option<Observer>,
+    /// When a party last confirmed new bytes of any upload. All clones of a client share it.
+    uploaded_at: Arc<AtomicU64>,
 }
 
 impl Progress {
@@ -31,6 +33,18 @@ impl Progress {
     pub(crate) fn record_activity(&self, now: Timestamp) {
         if let Some((timeout, deadline)) = &self.extension {
             deadline.fetch_max((now + *timeout).0, Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) fn record_uploaded_bytes(&self, now: Timestamp) {
+        self.uploaded_at.fetch_max(now.0, Ordering::Relaxed);
+    }
+
+    /// Counts the last progress of any upload as activity, since the uploads share one link.
+    pub(crate) fn adopt_upload_activity(&self) {
+        match self.uploaded_at.load(Ordering::Relaxed) {
+            0 => {}
+            time => self.record_activity(Timestamp(time)),
         }
     }
 

@@ -195,6 +195,10 @@ impl<'a, E: Environment> Upload<'a, E> {
         let quorum_size = self.client.get_quorum_size();
         let spare_count = self.client.roster.get_parties().len() - quorum_size;
         while self.receipts.len() < quorum_size && !should_stop(self) {
+            // An upload whose ranges wait behind those of others gets no status.
+            if self.refusals.is_empty() {
+                self.client.progress.adopt_upload_activity();
+            }
             match find_common_refusal(&self.refusals) {
                 Some(refusal @ Refusal::DeletedJob(_)) => return Err(refusal.into()),
                 Some(refusal) if self.refusals.len() > spare_count => return Err(refusal.into()),
@@ -443,6 +447,9 @@ impl<'a, E: Environment> Upload<'a, E> {
         let max_bytes = self.max_received_bytes.entry(party).or_default();
         let mut is_active = status.received_bytes > *max_bytes;
         *max_bytes = status.received_bytes.max(*max_bytes);
+        if is_active {
+            progress.record_uploaded_bytes(now);
+        }
         match std::mem::replace(&mut self.phase, Phase::Selecting) {
             Phase::Selecting if party != self.id.bank => self.request_admission(now, party),
             Phase::Queued(mut gateway) | Phase::Delegated(mut gateway)

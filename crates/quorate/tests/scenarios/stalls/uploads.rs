@@ -12,7 +12,7 @@ use quorate_types::ids::PartyId;
 use super::{LONG_DEADLINE, create_large_job, start_job};
 use crate::amendments::choose_parameters;
 use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, get_refusal, sleep_seconds};
-use crate::world::Packet;
+use crate::world::{LATENCY, Packet};
 
 const ROW_COUNT: usize = 20_000;
 
@@ -146,4 +146,45 @@ async fn only_content_that_was_sent_twice_is_cancelled_once_a_quorum_stores_it()
         let parties = cluster.lock_world().cancelled_upload_parties;
         assert_eq!(parties.len(), expected_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_outlasts_its_progress_timeout_while_another_of_its_client_has_the_link() {
+    const TIMEOUT: Duration = Duration::from_secs(60);
+    let cluster = &Cluster::start_default().await;
+    let large_job = create_large_job(cluster, (4 * ROW_COUNT, 1), LONG_DEADLINE).await;
+    let mut parameters = build_parameters("starved");
+    parameters.deadline = LONG_DEADLINE;
+    let starved_job = cluster.create_job(&parameters).await.unwrap();
+    cluster.stop_parties([0]);
+    let submit_input = async |job, value_count| {
+        let client = cluster.banks[0].clone().with_progress_timeout(TIMEOUT);
+        let deadline = client.compute_deadline(TIMEOUT);
+        (client.submit_input(job, vec![1; value_count], false, deadline)).await
+    };
+    // Only the large upload has the link until it ends.
+    let is_starved = |packet: &Packet| {
+        matches!(packet, Packet::Request(.., request)
+            if matches!(&request.body, RequestBody::Transfer(range) if range.id.job == starved_job.get_id()))
+    };
+    let drop_starved_ranges = async {
+        loop {
+            (cluster.lock_world().packets).retain(|packet| !is_starved(packet));
+            tokio::time::sleep(LATENCY / 2).await;
+        }
+    };
+    let get_size_bytes = |packet: &Packet| Some(find_range(packet)?.1);
+    let submission = submit_input(&large_job, 4 * ROW_COUNT);
+    let submit_large_input = async {
+        tokio::select! {
+            biased;
+            output = cluster.run_with_slow_link(8000, get_size_bytes, submission) => output,
+            () = drop_starved_ranges => unreachable!(),
+        }
+    };
+    let ((large_outcome, duration, _), starved_outcome) =
+        tokio::join!(submit_large_input, submit_input(&starved_job, 3));
+    large_outcome.unwrap();
+    assert!(duration > TIMEOUT + TIMEOUT / 10, "{duration:?}");
+    starved_outcome.unwrap();
 }
