@@ -21,6 +21,9 @@ false refusals for a formula's 0 compared with `""`, for `">5"` or a selected em
 
 **Tests.** `the_usual_functions_of_text_are_evaluated` and `an_empty_or_invalid_operand_contradicts_no_saved_value` in `exports/text_formulas.rs`, `each_lookup_of_a_long_table_is_checked` in `exports/lookups.rs`, and `an_operand_with_a_saved_zero_hides_no_outdated_amount` in `exports/formulas.rs`.
 
+**What remains.** A lookup whose keys are like `12-34`, or differ only past their 14th digit, keeps its saved value, since `SUMIF` reads such text as a date or a number.
+`LEFT` or `MID` of padded text is not evaluated, even after `TRIM`.
+
 **Cost.** A read takes longer than before, and a tester's `SUM` or `SUMIF` over a whole column in each of 40,000 rows came close to the timeout. So a sheet's cells past the first 100,000
 allow 4 reads each instead of 64, and fewer rows of such a sheet are checked; it was about 1,300 of 40,000. Lookups with few matches need none of these reads
 (`sums_over_a_whole_column_leave_the_lookups_checked`). For 200,000 rows with two lookups each, peak memory rose from 357 to 437 MB, and the time fell from 19 to 9 seconds (one run each, development build, loaded machine).

@@ -243,3 +243,16 @@ fn the_rounding_error_of_a_difference_contradicts_no_saved_value() {
         read_amounts(build_workbook(&[&sheet]), json!({}))
     });
 }
+
+#[test]
+fn a_built_criterion_and_a_part_of_any_name_are_evaluated() {
+    for formula in [
+        "SUMIF(C2:D2,\"<=\"&C2)",
+        "IF(LEFT(E2,2)&RIGHT(E2,4)&MID(E2,2,1)=\"Müllerü\",5,1)",
+    ] {
+        assert_cases(&[("5", "[A 5.00]"), ("7", OUTDATED_REFUSAL)], |value| {
+            let sheet = format!("counterparty_id|exposure|a|b|c\nA|={formula}->{value}|5|9|Müller");
+            read_amounts(build_workbook(&[&sheet]), json!({}))
+        });
+    }
+}

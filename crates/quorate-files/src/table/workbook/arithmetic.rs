@@ -293,7 +293,10 @@ impl Parser<'_, '_> {
             return terms.pop();
         }
         let value = apply_text_function("CONCATENATE", &terms, self.read_range);
-        self.require_determinate(value.map(Argument::Value))
+        let criterion = (value.and_then(CellValue::format_text)).and_then(|(text, is_trimmed)| {
+            Argument::parse_criterion(&text).filter(|_| !is_trimmed)
+        });
+        self.require_determinate(criterion.or(value.map(Argument::Value)))
     }
 
     /// Returns a term, or 1 or 0 for a comparison of two.

@@ -49,7 +49,8 @@ pub(super) fn apply_text_function(
         Some(CellValue::Number(count @ 0.0..)) if count.fract() == 0.0 => Some(*count as usize),
         _ => None,
     });
-    let is_exact = text.is_ascii() && !is_trimmed;
+    // Spreadsheets disagree on the length of a character that UTF-16 writes as two.
+    let is_exact = !is_trimmed && text.chars().all(|character| character.len_utf16() == 1);
     text = match (&*name, counts.collect::<Option<Vec<_>>>().as_deref()) {
         ("CONCATENATE" | "_XLFN.CONCAT", _) => {
             for index in 1..arguments.len() {
@@ -65,13 +66,13 @@ pub(super) fn apply_text_function(
         ("UPPER", Some([])) if text.is_ascii() => text.to_ascii_uppercase(),
         ("LOWER", Some([])) if text.is_ascii() => text.to_ascii_lowercase(),
         ("LEFT" | "RIGHT", Some(counts @ ([] | [_]))) if is_exact => {
-            let count = counts.first().unwrap_or(&1).min(&text.len()).to_owned();
+            let count = *counts.first().unwrap_or(&1);
             let start = if name == "LEFT" {
                 0
             } else {
-                text.len() - count
+                text.chars().count().saturating_sub(count)
             };
-            text[start..start + count].to_owned()
+            text.chars().skip(start).take(count).collect()
         }
         ("MID", Some(&[start, count])) if is_exact && start > 0 => {
             text.chars().skip(start - 1).take(count).collect()
