@@ -13,7 +13,8 @@ Three further forms lost labels silently:
 
 **Fix.** Such a Series is read as the data frame with the same index, and so is a Series of groups by ID. A level is dropped only if its
 cells equal those of its column; otherwise the header has a name twice, which is refused if that column is used. Several levels of headings
-are refused, and so is an unnamed Series under an index of groups or names.
+are refused, and so is an unnamed Series under an index of groups or names. A Series of names or exposures whose only index is `group_id` took the groups
+for the IDs, as a model testing the readers noticed, and is refused too (`test_an_index_of_groups_does_not_stand_for_the_ids`).
 
 **Tests.** `test_a_list_series_keeps_its_named_index`, `test_a_list_whose_labels_would_be_misread_is_refused` and `test_an_index_of_exposures_is_not_shadowed`.
 

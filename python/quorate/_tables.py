@@ -80,6 +80,7 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
             f'if it holds the IDs, pass series.rename_axis("{_ID_COLUMN}")'
         )
     elif _is_series(table):
+        _refuse_group_index(table)
         ids = _collect_cells(map(convert_id, iter_values(table.index)))
         return ids, _collect_cells(map(convert_amount, iter_values(table)))
     if has_columns(table):
@@ -171,6 +172,15 @@ def _has_level(series: Any, name: str) -> bool:
     return any(_has_name(label, name) for label in series.index.names)
 
 
+def _refuse_group_index(series: Any) -> None:
+    """Refuses a Series whose only index, which would stand for the IDs, is that of the groups."""
+    if series.index.nlevels == 1 and _has_level(series, "group_id"):
+        raise InvalidInputError(
+            f"the index of the Series is named {series.index.name!r}, expected the counterparty "
+            f'IDs; if it holds them, pass series.rename_axis("{_ID_COLUMN}")'
+        )
+
+
 def _convert_list_series(series: Any) -> Any:
     """Returns a Series of IDs, or of names or groups by ID, as a data frame with the same index."""
     has_default_index = _may_be_row_numbers(series.index)
@@ -186,6 +196,7 @@ def _convert_list_series(series: Any) -> Any:
     ):
         return series.to_frame()
     elif holds_names and not has_default_index:
+        _refuse_group_index(series)
         frame = series.to_frame("name")
         return frame if series.index.nlevels > 1 else frame.rename_axis(_ID_COLUMN)
     raise InvalidInputError(

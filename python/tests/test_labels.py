@@ -185,3 +185,15 @@ def test_a_table_without_column_values_is_refused_with_its_conversion(clients, t
 def test_the_arrays_of_a_program_must_be_a_mapping_or_a_data_frame():
     with pytest.raises(InvalidInputError, match="expected a mapping"):
         start_program(["a"], 2)[0].build_program().evaluate_outputs({"a": [1, 2]})
+
+
+def test_an_index_of_groups_does_not_stand_for_the_ids(clients):
+    desk, bank, *_ = clients
+    desk.create_report("labels-group-index", ["P", "S"])
+    by_group = FAMILY.assign(exposure=1).groupby("group_id")
+    with pytest.raises(InvalidInputError, match="is named 'group_id'"):
+        desk.create_report("labels-group-names", by_group["name"].first())
+    totals = by_group["exposure"].sum()
+    with pytest.raises(InvalidInputError, match="is named 'group_id'"):
+        bank.submit_exposures("labels-group-index", totals)
+    bank.submit_exposures("labels-group-index", totals.rename_axis("counterparty_id"))
