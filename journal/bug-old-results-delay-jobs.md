@@ -13,6 +13,10 @@ preparation budget first, filled the request windows first, and its data left th
 first, and only one requests data while another job runs. A peer serves a committed result at the lowest priority unless a recipient
 waits for it, which each party now reports. A requested result counts as a running job.
 
+**A requested result could still wait.** One of 43 later runs of the finder's script took 84 s, without a log; others took up to 13 s. Their logs showed that the party requests all results at once, and
+that the timeouts of its requests grow while the spare copies arrive. A requested result waited for such a timeout, of its own earlier request or of one that filled the window: 25 s in a scenario.
+The party now withdraws the background requests when a recipient asks for a result, and reports that before it requests again. Whether this caused the run of 84 s is not proven.
+
 **Not chosen.** The repair traffic class has 5% of a busy link. Its requests would time out, and shrink the windows that running jobs share.
 
 **Tests.** `completeness::old_results` in the scenarios.
@@ -20,4 +24,4 @@ waits for it, which each party now reports. A requested result counts as a runni
 A week of history was tried once on real processes: the party missed 5,056 results of 1,000 rows in 79 archived sets, and returned on a link of 5 Mbit/s. A job that
 needed it took 1.6 s, after which it held 125 results.
 
-**Cost.** One more flag in the progress message. While jobs run without a pause, old results arrive one at a time.
+**Cost.** One more flag in the progress message. A withdrawn result can arrive twice. While jobs run without a pause, old results arrive one at a time.

@@ -226,9 +226,21 @@ impl Engine {
     ) {
         // Parties that lack the result, or hold that of another attempt, learn of this one.
         self.announcer.forget_progress(plan);
+        let is_background_repair = |plan| {
+            (self.scheduler.get_job(plan)).is_some_and(|job| job.is_background_repair(context))
+        };
+        let is_promoted = is_background_repair(plan) && self.has_result(plan) == Some(false);
+        if is_promoted {
+            // These requests are answered last, and would fill the windows until their timeouts.
+            (self.resources.catch_up).cancel_requests(|key, _| is_background_repair(key.0));
+        }
         self.update_job(context, plan, |job, _| {
             job.state.commit.queue_release(view, token)
         });
+        if is_promoted {
+            // A peer ranks its answer by this report, so that must precede the next request.
+            self.send_progress(context, context.peers, &[plan]);
+        }
     }
 
     /// Returns the public digest of the PRSS keys of `plan`.

@@ -98,3 +98,34 @@ async fn a_requested_result_is_fetched_before_older_and_newer_ones() {
         cluster.stop_parties(0..4);
     }
 }
+
+/// The dropped snapshots stand for spare copies in a long queue, which make the requests' timeouts grow.
+#[tokio::test(start_paused = true)]
+async fn a_requested_result_waits_for_no_timeout_of_an_earlier_request() {
+    for (delay_seconds, index) in [
+        (20, 0),
+        (40, OLD_JOB_COUNT - 1),
+        (70, OLD_JOB_COUNT - 1),
+        (70, 2),
+    ] {
+        let cluster = &start_archiving_cluster(false, 1).await;
+        let mut jobs = run_old_jobs(cluster).await;
+        let wait_for_timeouts = async {
+            cluster.start_parties([3]);
+            sleep_seconds(delay_seconds).await;
+        };
+        let is_dropped = |_, _, message: &Message| is_snapshot_of(message, &jobs);
+        cluster.run_with_drops(is_dropped, wait_for_timeouts).await;
+        let (job, _) = jobs.remove(index);
+        cluster.stop_parties([2]);
+        let started_at = tokio::time::Instant::now();
+        let is_dropped = |_, _, message: &Message| is_snapshot_of(message, &jobs);
+        (cluster.run_with_drops(is_dropped, check_result(cluster, &job))).await;
+        let seconds = started_at.elapsed().as_secs_f64();
+        assert!(
+            seconds < 2.0,
+            "delay_seconds={delay_seconds}, seconds={seconds}"
+        );
+        cluster.stop_parties(0..4);
+    }
+}
