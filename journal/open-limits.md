@@ -45,9 +45,10 @@ which puts about t² copies on other links, or if the client masked its input wi
 that holds at no moment, and any pass is wrong. Only delaying a save for that party would create such a moment, and no step may wait for a named party.
 **No safe fix is possible.** Test: `a_waiting_check_passes_under_steady_submissions_if_the_quorum_needs_the_slow_party`, which asserts at each poll that the party lacks an input.
 
-## Corrupted memory costs over 3 times the no-fault time
+## Corrupted memory can cost over 3 times the no-fault time, or fail a job
 
-**It is a [bug](bug-retry-after-corrupted-memory.md).** No fix is possible while the quorum needs the faulty party; the rest is not attempted.
+**Both are bugs.** [The time](bug-retry-after-corrupted-memory.md) is within the bound on ordinary links, and no fix is possible while the quorum needs the faulty party.
+Such a job should wait, but [can fail](bug-needed-faulty-party-stops-attempts.md).
 
 ## A very short job that closes at its deadline misses the 3x bound
 
