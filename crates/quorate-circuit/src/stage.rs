@@ -1,5 +1,6 @@
 //! The compiled form of a program: what the parties execute between two checkpoints.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -181,6 +182,25 @@ pub enum Operation {
         /// The function.
         function: PublicFunction,
     },
+    /// Columns of an array `[value][column]` of the binary field, in each of which a public digit is
+    /// added to the values by XOR. It turns the one-hot digits of a mask into those of the masked value.
+    Translate {
+        /// The array that is read.
+        table: NodeId,
+        /// Public little-endian integers, as an array `[byte][column]`.
+        offsets: NodeId,
+        /// The digit and the columns.
+        translation: Translation,
+    },
+}
+
+/// The parameters of an [`Operation::Translate`].
+#[derive(Clone, Debug, Hash)]
+pub struct Translation {
+    /// The bits of each offset that form its digit.
+    pub bits: Range<usize>,
+    /// The source of each column of the result.
+    pub columns: Arc<[u32]>,
 }
 
 /// A non-linear function of an integer modulo `p = 2^61-1`.

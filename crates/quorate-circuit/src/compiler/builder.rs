@@ -10,7 +10,7 @@ use super::graph::{Expression, Graph, Vertex, get_expansion};
 use super::{fusion, lowering::Lowering, pruning};
 use crate::stage::{
     Encoding, Indices, InputId, NodeId, Operation, PublicFunction, RandomVector, Release, Stage,
-    Term, VariableId,
+    Term, Translation, VariableId,
 };
 
 /// Records vector operations and compiles them.
@@ -226,6 +226,23 @@ impl Builder {
     pub fn gather_list(&mut self, source: NodeId, indices: Arc<[u32]>) -> NodeId {
         let length = indices.len();
         self.gather_elements(source, Indices::List(indices), length)
+    }
+
+    /// Returns the array `[value][column]` of [`Operation::Translate`], in an even layer.
+    pub fn translate_columns(
+        &mut self,
+        table: NodeId,
+        offsets: NodeId,
+        translation: Translation,
+    ) -> NodeId {
+        let length = translation.columns.len() << translation.bits.len();
+        let operation = Operation::Translate {
+            // The result is not linear in `offsets`, so it cannot be split like a value of an odd layer.
+            table: self.delay_value(table, 0),
+            offsets,
+            translation,
+        };
+        self.push_operation(operation, length)
     }
 
     /// Returns the elements of `parts`, one part after another.

@@ -104,6 +104,7 @@ pub(crate) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         Operation::Gather { source, .. }
         | Operation::SumAxis { source, .. }
         | Operation::Map { source, .. } => visit(source),
+        Operation::Translate { table, offsets, .. } => [table, offsets].into_iter().for_each(visit),
         Operation::Concatenate(parts) => parts.iter_mut().for_each(visit),
         Operation::Constant(_)
         | Operation::Literal(_)
@@ -203,6 +204,9 @@ impl Graph {
             Expression::RandomBits => (is_public, layer) = (false, 2),
             Expression::Delay { round_count, .. } => {
                 layer = layer.next_multiple_of(2).max(2 * round_count)
+            }
+            Expression::Operation(Operation::Translate { table, .. }) => {
+                is_bits = self.get_vertex(table).is_bits
             }
             Expression::Operation(_) => {
                 layer = layer.max(self.get_product_layer(terms).unwrap_or(0))

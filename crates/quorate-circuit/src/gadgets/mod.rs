@@ -63,6 +63,21 @@ pub fn encode_one_hot(builder: &mut Builder, planes: &[NodeId]) -> NodeId {
     builder.multiply_values(low, high)
 }
 
+/// Returns the inclusive prefix sums of `values`, an array `[index][inner]`, over its first axis.
+pub fn sum_prefixes(builder: &mut Builder, mut values: NodeId, inner: usize) -> NodeId {
+    let (length, mut distance) = (builder.get_length(values), inner);
+    while distance < length {
+        let parts = [
+            builder.create_constant(0, distance),
+            builder.gather_strided(values, 0, &[(length - distance, 1)]),
+        ];
+        let shifted = builder.concatenate_values(&parts);
+        values = builder.add_values(&[values, shifted]);
+        distance *= 2;
+    }
+    values
+}
+
 /// Returns the product of each subset of `bits`, at the index whose bits name the subset.
 pub fn compute_monomials(builder: &mut Builder, bits: &[NodeId], length: usize) -> Vec<NodeId> {
     let one = builder.create_constant(1, length);

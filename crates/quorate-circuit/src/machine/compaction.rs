@@ -47,6 +47,7 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
             | Kind::Map(..)
             | Kind::Wire { .. }
             | Kind::Pack(_) => false,
+            Kind::Translate([table, _], _) => is_in_subfield[table.0 as usize],
             Kind::Constant(scalar) => *scalar <= 1,
             Kind::Sum(terms) => {
                 are_operands_in_subfield
@@ -61,7 +62,7 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
         is_in_subfield.push(is_member);
         value.is_in_subfield = is_member;
         let is_packable = match value.kind {
-            Kind::Secret(_) | Kind::Sum(_) => true,
+            Kind::Secret(_) | Kind::Sum(_) | Kind::Translate(..) => true,
             // A gather of bytes is packed from one tile.
             Kind::Strided(..) | Kind::List(..) => {
                 value.length <= MATRIX_TILE_BYTES || is_nibble_gather(&value.kind)

@@ -11,7 +11,7 @@ use super::gather::StridedView;
 use super::index_list::IndexList;
 use crate::stage::{
     Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, PRIME_BIT_COUNT,
-    PublicFunction, Term, VariableId,
+    PublicFunction, Term, Translation, VariableId,
 };
 
 /// A tile has whole bytes of bits, which takes at most this many matrices.
@@ -71,6 +71,8 @@ pub(super) enum Kind {
     Strided(NodeId, StridedView),
     List(NodeId, IndexList),
     Map(NodeId, PublicFunction),
+    /// The table and the offsets.
+    Translate([NodeId; 2], Translation),
     /// Each part with the index of its first element.
     Concatenate(Vec<(usize, NodeId)>),
     SumAxis {
@@ -82,24 +84,27 @@ pub(super) enum Kind {
 
 impl Kind {
     pub fn iter_operands(&self) -> impl DoubleEndedIterator<Item = NodeId> {
-        let (source, terms, parts): (_, &[Term], &[(usize, NodeId)]) = match self {
+        let (sources, terms, parts): (&[NodeId], &[Term], &[(usize, NodeId)]) = match self {
             Self::Constant(_)
             | Self::Literal(_)
             | Self::Wire { .. }
             | Self::PublicVariable(_)
             | Self::PublicPlanes(_)
-            | Self::Secret(_) => (None, &[], &[]),
+            | Self::Secret(_) => (&[], &[], &[]),
             Self::Unpack(source)
             | Self::Pack(source)
             | Self::Strided(source, _)
             | Self::List(source, _)
             | Self::Map(source, _)
-            | Self::SumAxis { source, .. } => (Some(*source), &[], &[]),
-            Self::Sum(terms) => (None, terms, &[]),
-            Self::Concatenate(parts) => (None, &[], parts),
+            | Self::SumAxis { source, .. } => (std::slice::from_ref(source), &[], &[]),
+            Self::Translate(operands, _) => (operands, &[], &[]),
+            Self::Sum(terms) => (&[], terms, &[]),
+            Self::Concatenate(parts) => (&[], &[], parts),
         };
         let parts = parts.iter().map(|&(_, part)| part);
-        iter_term_operands(terms).chain(source).chain(parts)
+        iter_term_operands(terms)
+            .chain(sources.iter().copied())
+            .chain(parts)
     }
 }
 
@@ -303,6 +308,14 @@ impl Graph {
                 source,
                 ref function,
             } => Kind::Map(self.resolve_node(source), function.clone()),
+            Operation::Translate {
+                table,
+                offsets,
+                ref translation,
+            } => Kind::Translate(
+                [table, offsets].map(|node| self.resolve_node(node)),
+                translation.clone(),
+            ),
             Operation::SumAxis { count: 0, .. } => Kind::Constant(0),
             Operation::SumAxis {
                 source,

@@ -23,6 +23,7 @@ mod reader;
 mod schedule;
 mod secret;
 mod stream;
+mod translation;
 mod validation;
 
 use std::collections::BTreeSet;

@@ -79,6 +79,7 @@ fn place_value(graph: &Graph, index: usize, usages: &mut [Usage]) {
         Kind::Secret(_)
         | Kind::PublicVariable(_)
         | Kind::PublicPlanes(_)
+        | Kind::Translate(..)
         | Kind::SumAxis { .. } => true,
         Kind::Map(_, PublicFunction::InverseSquareRoot) => true,
         Kind::Literal(_) | Kind::Wire { .. } => false,

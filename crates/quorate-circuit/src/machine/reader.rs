@@ -97,6 +97,9 @@ impl<'a> Reader<'a> {
                 count,
                 inner,
             } => self.write_axis_sums(source, count, inner, output),
+            Kind::Translate(operands, ref translation) => {
+                self.write_translation(operands, translation, value.is_compact, output)
+            }
             ref kind => {
                 let terms = match kind {
                     Kind::Sum(terms) => terms.as_slice(),

@@ -58,6 +58,9 @@ pub enum Defect {
     /// A function is malformed, or its operand is secret or over the binary field.
     #[error("a function needs valid parameters and a public operand over the prime field")]
     Function,
+    /// A translation is malformed, or its offsets are secret, or the field is not binary.
+    #[error("a translation needs valid parameters and public offsets over the binary field")]
+    Translation,
     /// The opening with this index is revealed, so it has no mask.
     #[error("opening {0} is revealed and has no mask")]
     RevealedMask(u32),
@@ -233,6 +236,19 @@ impl<'a> Validator<'a> {
                 if facts.degree > 0 || self.field != Field::Prime || !function.is_valid() {
                     return Err(Defect::Function);
                 }
+            }
+            Operation::Translate {
+                table,
+                offsets,
+                translation,
+            } => {
+                let (table, offsets) = (self.get_facts(*table)?, self.get_facts(*offsets)?);
+                let is_valid = translation.is_valid(table.length, offsets.length, node.length);
+                if offsets.degree > 0 || self.field != Field::Binary || !is_valid {
+                    return Err(Defect::Translation);
+                }
+                facts.merge_summand(table);
+                facts.merge_summand(offsets);
             }
             Operation::Concatenate(parts) => {
                 let mut total_length = 0usize;

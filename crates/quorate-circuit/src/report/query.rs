@@ -15,7 +15,8 @@ pub(super) enum Query {
 
 /// Buckets of rows, each of which starts with its pivots.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Partitions {
+pub struct Partitions {
+    /// The rows of all buckets.
     pub rows: Vec<u32>,
     /// Each bucket's range of `rows`, and its number of pivots.
     pub buckets: Vec<(Range<usize>, usize)>,
@@ -37,6 +38,7 @@ impl Partitions {
             .all(|(range, pivot_count)| range.len() == *pivot_count)
     }
 
+    /// Returns the number of results.
     pub fn count_comparisons(&self) -> usize {
         let count_bucket = |(range, pivot_count): &(Range<usize>, usize)| {
             count_pairs(range.len()) - count_pairs(range.len() - pivot_count)

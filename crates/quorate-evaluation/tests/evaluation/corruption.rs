@@ -141,6 +141,9 @@ fn shift_node_ids(stage: &mut Stage, start: usize, distance: u32) {
             Operation::Gather { source, .. }
             | Operation::SumAxis { source, .. }
             | Operation::Map { source, .. } => shift(source),
+            Operation::Translate { table, offsets, .. } => {
+                [table, offsets].into_iter().for_each(shift)
+            }
             Operation::Concatenate(parts) => parts.iter_mut().for_each(shift),
             _ => {}
         }
