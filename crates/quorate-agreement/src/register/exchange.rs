@@ -31,7 +31,13 @@ impl Registers {
         self.retirement
             .record_peer_epochs(from, message.usable_epochs);
         match *message.body {
-            Body::Votes { votes, is_retry } => self.handle_votes(context, from, votes, is_retry),
+            Body::Votes(batch) => self.handle_vote_batch(from, batch),
+            Body::RepeatedVotes(votes) => self.handle_votes(context, from, votes),
+            Body::ReceiptQuery(names) => {
+                self.answer_receipt_query(context, (from, message.sender), names)
+            }
+            Body::Denials { requester, .. } if requester != self.incarnation => {}
+            Body::Denials { names, .. } => self.handle_denials(from, names),
             Body::Outcomes(_) | Body::PullResponse(_)
                 if !self.removals.claims.has_capacity(from) => {}
             Body::Outcomes(entries) => self.learn_peer_entries(context, from, entries),

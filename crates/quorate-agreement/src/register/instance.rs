@@ -8,10 +8,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 
 use super::quorums::Quorums;
-use super::vote::{Ballot, Choice, EndorsementState, Proposal, Vote};
+use super::vote::{Ballot, Choice, EndorsementState, Proposal, ProposalKind, Vote};
 
 /// What one party knows about one undecided register.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -20,14 +20,20 @@ pub(super) struct Instance {
     pub vote: Vote,
     /// The caller's proposal.
     pub proposal: Option<Proposal>,
+    /// Whether this party may be the first to accept a value of the kind `End`.
+    pub is_end_permitted: bool,
+    /// By digest, the values of this party's receipts and those that it misses.
+    pub stored_values: BTreeMap<Digest, Bytes>,
     /// The latest durable vote of each party's current incarnation, this party included.
     pub durable_votes: BTreeMap<PartyId, Vote>,
 }
 
 impl Instance {
-    /// Keeps the first proposal, except that any other replaces a default.
+    /// Keeps the first proposal, except that an ordinary one replaces one of another kind.
     pub(crate) fn add_proposal(&mut self, proposal: Proposal) {
-        let is_replaceable = |current: &Proposal| current.is_default && !proposal.is_default;
+        let is_replaceable = |current: &Proposal| {
+            current.kind != ProposalKind::Ordinary && proposal.kind == ProposalKind::Ordinary
+        };
         if self.proposal.as_ref().is_none_or(is_replaceable) {
             self.proposal = Some(proposal);
         }
@@ -41,6 +47,19 @@ impl Instance {
             self.durable_votes.insert(party, vote);
         }
         is_new
+    }
+
+    /// Returns the number of parties whose durable votes have a receipt for the value with `digest`.
+    pub(crate) fn count_receipts(&self, digest: Digest) -> usize {
+        let votes = self.durable_votes.values();
+        votes.filter(|vote| vote.receipts.contains(&digest)).count()
+    }
+
+    /// Iterates over the stored values for which this party has no receipt, with their digests.
+    pub(crate) fn iter_missed_values(&self) -> impl Iterator<Item = (Digest, &Bytes)> {
+        (self.stored_values.iter())
+            .filter(|(digest, _)| !self.vote.receipts.contains(digest))
+            .map(|(digest, value)| (*digest, value))
     }
 
     /// Returns the value that a quorum accepted in one ballot.
@@ -106,9 +125,10 @@ impl Instance {
             _ if self.vote.promised != Ballot::default() => vote.promised >= self.vote.promised,
             _ => vote.choice != Choice::Empty,
         };
-        // A peer that has missed the endorsements of stopped parties does not endorse a default.
+        // A peer may never endorse a value of another kind.
         let is_optional = self.vote.promised == Ballot::default()
-            && (self.vote.get_endorsement()).is_some_and(|(proposal, _)| proposal.is_default);
+            && (self.vote.get_endorsement())
+                .is_some_and(|(proposal, _)| proposal.kind != ProposalKind::Ordinary);
         !is_optional && self.durable_votes.values().filter(is_answer).count() < quorums.vote_count
     }
 
@@ -117,12 +137,12 @@ impl Instance {
         if recovered.is_some_and(|(_, state)| state.is_supporting()) {
             return;
         }
-        let Some(candidate) = self.find_candidate(quorums).or(self.proposal.as_ref()) else {
+        let Some(candidate) = self.find_endorsement_candidate(quorums) else {
             return;
         };
         let candidate = Proposal {
             value: replace_value(&candidate.value),
-            ..*candidate
+            ..candidate
         };
         let is_permitted = recovered.is_none_or(|(proposal, state)| {
             !state.is_abstaining() && proposal.value == candidate.value
@@ -135,11 +155,14 @@ impl Instance {
     }
 
     fn accept_endorsed_value(&mut self, quorums: &Quorums) {
-        let values = iter_endorsements(self.durable_votes.values())
+        let mut proposals = iter_endorsements(self.durable_votes.values())
             .filter(|(_, state)| *state == EndorsementState::Cast)
-            .map(|(proposal, _)| &proposal.value);
+            .map(|(proposal, _)| proposal);
+        let values = proposals.clone().map(|proposal| &proposal.value);
         if let Some((value, count)) = find_most_frequent(values)
             && count >= quorums.vote_count
+            && (self.is_end_permitted
+                || !proposals.any(|other| other.kind == ProposalKind::End && other.value == value))
         {
             self.vote.choice = Choice::Accepted(Ballot::default(), value.clone());
         }
@@ -161,9 +184,9 @@ impl Instance {
         };
         let is_free = self.vote.get_accepted_ballot().is_none();
         let value = if is_free {
-            replace_value(value)
+            replace_value(&value)
         } else {
-            value.clone()
+            value
         };
         let promises = (self.durable_votes.iter()).filter(|&(&party, vote)| {
             vote.promised == ballot && !(is_free && refuses_value(party, &value))
@@ -174,28 +197,71 @@ impl Instance {
     }
 
     /// `advance_vote` has adopted the highest accepted value of all recorded promises.
-    fn find_ballot_value(&self, quorums: &Quorums) -> Option<&Bytes> {
-        match &self.vote.choice {
-            Choice::Accepted(_, value) => Some(value),
-            _ => self.find_candidate(quorums).map(|proposal| &proposal.value),
+    fn find_ballot_value(&self, quorums: &Quorums) -> Option<Bytes> {
+        if let Choice::Accepted(_, value) = &self.vote.choice {
+            return Some(value.clone());
         }
+        let has_quorum = |digest: &&Digest| self.count_receipts(**digest) >= quorums.vote_count;
+        let find_stored = || {
+            self.stored_values
+                .get(self.vote.receipts.iter().find(has_quorum)?)
+        };
+        let find_closing = || {
+            let proposal = match self.is_end_permitted {
+                true => self
+                    .find_supported_proposal(ProposalKind::End, 1)
+                    .or(self.proposal.as_ref()),
+                false => self.find_supported_proposal(ProposalKind::Default, quorums.default_count),
+            };
+            Some(&proposal?.value)
+        };
+        let ordinary = self
+            .find_ordinary_proposal()
+            .map(|proposal| &proposal.value);
+        ordinary.or_else(find_stored).or_else(find_closing).cloned()
     }
 
-    /// Returns the most frequent ordinary proposal, or else the most frequent default once t+1
-    /// parties support any defaults.
-    fn find_candidate(&self, quorums: &Quorums) -> Option<&Proposal> {
-        let ordinary = iter_endorsements(self.durable_votes.values().chain([&self.vote]))
+    /// Prefers an ordinary proposal to a receipt, and that to a default or an end.
+    fn find_endorsement_candidate(&self, quorums: &Quorums) -> Option<Proposal> {
+        let find_stored = || {
+            let mut values =
+                (self.vote.receipts.iter()).filter_map(|digest| self.stored_values.get(digest));
+            let reserved = values
+                .clone()
+                .find(|value| self.vote.get_value() == Some(value));
+            Some(Proposal::new(
+                reserved.or(values.next())?.clone(),
+                ProposalKind::Stored,
+            ))
+        };
+        let find_closing = || {
+            let find_supported = |kind| self.find_supported_proposal(kind, quorums.default_count);
+            let supported = [ProposalKind::Default, ProposalKind::End]
+                .into_iter()
+                .find_map(find_supported);
+            supported.or(self.proposal.as_ref()).cloned()
+        };
+        (self.find_ordinary_proposal().cloned())
+            .or_else(find_stored)
+            .or_else(find_closing)
+    }
+
+    /// Returns the most frequent ordinary proposal.
+    fn find_ordinary_proposal(&self) -> Option<&Proposal> {
+        let proposals = iter_endorsements(self.durable_votes.values().chain([&self.vote]))
             .map(|(proposal, _)| proposal)
             .chain(&self.proposal)
-            .filter(|proposal| !proposal.is_default);
-        if let Some((proposal, _)) = find_most_frequent(ordinary) {
-            return Some(proposal);
-        }
-        let defaults = iter_endorsements(self.durable_votes.values())
-            .filter(|(_, state)| state.is_supporting())
+            .filter(|proposal| proposal.kind == ProposalKind::Ordinary);
+        Some(find_most_frequent(proposals)?.0)
+    }
+
+    /// Returns the most frequent proposal of `kind`, once `min_count` parties support any of that kind.
+    fn find_supported_proposal(&self, kind: ProposalKind, min_count: usize) -> Option<&Proposal> {
+        let proposals = iter_endorsements(self.durable_votes.values())
+            .filter(move |(proposal, state)| proposal.kind == kind && state.is_supporting())
             .map(|(proposal, _)| proposal);
-        let (proposal, _) = find_most_frequent(defaults.clone())?;
-        (defaults.count() >= quorums.default_count).then_some(proposal)
+        let (proposal, _) = find_most_frequent(proposals.clone())?;
+        (proposals.count() >= min_count).then_some(proposal)
     }
 }
 

@@ -95,6 +95,9 @@ pub enum ProposeError {
     /// The limit on undecided registers is reached. The caller may retry after a decision.
     #[error("{0} registers are undecided, which is the limit")]
     TooManyUndecided(usize),
+    /// The limit on the stored values of one register is reached.
+    #[error("the register has {0} receipts, which is the limit")]
+    TooManyReceipts(usize),
 }
 
 /// Checks the lengths of `group` and `value`.

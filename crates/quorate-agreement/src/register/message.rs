@@ -11,9 +11,11 @@ use super::continuity;
 use super::incarnation::{Incarnation, VectorEncoding};
 use super::key::{RegisterIndex, RegisterKey};
 use super::log::{CertifiedEntry, Cursor, Subject};
+use super::receipts::ValueNames;
 use super::removal::{Attestation, RemovalKind, Signatures};
 use super::retirement::UsableEpochs;
 use super::vote::Vote;
+use super::vote_batch::VoteBatch;
 
 /// A list of votes or entries ends with the item that reaches this size.
 pub(super) const PAGE_BYTES: usize = 256 << 10;
@@ -39,12 +41,8 @@ pub struct Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
-    /// Durable votes of the sender.
-    Votes {
-        votes: Vec<(RegisterKey, Vote)>,
-        /// The receiver answers with the outcomes that it knows.
-        is_retry: bool,
-    },
+    /// New durable votes of the sender.
+    Votes(VoteBatch),
     /// Outcomes of registers on which the receiver still votes.
     Outcomes(Vec<CertifiedEntry>),
     /// The receiver's incarnation is lower than the one in the vector.
@@ -58,6 +56,15 @@ pub(super) enum Body {
     RemovalQuery(Vec<Subject>),
     /// The answer to a `RemovalQuery`.
     Attestations(Vec<Attestation>),
+    /// Durable votes of the sender. The receiver answers with the outcomes that it knows.
+    RepeatedVotes(Vec<(RegisterKey, Vote)>),
+    /// The values that the sender misses.
+    ReceiptQuery(ValueNames),
+    /// The values of a `ReceiptQuery` that the sender neither has a receipt for nor misses.
+    Denials {
+        requester: Incarnation,
+        names: ValueNames,
+    },
 }
 
 /// Asks for the entries that the sender has not read, and during a sync for the votes too.
@@ -90,7 +97,8 @@ pub(super) struct PullResponse {
 pub(super) struct VotePage {
     /// The sender has an intact disk, or has completed its own sync.
     pub is_source: bool,
-    pub votes: Vec<(RegisterKey, Vote)>,
+    /// Each with the values that the sender has a receipt for, or misses.
+    pub votes: Vec<(RegisterKey, Vote, Vec<Bytes>)>,
     pub next_key: Option<RegisterKey>,
 }
 

@@ -16,6 +16,7 @@ mod log;
 mod message;
 mod page_streams;
 mod quorums;
+mod receipts;
 mod records;
 mod removal;
 mod retirement;
@@ -25,6 +26,7 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 mod vote;
+mod vote_batch;
 mod vote_delay;
 mod voting;
 mod writer;
@@ -55,10 +57,10 @@ pub use self::removal::{RemovalKind, RemovalRules, RemovalStatement};
 use self::retirement::Retirement;
 pub use self::retirement::UsableEpochs;
 use self::sync::SyncProgress;
-use self::vote::Proposal;
+use self::vote::{Proposal, ProposalKind};
 use self::vote_delay::VoteDelay;
 pub use self::voting::MAX_UNDECIDED_COUNT;
-use self::voting::OpenRegister;
+use self::voting::{MAX_OPTIONAL_COUNT, OpenRegister};
 use self::writer::Writer;
 use crate::register::context::Context;
 
@@ -73,9 +75,11 @@ pub enum RegisterEvent {
         key: RegisterKey,
         /// The value, which a later event may replace.
         value: Bytes,
+        /// Whether this party has accepted the value. The register is then decided soon, and rarely otherwise.
+        is_accepted: bool,
     },
-    /// This party has accepted the probable value of a register, which now rarely changes.
-    Accepted {
+    /// [`Registers::iter_stored_values`] has changed for a register that is still undecided.
+    StoredValuesChanged {
         /// The register.
         key: RegisterKey,
     },
@@ -182,16 +186,38 @@ impl Registers {
     /// Proposes `value`. One party's call suffices, and it has no effect on a decided register.
     /// The proposal survives a crash of this party once its vote is durable.
     pub fn propose_value(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
-        let is_default = false;
-        self.add_proposal(key, Proposal { value, is_default })
+        let proposal = Proposal::new(value, ProposalKind::Ordinary);
+        self.add_proposal(key, proposal, MAX_UNDECIDED_COUNT)
+            .map(drop)
     }
 
     /// Proposes `value` because this party's clock has passed a deadline. A default is decided only
     /// after t+1 parties have made this call, with any values, and a contested ballot prefers an
     /// ordinary proposal.
     pub fn propose_default(&mut self, key: RegisterKey, value: Bytes) -> Result<(), ProposeError> {
-        let is_default = true;
-        self.add_proposal(key, Proposal { value, is_default })
+        let proposal = Proposal::new(value, ProposalKind::Default);
+        self.add_proposal(key, proposal, MAX_UNDECIDED_COUNT)
+            .map(drop)
+    }
+
+    /// Proposes `value` in place of any stored value, which a contested ballot prefers. It is decided only
+    /// after some party has made this call with `is_permitted`. Calls without it collect the endorsements
+    /// in advance, so that the decision then takes one hop.
+    pub fn propose_end(
+        &mut self,
+        key: RegisterKey,
+        value: Bytes,
+        is_permitted: bool,
+    ) -> Result<(), ProposeError> {
+        let max_count = match is_permitted {
+            true => MAX_UNDECIDED_COUNT,
+            false => MAX_OPTIONAL_COUNT,
+        };
+        let proposal = Proposal::new(value, ProposalKind::End);
+        if let Some(register) = self.add_proposal(key, proposal, max_count)? {
+            register.instance.is_end_permitted |= is_permitted;
+        }
+        Ok(())
     }
 
     /// Iterates over the archived groups, with their entries.
@@ -226,7 +252,8 @@ impl Registers {
     pub fn is_group_accepted(&self, group: &[u8], end_index: RegisterIndex) -> bool {
         let keys =
             RegisterKey::new(group, RegisterIndex::FIRST)..RegisterKey::new(group, end_index);
-        (self.open_registers.range(keys)).all(|(_, register)| register.is_accepted)
+        (self.open_registers.range(keys))
+            .all(|(_, register)| matches!(register.probable_value, Some((_, true))))
     }
 
     /// Returns whether the disk was intact at start, or the party has since recovered its state.
@@ -247,7 +274,7 @@ impl Registers {
     /// Returns the decision of `key`, or else the value of its last `Probable` event.
     pub fn get_probable(&self, key: &RegisterKey) -> Option<&Bytes> {
         match self.open_registers.get(key) {
-            Some(register) => register.probable_value.as_ref(),
+            Some(register) => register.probable_value.as_ref().map(|(value, _)| value),
             None => self.get_decision(key),
         }
     }
@@ -264,6 +291,17 @@ impl Registers {
     ) -> impl Iterator<Item = (&'a RegisterKey, &'a Bytes)> {
         let decisions = self.iter_decisions(group);
         decisions.take_while(move |(key, _)| key.group == group)
+    }
+
+    /// Iterates over the undecided registers of `group`, each with the value of its last `Probable` event
+    /// and whether that was accepted.
+    pub fn iter_pending<'a>(
+        &'a self,
+        group: &'a [u8],
+    ) -> impl Iterator<Item = (&'a RegisterKey, Option<(Bytes, bool)>)> {
+        let [keys, _] = RegisterKey::list_group_ranges(group);
+        (self.open_registers.range(keys))
+            .map(|(key, register)| (key, register.probable_value.clone()))
     }
 
     /// Iterates over the decisions of all groups that start with `prefix`, in key order.

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_component::storage::{DiskCondition, RecordKey, StoredState};
-use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::ids::{Digest, PartyId, encode_value};
 use serde::{Deserialize, Serialize};
 
 use super::Registers;
 use super::incarnation::IncarnationVector;
 use super::log::{Cursor, Entry, Subject};
 use super::retirement::UsableEpochs;
-use super::vote::Vote;
+use super::vote::{Ballot, Choice, Vote};
 
 /// The first byte of every record key of the registers.
 pub(crate) const RECORD_PREFIX: u8 = b'r';
@@ -40,7 +40,8 @@ enum Record {
         own_segments: Vec<Cursor>,
         peer_cursors: BTreeMap<PartyId, Cursor>,
     },
-    Vote(Vote),
+    /// The promise and the choice of a party without stored values.
+    Vote(Ballot, Choice),
     Entry {
         sequence: u64,
         value: Bytes,
@@ -51,6 +52,8 @@ enum Record {
         certificate: Bytes,
         value: Bytes,
     },
+    /// With the values that the party has a receipt for, or misses.
+    VoteWithValues(Vote, Vec<Bytes>),
 }
 
 impl Registers {
@@ -78,7 +81,13 @@ impl Registers {
                     },
                     None => Record::Entry { sequence, value },
                 }),
-                None => self.get_own_vote(name).map(|(_, vote)| Record::Vote(vote)),
+                None => self.get_own_vote(name).map(|(key, vote)| {
+                    let values = Vec::from_iter(self.iter_stored_values(&key).cloned());
+                    match values.is_empty() {
+                        true => Record::Vote(vote.promised, vote.choice),
+                        false => Record::VoteWithValues(vote, values),
+                    }
+                }),
             },
         };
         (
@@ -107,6 +116,9 @@ impl Registers {
             // Entries may be missing anywhere, which invalidates the cursors in both directions.
             self.log.segments.clear();
             self.catch_up.cursors.clear();
+            for register in self.open_registers.values_mut() {
+                register.instance.vote.discard_receipts();
+            }
         }
     }
 
@@ -141,8 +153,16 @@ impl Registers {
                 self.log.segments = own_segments;
                 self.catch_up.cursors = peer_cursors;
             }
-            (RecordName::Subject(Subject::Register(key)), Record::Vote(vote)) => {
-                self.open_registers.entry(key).or_default().instance.vote = vote;
+            (RecordName::Subject(Subject::Register(key)), Record::Vote(promised, choice)) => {
+                let vote = &mut self.open_registers.entry(key).or_default().instance.vote;
+                (vote.promised, vote.choice) = (promised, choice);
+            }
+            (RecordName::Subject(Subject::Register(key)), Record::VoteWithValues(vote, values)) => {
+                let instance = &mut self.open_registers.entry(key).or_default().instance;
+                let values = values
+                    .into_iter()
+                    .map(|value| (Digest::from_bytes(&value), value));
+                (instance.vote, instance.stored_values) = (vote, values.collect());
             }
             (RecordName::Subject(subject), Record::Entry { sequence, value }) => {
                 // The value ends the record, and shares the memory of the storage layer's copy.

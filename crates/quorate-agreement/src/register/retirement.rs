@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::{Entry, Subject};
 use super::records::RecordName;
-use super::vote::Vote;
+use super::vote::{ProposalKind, Vote};
 use super::{RegisterKey, Registers, RemovalKind};
 use crate::register::context::Context;
 
@@ -150,7 +150,7 @@ impl Registers {
     pub fn has_endorsed_default(&self, key: &RegisterKey) -> bool {
         (self.open_registers.get(key))
             .and_then(|register| register.instance.vote.get_endorsement())
-            .is_some_and(|(proposal, _)| proposal.is_default)
+            .is_some_and(|(proposal, _)| proposal.kind == ProposalKind::Default)
     }
 
     /// Supports deleting the durably retired ones among `epochs`, each of which comes with its group. No decision

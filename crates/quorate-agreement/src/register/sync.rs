@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use quorate_component::retry::RetryTimer;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 
 use super::key::RegisterKey;
 use super::message::{FIRST_KEY, VotePage, take_page};
@@ -79,13 +79,16 @@ impl Registers {
         let mut votes = self
             .open_registers
             .range(first..)
-            .map(|(key, register)| (key.clone(), register.instance.vote.clone()))
-            .filter(|(_, vote)| *vote != Vote::default())
+            .map(|(key, register)| {
+                let values = Vec::from_iter(register.instance.stored_values.values().cloned());
+                (key.clone(), register.instance.vote.clone(), values)
+            })
+            .filter(|(_, vote, values)| *vote != Vote::default() || !values.is_empty())
             .peekable();
         VotePage {
             is_source: self.is_source,
             votes: take_page(&mut votes),
-            next_key: votes.next().map(|(key, _)| key),
+            next_key: votes.next().map(|(key, ..)| key),
         }
     }
 
@@ -100,10 +103,16 @@ impl Registers {
         let Some(sync) = self.sync.as_mut().filter(|_| is_expected) else {
             return;
         };
-        for (key, vote) in page.votes {
+        for (key, vote, values) in page.votes {
             if self.log.find_outcome(&key).is_none() {
                 let register = self.open_registers.entry(key).or_default();
                 register.instance.vote.recover_from(&vote);
+                if !self.is_source {
+                    let missed_values = values
+                        .into_iter()
+                        .map(|value| (Digest::from_bytes(&value), value));
+                    register.instance.stored_values.extend(missed_values);
+                }
             }
         }
         let partial_read = sync.partial_reads.remove(&from);

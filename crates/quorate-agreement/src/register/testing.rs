@@ -380,7 +380,7 @@ impl Cluster {
                 node.sent_message_count += receivers.len();
                 node.sent_bytes += receivers.len() * encoding.len();
                 let receivers = match *message.body {
-                    Body::Votes { .. } => receivers - node.vote_cut_links,
+                    Body::Votes(_) | Body::RepeatedVotes(_) => receivers - node.vote_cut_links,
                     _ => receivers,
                 };
                 for receiver in (receivers - node.cut_links).iter() {

@@ -1,6 +1,7 @@
 //! The state of one acceptor for one register. It is stored and broadcast as a whole.
 
 use bytes::Bytes;
+use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 /// A Paxos ballot. The default is the shared ballot 0, which has no owner.
@@ -13,12 +14,30 @@ pub(super) struct Ballot {
     pub owner: u64,
 }
 
+/// When parties other than its proposer may support a value. Release 0.3.0 has stored the first two variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) enum ProposalKind {
+    /// Any party copies an endorsement.
+    Ordinary,
+    /// The value follows from a party's clock, so it spreads only after t+1 endorsements.
+    Default,
+    /// A party endorses the value only with its own receipt, and a ballot chooses it only with 2t+1.
+    Stored,
+    /// The value spreads like a default, but a party needs its owner's permission to be the first to accept it.
+    End,
+}
+
 /// A value that may be decided.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Proposal {
     pub value: Bytes,
-    /// The value follows from a party's clock, so it spreads only after t+1 endorsements.
-    pub is_default: bool,
+    pub kind: ProposalKind,
+}
+
+impl Proposal {
+    pub(crate) fn new(value: Bytes, kind: ProposalKind) -> Self {
+        Self { value, kind }
+    }
 }
 
 /// Whether an endorsement counts. An incarnation only moves to later states.
@@ -63,6 +82,8 @@ pub(super) struct Vote {
     /// The highest known ballot.
     pub promised: Ballot,
     pub choice: Choice,
+    /// The digests of the values whose data the acceptor has verified and stored, oldest first.
+    pub receipts: Vec<Digest>,
 }
 
 impl Vote {
@@ -103,9 +124,45 @@ impl Vote {
     pub(crate) fn is_newer_than(&self, other: &Self) -> bool {
         let get_progress = |vote: &Self| {
             let state = vote.get_endorsement().map(|(_, state)| state);
-            (vote.promised, vote.get_accepted_ballot(), state)
+            (
+                vote.promised,
+                vote.get_accepted_ballot(),
+                state,
+                vote.receipts.len(),
+            )
         };
         get_progress(self) > get_progress(other)
+    }
+
+    /// Returns whether the vote has nothing that counts.
+    pub(crate) fn is_only_reserved(&self) -> bool {
+        matches!(self.choice, Choice::Endorsed(_, EndorsementState::Reserved))
+            && self.promised == Ballot::default()
+            && self.receipts.is_empty()
+    }
+
+    /// Returns whether this vote is `earlier` with its reserved endorsement cast, and one more receipt.
+    pub(crate) fn completes_reservation(&self, earlier: &Self, receipt: Digest) -> bool {
+        let (Choice::Endorsed(own, EndorsementState::Cast), Some((last, others))) =
+            (&self.choice, self.receipts.split_last())
+        else {
+            return false;
+        };
+        earlier.get_endorsement() == Some((own, EndorsementState::Reserved))
+            && (earlier.promised, &earlier.receipts[..], receipt) == (self.promised, others, *last)
+    }
+
+    /// Withdraws what depends on stored data, which a damaged disk may lack.
+    pub(crate) fn discard_receipts(&mut self) {
+        self.receipts.clear();
+        if let Choice::Endorsed(proposal, state) = &mut self.choice
+            && proposal.kind == ProposalKind::Stored
+        {
+            *state = match state.is_abstaining() {
+                true => EndorsementState::Ambiguous,
+                false => EndorsementState::Reserved,
+            };
+        }
     }
 
     /// Promises and accepts what `other` did, where its ballot is higher.
@@ -132,7 +189,7 @@ impl Vote {
                     false => EndorsementState::Ambiguous,
                 };
             }
-            if own.is_default && !proposal.is_default {
+            if own.kind != ProposalKind::Ordinary && proposal.kind == ProposalKind::Ordinary {
                 *own = proposal.clone();
             }
         }

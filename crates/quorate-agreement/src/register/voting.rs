@@ -9,7 +9,7 @@ use quorate_component::peers::timeouts::{
 };
 use quorate_component::retry::RetryTimer;
 use quorate_types::delivery::{Delivery, TrafficClass};
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::{Timestamp, scale_timeout};
 use rand::Rng;
 
@@ -18,13 +18,17 @@ use super::key::{ProposeError, RegisterKey, check_lengths};
 use super::log::{Entry, Subject};
 use super::message::{Body, split_pages};
 use super::records::RecordName;
-use super::vote::{Proposal, Vote};
+use super::vote::{Proposal, ProposalKind, Vote};
+use super::vote_batch::{ShortVote, build_batch};
 use super::vote_delay::{get_standby_delay, list_spared_parties};
 use super::{RegisterEvent, Registers};
 use crate::register::context::Context;
 
 /// Above this number of undecided registers, the caller cannot open another.
 pub const MAX_UNDECIDED_COUNT: usize = 1 << 16;
+
+/// Above this number, the caller opens no register that may stay undecided until a deadline without need.
+pub(super) const MAX_OPTIONAL_COUNT: usize = MAX_UNDECIDED_COUNT / 2;
 
 /// Peers' votes have a higher limit, so that registers opened elsewhere can still be decided.
 const MAX_UNDECIDED_COUNT_FOR_PEERS: usize = 4 * MAX_UNDECIDED_COUNT;
@@ -42,12 +46,50 @@ const MAX_CONTROL_VALUE_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub(super) struct OpenRegister {
     pub instance: Instance,
-    /// The value of the last `Probable` event.
-    pub probable_value: Option<Bytes>,
-    /// Whether an `Accepted` event was emitted.
-    pub is_accepted: bool,
+    /// The value of the last `Probable` event, and whether it was accepted.
+    pub probable_value: Option<(Bytes, bool)>,
+    /// The value of the last [`Registers::expect_value`], with its digest.
+    pub expected_value: Option<(Digest, Bytes)>,
+    /// The last vote of each peer that names an unknown value by its digest.
+    pub unresolved_votes: BTreeMap<PartyId, ShortVote>,
+    /// The digest of the value of [`Registers::reserve_receipt`]. Every record with that reservation has the value.
+    pub reserved_receipt: Option<Digest>,
+    pub has_urgent_receipt: bool,
+    /// By digest, the peers that have denied each missed value.
+    pub deniers: BTreeMap<Digest, PartySet>,
     /// Cleared by every new vote, and started by the next tick.
     timers: Option<Timers>,
+}
+
+impl OpenRegister {
+    /// Returns whether a crash that leaves `earlier` on the disk in place of this party's vote is harmless.
+    fn is_vote_covered_by(&self, earlier: &Vote) -> bool {
+        (self.reserved_receipt)
+            .is_some_and(|digest| self.instance.vote.completes_reservation(earlier, digest))
+    }
+
+    /// Returns the value that this party votes for, and whether it has accepted it. A value that a sync
+    /// has copied from a peer's receipt may never reach this party.
+    fn find_probable_value(&self) -> Option<(Bytes, bool)> {
+        let vote = &self.instance.vote;
+        let is_copied = vote.get_endorsement().is_some_and(|(proposal, state)| {
+            proposal.kind == ProposalKind::Stored && !state.is_supporting()
+        });
+        let value = vote
+            .get_value()
+            .filter(|_| !is_copied || self.reserved_receipt.is_some())?;
+        Some((value.clone(), vote.get_accepted_ballot().is_some()))
+    }
+
+    /// Returns whether the register only has an expected value.
+    fn is_unused(&self) -> bool {
+        let instance = &self.instance;
+        instance.durable_votes.is_empty()
+            && instance.vote == Vote::default()
+            && instance.proposal.is_none()
+            && instance.stored_values.is_empty()
+            && self.unresolved_votes.is_empty()
+    }
 }
 
 struct Timers {
@@ -57,30 +99,49 @@ struct Timers {
 }
 
 impl Registers {
+    /// Adds `proposal` if fewer than `max_count` registers are open, and returns its register unless it is decided.
     pub(super) fn add_proposal(
         &mut self,
         key: RegisterKey,
         proposal: Proposal,
-    ) -> Result<(), ProposeError> {
-        check_lengths(&key.group, &proposal.value)?;
-        match self.log.find_outcome(&key).map(|entry| entry.subject) {
-            Some(Subject::Register(_)) => return Ok(()),
-            Some(_) => return Err(ProposeError::Deleted),
-            None => {}
+        max_count: usize,
+    ) -> Result<Option<&mut OpenRegister>, ProposeError> {
+        self.changed_keys.insert(key.clone());
+        let mut register = self.open_own_register(&key, &proposal.value, max_count)?;
+        if let Some(register) = &mut register {
+            register.instance.add_proposal(proposal);
         }
-        let register = self.open_register(key.clone(), MAX_UNDECIDED_COUNT);
-        let register = register.ok_or(ProposeError::TooManyUndecided(MAX_UNDECIDED_COUNT))?;
-        register.instance.add_proposal(proposal);
-        self.changed_keys.insert(key);
-        Ok(())
+        Ok(register)
     }
 
+    /// Returns the register `key` for the caller's `value`, or `None` if it is decided.
+    pub(super) fn open_own_register(
+        &mut self,
+        key: &RegisterKey,
+        value: &[u8],
+        max_count: usize,
+    ) -> Result<Option<&mut OpenRegister>, ProposeError> {
+        check_lengths(&key.group, value)?;
+        let outcome = (!self.is_pending(key)).then(|| self.log.find_outcome(key));
+        match outcome.flatten().map(|entry| entry.subject) {
+            Some(Subject::Register(_)) => Ok(None),
+            Some(_) => Err(ProposeError::Deleted),
+            None => (self.open_register(key.clone(), max_count).map(Some))
+                .ok_or(ProposeError::TooManyUndecided(max_count)),
+        }
+    }
+
+    /// Returns the register `key`, which has no outcome, for a vote.
+    pub(super) fn open_peer_register(&mut self, key: RegisterKey) -> Option<&mut OpenRegister> {
+        self.open_register(key, MAX_UNDECIDED_COUNT_FOR_PEERS)
+    }
+
+    /// Counts the repeated `votes` of the peer `from`, and answers with the outcomes that this party knows.
     pub(super) fn handle_votes(
         &mut self,
         context: &mut Context,
         from: PartyId,
         votes: Vec<(RegisterKey, Vote)>,
-        is_retry: bool,
     ) {
         let mut outcomes = BTreeMap::new();
         for (key, vote) in votes {
@@ -90,9 +151,7 @@ impl Registers {
                 self.log.find_outcome(&key)
             };
             match outcome {
-                Some(outcome) => {
-                    outcomes.extend(is_retry.then_some((outcome.subject, outcome.value)))
-                }
+                Some(outcome) => _ = outcomes.insert(outcome.subject, outcome.value),
                 None => self.record_vote(key, from, vote),
             }
         }
@@ -107,7 +166,7 @@ impl Registers {
 
     /// Counts a durable vote on a register that has no outcome.
     pub(super) fn record_vote(&mut self, key: RegisterKey, party: PartyId, vote: Vote) {
-        if let Some(register) = self.open_register(key.clone(), MAX_UNDECIDED_COUNT_FOR_PEERS)
+        if let Some(register) = self.open_peer_register(key.clone())
             && register.instance.record_vote(party, vote)
         {
             register.timers = None;
@@ -119,11 +178,13 @@ impl Registers {
     pub(super) fn discard_votes(&mut self, party: PartyId) {
         for register in self.open_registers.values_mut() {
             register.instance.durable_votes.remove(&party);
+            register.unresolved_votes.remove(&party);
         }
     }
 
     /// Applies the voting rules to every register that has changed.
-    pub(super) fn advance_registers(&mut self, context: &Context) {
+    pub(super) fn advance_registers(&mut self, context: &mut Context) {
+        let mut covered_votes = Vec::new();
         let is_synced = self.is_synced();
         let voters = self.get_responsive_quorum(context);
         for key in std::mem::take(&mut self.changed_keys) {
@@ -145,24 +206,56 @@ impl Registers {
                 if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters)) {
                     instance.start_ballot(&self.quorums, self.incarnation.nonce);
                 }
-                if instance.vote != previous_vote {
+                let (instance, mut reserved_vote) = (&register.instance, previous_vote.clone());
+                (reserved_vote.receipts)
+                    .retain(|&digest| Some(digest) != register.reserved_receipt);
+                let durable_vote = instance.durable_votes.get(&context.party);
+                if register.is_vote_covered_by(&reserved_vote) {
+                    (self.writer).defer_write(RecordName::Subject(Subject::Register(key.clone())));
+                } else if instance.vote != previous_vote {
                     self.writer.mark_vote_dirty(key.clone());
                 }
-                if let Some(value) = instance.vote.get_value().cloned()
-                    && register.probable_value.as_ref() != Some(&value)
-                {
-                    register.probable_value = Some(value.clone());
-                    let key = key.clone();
-                    self.events
-                        .push_back(RegisterEvent::Probable { key, value });
+                if durable_vote.is_some_and(|vote| register.is_vote_covered_by(vote)) {
+                    covered_votes.push((key.clone(), instance.vote.clone()));
                 }
-                if instance.vote.get_accepted_ballot().is_some()
-                    && !std::mem::replace(&mut register.is_accepted, true)
+                let probable_value = register.find_probable_value();
+                if probable_value != register.probable_value
+                    && let Some((value, is_accepted)) = probable_value.clone()
                 {
-                    self.events.push_back(RegisterEvent::Accepted { key });
+                    register.probable_value = probable_value;
+                    let event = RegisterEvent::Probable {
+                        key,
+                        value,
+                        is_accepted,
+                    };
+                    self.events.push_back(event);
                 }
             }
         }
+        if !covered_votes.is_empty() {
+            self.publish_votes(context, covered_votes);
+            self.advance_registers(context);
+        }
+    }
+
+    /// Counts and broadcasts this party's durable `votes`.
+    pub(super) fn publish_votes(
+        &mut self,
+        context: &mut Context,
+        mut votes: Vec<(RegisterKey, Vote)>,
+    ) {
+        votes.retain(|(key, vote)| {
+            let Some(register) = self.open_registers.get(key) else {
+                return true;
+            };
+            let is_known = register.instance.durable_votes.get(&context.party) == Some(vote);
+            // The receipt follows, and the reservation alone tells the peers nothing.
+            let is_reservation = register.reserved_receipt.is_some() && vote.is_only_reserved();
+            self.record_vote(key.clone(), context.party, vote.clone());
+            !is_known && !is_reservation
+        });
+        let peers = context.peers;
+        self.send_votes(context, peers, votes, false);
     }
 
     /// Retransmits votes and starts ballots on the registers that make no progress.
@@ -174,14 +267,12 @@ impl Registers {
         let queueing_time = scale_timeout(BALLOT_QUEUEING_TIME, context.peers.len() + 1)
             - BALLOT_QUEUEING_TIME
             + get_standby_delay(context);
-        let mut retries = Vec::new();
-        for (
-            key,
-            OpenRegister {
-                instance, timers, ..
-            },
-        ) in &mut self.open_registers
-        {
+        let (mut retries, mut missed_names) = (Vec::new(), Vec::new());
+        for (key, register) in &mut self.open_registers {
+            if register.is_unused() {
+                continue;
+            }
+            let (instance, timers) = (&mut register.instance, &mut register.timers);
             let factor = instance
                 .vote
                 .promised
@@ -203,6 +294,9 @@ impl Registers {
                 timers.retry.postpone_expiry(transfer_time);
                 // An empty vote asks for the outcome.
                 retries.push((key.clone(), durable_vote.cloned().unwrap_or_default()));
+                missed_names.extend(
+                    (instance.iter_missed_values()).map(|(digest, _)| (key.clone(), digest)),
+                );
             }
             if context.now >= timers.ballot_at {
                 timers.ballot_at = draw_ballot_time();
@@ -219,6 +313,7 @@ impl Registers {
         }
         let responsive_peers = context.responsive_peers;
         self.send_votes(context, responsive_peers, retries, true);
+        self.send_receipt_queries(context, missed_names);
     }
 
     /// Sends all durable votes of this incarnation to `peer`.
@@ -238,19 +333,29 @@ impl Registers {
         mut votes: Vec<(RegisterKey, Vote)>,
         is_retry: bool,
     ) {
-        votes.retain(|(key, _)| !self.vote_delay.delay_vote(context.now, key));
+        votes.retain(|(key, vote)| {
+            let is_urgent = || {
+                vote.get_accepted_ballot().is_none()
+                    && (self.open_registers.get(key))
+                        .is_some_and(|register| register.has_urgent_receipt)
+            };
+            !self.vote_delay.delay_vote(context.now, key) || is_urgent()
+        });
         let receivers = match is_retry {
             true => receivers,
             false => receivers - list_spared_parties(context),
         };
         for votes in split_pages(votes) {
             let delivery = select_delivery(votes.iter().map(|(_, vote)| get_value_length(vote)));
-            self.send_body(
-                context,
-                receivers,
-                Body::Votes { votes, is_retry },
-                delivery,
-            );
+            let shorten_vote = |(key, vote)| match self.open_registers.get(&key) {
+                Some(register) => (key, register.shorten_vote(vote)),
+                None => (key, ShortVote::Whole(vote)),
+            };
+            let body = match is_retry {
+                true => Body::RepeatedVotes(votes),
+                false => Body::Votes(build_batch(votes.into_iter().map(shorten_vote).collect())),
+            };
+            self.send_body(context, receivers, body, delivery);
         }
     }
 

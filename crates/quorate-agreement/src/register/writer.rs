@@ -126,13 +126,7 @@ impl Registers {
         if write.follows_sync && std::mem::take(&mut self.writer.is_disk_damaged) {
             context.outbox.push_action(Action::MarkDiskIntact);
         }
-        for (key, vote) in &write.votes {
-            if self.is_pending(key) {
-                self.record_vote(key.clone(), context.party, vote.clone());
-            }
-        }
-        let peers = context.peers;
-        self.send_votes(context, peers, write.votes, false);
+        self.publish_votes(context, write.votes);
         true
     }
 

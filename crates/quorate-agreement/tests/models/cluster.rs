@@ -28,6 +28,8 @@ pub enum Fault {
     /// A file-by-file backup has the bundles, and none of their votes.
     RestoreBundles,
     Restart,
+    /// A restart after which the disk has the bundles, and only the reservations of their receipts.
+    RestartAfterReservation,
 }
 
 /// A weakened rule of storage or recovery.
@@ -167,8 +169,14 @@ impl Limits {
 /// `index` selects a register.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Stores a bundle from an upload or a repair, and endorses it if the vote permits that.
+    /// Stores a verified bundle, and endorses it if the vote permits that.
     Store {
+        party: usize,
+        index: usize,
+        input: u8,
+    },
+    /// Fetches a missed bundle. The party has not verified it, so it gives no receipt, and still lists it as missed.
+    Repair {
         party: usize,
         index: usize,
         input: u8,
@@ -223,6 +231,7 @@ impl Step {
         match self {
             Self::Choose { .. } | Self::Adopt { .. } => None,
             Self::Store { party, .. }
+            | Self::Repair { party, .. }
             | Self::Endorse { party, .. }
             | Self::Promise { party, .. }
             | Self::Accept { party, .. }
@@ -269,6 +278,8 @@ pub struct Party<Extension> {
     pub votes: [Vote; REGISTER_COUNT],
     pub held_inputs: [InputSet; REGISTER_COUNT],
     missing_inputs: [InputSet; REGISTER_COUNT],
+    /// The missed inputs whose bundles the party has.
+    repaired_inputs: [InputSet; REGISTER_COUNT],
     messages: Vec<Message>,
     known_faults: FaultSet,
     /// Identifies the incarnation in the answers that it gets.
@@ -298,9 +309,13 @@ impl<Extension> Party<Extension> {
         self.missing_inputs[index] & (1 << input) != 0
     }
 
+    pub fn has_bundle(&self, index: usize, input: u8) -> bool {
+        (self.held_inputs[index] | self.repaired_inputs[index]) & (1 << input) != 0
+    }
+
     /// Returns whether the party still counts as one of the t lost disks. One that never started does not.
     pub fn needs_repair(&self) -> bool {
-        self.is_damaged && self.last_fault != 0 || self.missing_inputs != [0; REGISTER_COUNT]
+        self.is_damaged && self.last_fault != 0 || self.missing_inputs != self.repaired_inputs
     }
 
     fn has_sent(&self, body: Body) -> bool {
@@ -411,7 +426,7 @@ impl<Extension: Clone + Default + Ord> Cluster<Extension> {
     /// Returns whether t+1 parties still hold the input once t parties in all need repair.
     pub fn is_durable(&self, limits: &Limits, index: usize, input: u8) -> bool {
         let count =
-            self.count_parties(|party| party.holds_input(index, input) || party.needs_repair());
+            self.count_parties(|party| party.has_bundle(index, input) || party.needs_repair());
         self.has_excess_loss || count >= limits.quorums.vote_count
     }
 
@@ -478,6 +493,14 @@ impl<Extension: Clone + Default + Ord> Cluster<Extension> {
                 own.is_voting()
                     && !own.holds_input(index, input)
                     && (is_open(index) || own.misses_input(index, input))
+            }
+            Step::Repair {
+                party,
+                index,
+                input,
+            } => {
+                let own = &self.parties[party];
+                own.is_voting() && own.misses_input(index, input) && !own.has_bundle(index, input)
             }
             Step::Endorse {
                 party,
@@ -552,6 +575,11 @@ impl<Extension: Clone + Default + Ord> Cluster<Extension> {
             } => {
                 self.store_input(limits, party, index, input, Value::Input(input));
             }
+            Step::Repair {
+                party,
+                index,
+                input,
+            } => self.parties[party].repaired_inputs[index] |= 1 << input,
             Step::Endorse {
                 party,
                 index,
@@ -620,6 +648,7 @@ impl<Extension: Clone + Default + Ord> Cluster<Extension> {
                     + usize::from(limits.defect == Some(Defect::OneDenialTooFew));
                 if denial_count >= limits.quorums.source_count {
                     self.parties[party].missing_inputs[index] &= !(1 << input);
+                    self.parties[party].repaired_inputs[index] &= !(1 << input);
                 }
             }
         }
@@ -637,6 +666,7 @@ impl<Extension: Clone + Default + Ord> Cluster<Extension> {
         let own = &mut self.parties[party];
         own.held_inputs[index] |= 1 << input;
         own.missing_inputs[index] &= !(1 << input);
+        own.repaired_inputs[index] &= !(1 << input);
         if own.votes[index].may_endorse(value) {
             own.votes[index].choice = Choice::Cast(value);
         }
@@ -693,6 +723,7 @@ impl<Extension: Clone + Default + Ord> Cluster<Extension> {
             };
             party.held_inputs[index] &= decided_inputs;
             party.missing_inputs[index] &= decided_inputs;
+            party.repaired_inputs[index] &= decided_inputs;
             party.messages.retain(|message| match message.body {
                 Body::Receipt(other, _)
                 | Body::Endorsement(other, _)
@@ -714,7 +745,9 @@ impl<Extension: Clone + Default + Ord> Cluster<Extension> {
                 .sum()
         };
         let syncs = collect_faults(|party| party.is_syncing);
-        let repairs = collect_faults(|party| party.needs_repair());
+        let repairs = collect_faults(|party| {
+            party.needs_repair() || party.missing_inputs != [0; REGISTER_COUNT]
+        });
         let registers = &self.registers;
         for party in &mut self.parties {
             party.messages.retain(|message| match message.body {
@@ -745,15 +778,22 @@ impl<Extension: Clone + Default + Ord> Cluster<Extension> {
         self.start_incarnation(party);
         let own = &mut self.parties[party];
         if matches!(kind, Fault::Wipe | Fault::RestoreBundles) {
-            (own.votes, own.missing_inputs) = Default::default();
+            (own.votes, own.missing_inputs, own.repaired_inputs) = Default::default();
         }
         if matches!(kind, Fault::Wipe | Fault::RestoreVotes) {
-            own.held_inputs = Default::default();
+            (own.held_inputs, own.repaired_inputs) = Default::default();
         }
         if kind == Fault::Restart {
             return;
         }
-        (own.is_damaged, own.known_faults) = (true, own.last_fault);
+        if kind == Fault::RestartAfterReservation {
+            for (index, inputs) in std::mem::take(&mut own.held_inputs).into_iter().enumerate() {
+                own.missing_inputs[index] |= inputs;
+                own.repaired_inputs[index] |= inputs;
+            }
+        } else {
+            (own.is_damaged, own.known_faults) = (true, own.last_fault);
+        }
         for vote in &mut own.votes {
             if let Choice::Cast(value @ Value::Input(_)) = vote.choice
                 && limits.defect != Some(Defect::RestoredEndorsementCounts)

@@ -1,4 +1,4 @@
-//! Models of agreement rules that the product does not implement yet.
+//! Models of the agreement rules that span several registers, or registers and stored data.
 //!
 //! `journal/receipt-votes.md` and `journal/roster-seal.md` state the rules and the abstractions.
 

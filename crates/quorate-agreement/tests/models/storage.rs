@@ -2,7 +2,7 @@
 //!
 //! An input with a quorum of receipts or endorsements can be decided at any time, so it must be durable.
 
-use crate::cluster::{Cluster, Defect, Limits, Step};
+use crate::cluster::{Cluster, Defect, Fault, Limits, Step};
 use crate::job::DURABILITY;
 use crate::search::{Protocol, assert_correct, assert_random_schedules, run_random_schedules};
 use crate::vote::Value;
@@ -27,8 +27,14 @@ impl Protocol for StorageModel {
     }
 
     fn list_steps(&self) -> Vec<Step> {
+        let build_repair = |party| Step::Repair {
+            party,
+            index: 0,
+            input: 0,
+        };
         (self.0.list_voting_steps(0, &[Value::Input(0)]).into_iter())
             .filter(|step| matches!(step, Step::Store { .. } | Step::DenyInput { .. }))
+            .chain((0..self.0.party_count).map(build_repair))
             .chain(self.0.list_fault_steps())
             .collect()
     }
@@ -73,7 +79,7 @@ impl Protocol for StorageModel {
             steps.filter(|step| matches!(step, Step::ReadPeer { .. } | Step::DenyInput { .. })),
         );
         cluster.count_parties(|party| party.needs_repair()) == 0
-            || cluster.count_parties(|party| party.holds_input(0, 0)) > self.0.threshold
+            || cluster.count_parties(|party| party.has_bundle(0, 0)) > self.0.threshold
     }
 
     fn is_goal(&self, cluster: &Cluster<()>) -> bool {
@@ -84,6 +90,14 @@ impl Protocol for StorageModel {
 #[test]
 fn input_survives_a_lost_disk_at_seven_parties() {
     assert_correct(&StorageModel(Limits::new(7, 0, 1)));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn exhaustive_lost_reservations_and_lost_disks_at_four_parties() {
+    let mut limits = Limits::new(4, 0, 3);
+    limits.fault_kinds = &[Fault::Wipe, Fault::RestartAfterReservation];
+    assert_correct(&StorageModel(limits));
 }
 
 #[test]

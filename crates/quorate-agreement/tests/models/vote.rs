@@ -78,7 +78,7 @@ impl Vote {
         let make_endorsement = |value, state| {
             let proposal = production::Proposal {
                 value: encode_value(value),
-                is_default: false,
+                kind: production::ProposalKind::Ordinary,
             };
             production::Choice::Endorsed(proposal, state)
         };
@@ -94,6 +94,7 @@ impl Vote {
         production::Vote {
             promised: make_ballot(self.promised),
             choice,
+            receipts: Vec::new(),
         }
     }
 }

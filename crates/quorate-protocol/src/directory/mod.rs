@@ -416,9 +416,8 @@ impl Directory {
             match self.registers.poll_event(context)? {
                 RegisterEvent::Synced => return Some(Command::AdvanceAllJobs),
                 RegisterEvent::ContinuityChanged => return Some(Command::UpdateContinuity),
-                RegisterEvent::Probable { key, .. } | RegisterEvent::Accepted { key }
-                    if key.index >= FIRST_ENGINE_INDEX => {}
-                RegisterEvent::Accepted { key } => self.mark_changed(JobId::from_group(&key.group)),
+                RegisterEvent::Probable { key, .. } if key.index >= FIRST_ENGINE_INDEX => {}
+                RegisterEvent::StoredValuesChanged { .. } => {}
                 RegisterEvent::Bound { group } => self.mark_changed(JobId::from_group(&group)),
                 RegisterEvent::Decided { key, value } if key.index >= FIRST_ENGINE_INDEX => {
                     if let Some(id) = JobId::from_group(&key.group)
@@ -428,7 +427,7 @@ impl Directory {
                         return Some(Command::PassDecision(id, register, value));
                     }
                 }
-                RegisterEvent::Probable { key, value } => {
+                RegisterEvent::Probable { key, value, .. } => {
                     self.record_value(context, content, &key, &value, false)
                 }
                 RegisterEvent::Decided { key, value } => {

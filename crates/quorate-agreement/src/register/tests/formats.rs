@@ -27,6 +27,7 @@ fn message_encodings_are_stable() {
         Vote {
             promised: ballot,
             choice: Choice::Accepted(ballot, INPUT),
+            receipts: Vec::new(),
         },
     )];
     let entries = vec![CertifiedEntry {
@@ -61,13 +62,7 @@ fn message_encodings_are_stable() {
     };
     let full_vector = VectorEncoding::Full([(PartyId(0), sender)].into());
     let encodings = [
-        (
-            VectorEncoding::Digest(9),
-            Body::Votes {
-                votes,
-                is_retry: true,
-            },
-        ),
+        (VectorEncoding::Digest(9), Body::RepeatedVotes(votes)),
         (VectorEncoding::Digest(9), Body::Outcomes(entries)),
         (full_vector, Body::Superseded),
         (VectorEncoding::Digest(9), Body::PullRequest(request)),
@@ -88,7 +83,7 @@ fn message_encodings_are_stable() {
     assert_eq!(
         encodings,
         [
-            "0102010900000001036a6f6200050000030402030405696e70757401",
+            "0102010900000901036a6f6200050000030402030405696e70757400",
             "010201090000010101036a6f6206616273656e7401010b",
             "01020001000102000002",
             "0102010900000306070801036a6f6200050000010a",

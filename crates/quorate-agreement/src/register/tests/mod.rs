@@ -6,6 +6,7 @@ mod formats;
 mod model;
 mod model_checks;
 mod randomized;
+mod receipts;
 mod recovery;
 mod retention;
 mod retirement_model;

@@ -13,7 +13,7 @@ use stateright::{Model, Property};
 
 use crate::register::instance::Instance;
 use crate::register::quorums::Quorums;
-use crate::register::vote::{Proposal, Vote};
+use crate::register::vote::{Proposal, ProposalKind, Vote};
 
 pub(crate) const AGREEMENT: &str = "at most one value is decided";
 pub(crate) const EXCLUSION: &str = "at most one process of a party can complete a new quorum";
@@ -429,7 +429,7 @@ impl Model for RegisterModel {
                     .proposals
                     .iter()
                     .flatten()
-                    .filter(|proposal| proposal.is_default);
+                    .filter(|proposal| proposal.kind == ProposalKind::Default);
                 let mut values = defaults.map(|proposal| &proposal.value);
                 values.clone().count() >= model.min_deadline_count
                     || values.all(|value| !model.find_decisions(state).contains(value))

@@ -9,11 +9,14 @@ use stateright::{Checker, HasDiscoveries, Model};
 use super::model::{AGREEMENT, DEADLINE, EXCLUSION, Fault, RegisterModel};
 use crate::register::quorums::Quorums;
 use crate::register::testing::{ABSENT, INPUT, OTHER_INPUT};
-use crate::register::vote::Proposal;
+use crate::register::vote::{Proposal, ProposalKind};
 
 fn make_proposal(value: Bytes) -> Option<Proposal> {
-    let is_default = value.starts_with(&ABSENT);
-    Some(Proposal { value, is_default })
+    let kind = match value.starts_with(&ABSENT) {
+        true => ProposalKind::Default,
+        false => ProposalKind::Ordinary,
+    };
+    Some(Proposal { value, kind })
 }
 
 /// Two of four parties propose different inputs.

@@ -4,7 +4,7 @@ use super::model::{Fault, OLD_EPOCH, RETIREMENT, RegisterModel, RetirementRules}
 use super::model_checks::{
     assert_safe, assert_violation, build_four_party_model, build_three_party_model,
 };
-use crate::register::vote::Proposal;
+use crate::register::vote::{Proposal, ProposalKind};
 
 const RULES: RetirementRules = RetirementRules {
     report_count: 2,
@@ -19,7 +19,7 @@ const RULES: RetirementRules = RetirementRules {
 fn add_retirement(mut model: RegisterModel, rules: RetirementRules) -> RegisterModel {
     model.proposals[0] = Some(Proposal {
         value: OLD_EPOCH,
-        is_default: false,
+        kind: ProposalKind::Ordinary,
     });
     model.retirement = Some(rules);
     model

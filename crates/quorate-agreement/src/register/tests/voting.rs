@@ -29,7 +29,11 @@ fn probable_value_is_reported_before_any_write() {
     let (key, value) = (build_key(0), INPUT);
     assert_eq!(cluster.get_registers(0).get_probable(&key), Some(&value));
     assert_eq!(cluster.get_registers(0).get_decision(&key), None);
-    let expected = RegisterEvent::Probable { key, value };
+    let expected = RegisterEvent::Probable {
+        key,
+        value,
+        is_accepted: false,
+    };
     assert_eq!(cluster.nodes[0].events.last(), Some(&expected));
 }
 
@@ -56,11 +60,13 @@ fn split_endorsements_fall_back_to_one_classic_round() {
 fn value_adopted_after_a_higher_promise_is_no_acceptance() {
     let promised = Ballot { round: 1, owner: 1 };
     let mut vote = Vote {
+        receipts: Vec::new(),
         promised,
         choice: Choice::Empty,
     };
     let choice = Choice::Accepted(Ballot::default(), INPUT);
     vote.adopt_ballots(&Vote {
+        receipts: Vec::new(),
         promised: Ballot::default(),
         choice,
     });
