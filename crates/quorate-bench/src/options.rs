@@ -30,6 +30,9 @@ pub struct Options {
     /// Number of parties [default: 11, or by scenario]
     #[arg(long, value_name = "N")]
     pub parties: Option<usize>,
+    /// Number of banks; those after the last party run none [default: one per party]
+    #[arg(long, value_name = "B")]
+    pub banks: Option<usize>,
     /// Largest coalition that learns nothing [default: the smallest allowed]
     #[arg(long, value_name = "T")]
     pub threshold: Option<usize>,

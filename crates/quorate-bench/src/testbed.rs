@@ -43,6 +43,7 @@ impl Testbed {
     ) -> anyhow::Result<Self> {
         let cluster_options = ClusterOptions {
             party_count: options.parties,
+            bank_count: options.banks,
             threshold: options.threshold,
             is_dealt: options.dealt,
             committee_size: options.committee_size,

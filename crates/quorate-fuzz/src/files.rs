@@ -84,6 +84,7 @@ pub const ROSTER: Target = Target {
     build_seeds: || {
         let (roster, address) = ((*RECORDING.roster).clone(), "127.0.0.1:7400".to_owned());
         let member_file = MemberFile {
+            is_bank: false,
             address: Some(address.clone()),
             member: roster.list_members().remove(0),
         };

@@ -72,15 +72,9 @@ impl Connector {
         let own_key = config.signing_key.verifying_key().to_bytes();
         let (&member, _) = (config.member_keys.iter().find(|(_, key)| **key == own_key))
             .ok_or(TransportError::UnknownKey)?;
-        // A links file has one row for each ID up to the largest.
-        let member_count = config
-            .member_keys
-            .keys()
-            .next_back()
-            .map_or(0, |last| usize::from(last.0) + 1);
         let identity = TlsIdentity::new(&config)?;
         let network = (config.links_file)
-            .map(|path| EmulatedNetwork::open_file(path, member, member_count).map(Arc::new))
+            .map(|path| EmulatedNetwork::open_file(path, member).map(Arc::new))
             .transpose()?;
         let connector = Self {
             member,

@@ -46,8 +46,11 @@ pub struct MembershipConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberFile {
-    /// The `host:port` of a bank's party. An organization without one is not a bank.
+    /// The `host:port` of a bank's party.
     pub address: Option<String>,
+    /// Whether an organization without an `address` is a bank too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_bank: bool,
     /// The name and the public keys.
     pub member: Member,
 }
@@ -133,7 +136,7 @@ impl MembershipConfig {
             .collect::<Result<_, _>>()?;
         if let Some(name) = addresses.keys().next() {
             let cause = format!(
-                "addresses or address_overrides names {name:?}, which is not a bank of this roster"
+                "addresses or address_overrides names {name:?}, which runs no party in this roster"
             );
             return Err(ConfigError::new(&roster_path, cause));
         }

@@ -1,15 +1,18 @@
 //! The organizations of a cluster and their public keys.
 
+mod encoding;
 mod roles;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::VerifyingKey;
 use quorate_math::SharingParameters;
 use rand::CryptoRng;
-use serde::{Deserialize, Serialize, Serializer, ser};
+use serde::{Deserialize, Serialize};
 
+use self::encoding::RosterFields;
 pub use self::roles::Roles;
 use crate::identity::{Identity, PublicKeys, Signature};
 use crate::ids::{BankId, BankSet, Digest, DisplayNames, MemberId, PartyId, PartySet};
@@ -30,8 +33,8 @@ pub struct Member {
 }
 
 /// The validated members and their roles. Only a roster maps between the IDs of members, banks and parties.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "RosterFields")]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "RosterFields", into = "RosterFields")]
 pub struct Roster {
     parameters: SharingParameters,
     entries: Arc<BTreeMap<MemberId, Entry>>,
@@ -47,13 +50,6 @@ struct Entry {
     verifying_key: VerifyingKey,
     bank: Option<BankId>,
     party: Option<PartyId>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RosterFields {
-    parameters: SharingParameters,
-    members: Vec<Member>,
 }
 
 /// Why a list of members is not a roster.
@@ -73,9 +69,12 @@ pub enum RosterError {
     /// A signing or sealing key is not a curve point of large order.
     #[error("the signing key or the sealing key of member {0} is invalid")]
     InvalidKey(String),
-    /// Two members have the same name or key.
-    #[error("member {0} repeats the name or a key of an earlier member")]
+    /// Two members have the same ID, name or key.
+    #[error("member {0} repeats the name or a key of an earlier member, or its ID")]
     Duplicate(String),
+    /// A list of [`Roles`] in a file has a name that no member has.
+    #[error("`banks` or `parties` lists {0:?}, which is not a member")]
+    UnknownName(String),
     /// A list of [`Roles`] has the wrong length, repeats a member or names an unknown one.
     #[error("expected {min_count} to {max_count} distinct members as {role}")]
     Role {
@@ -167,23 +166,39 @@ impl Roster {
         })
     }
 
-    /// Generates all identities of a local cluster: `bank-01` onwards, then `risk-desk`.
+    /// Like [`Self::generate_with_banks`], with one bank per party.
     pub fn generate_local(
         parameters: SharingParameters,
         random: &mut impl CryptoRng,
     ) -> (Self, Vec<Identity>) {
-        let (members, identities) = PartySet::with_all(parameters.party_count)
-            .iter()
-            .map(|party| party.to_string())
-            .chain(["risk-desk".to_owned()])
-            .map(|name| {
+        Self::generate_with_banks(parameters, parameters.party_count, random)
+    }
+
+    /// Generates all identities of a local cluster, in the order of their IDs: the banks that run parties
+    /// from `bank-01` on, `risk-desk`, and the other banks.
+    ///
+    /// # Panics
+    ///
+    /// If `bank_count` is below the party count or above [`quorate_math::MAX_BANK_COUNT`].
+    pub fn generate_with_banks(
+        parameters: SharingParameters,
+        bank_count: usize,
+        random: &mut impl CryptoRng,
+    ) -> (Self, Vec<Identity>) {
+        let party_count = parameters.party_count;
+        let mut names = Vec::from_iter((1..=bank_count).map(|number| format!("bank-{number:02}")));
+        names.insert(party_count, "risk-desk".to_owned());
+        let (members, identities): (BTreeMap<_, _>, _) = (names.into_iter().zip(0..))
+            .map(|(name, id)| {
                 let identity = Identity::generate_keys(random);
                 let keys = identity.get_public_keys();
-                (Member { name, keys }, identity)
+                ((MemberId(id), Member { name, keys }), identity)
             })
             .unzip();
-        let roster = Self::new(parameters, members).expect("generated members are distinct");
-        (roster, identities)
+        let mut roles = Roles::from_party_count(party_count);
+        roles.banks.extend(members.keys().skip(party_count + 1));
+        let roster = Self::with_roles(parameters, members, roles);
+        (roster.expect("bank_count is in range"), identities)
     }
 
     /// Returns n and t.
@@ -375,32 +390,13 @@ fn validate_member(Member { name, keys }: &Member) -> Result<VerifyingKey, Roste
         return Err(RosterError::InvalidName(name.clone()));
     }
     // Every agreement with a point of small order is zero, and so public (RFC 7748, section 6.1).
-    let is_contributory = x25519_dalek::x25519([1; 32], keys.sealing_key) != [0; 32];
+    let cofactor_bits = [true, false, false, false].into_iter();
+    let is_contributory = MontgomeryPoint(keys.sealing_key)
+        .mul_bits_be(cofactor_bits)
+        .0
+        != [0; 32];
     VerifyingKey::from_bytes(&keys.signing_key)
         .ok()
         .filter(|key| !key.is_weak() && is_contributory)
         .ok_or_else(|| RosterError::InvalidKey(name.clone()))
-}
-
-impl TryFrom<RosterFields> for Roster {
-    type Error = RosterError;
-    fn try_from(fields: RosterFields) -> Result<Self, RosterError> {
-        Self::new(fields.parameters, fields.members)
-    }
-}
-
-impl Serialize for Roster {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if !self.is_positional {
-            return Err(ser::Error::custom(
-                "a roster file holds only the IDs and roles that the order of its members implies",
-            ));
-        }
-        let (parameters, members) = (self.parameters, self.list_members());
-        RosterFields {
-            parameters,
-            members,
-        }
-        .serialize(serializer)
-    }
 }

@@ -161,6 +161,27 @@ fn invalid_member_lists_are_refused() {
 }
 
 #[test]
+fn a_sealing_key_of_any_small_order_is_refused() {
+    let mut member = generate_roster().0.list_members().remove(0);
+    for digits in [
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "0100000000000000000000000000000000000000000000000000000000000080",
+        "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+        "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    ] {
+        hex::decode_to_slice(digits, &mut member.keys.sealing_key).unwrap();
+        assert_eq!(
+            x25519_dalek::x25519([1; 32], member.keys.sealing_key),
+            [0; 32]
+        );
+        assert!(member.validate_fields().is_err(), "{digits}");
+    }
+}
+
+#[test]
 fn a_roster_of_release_0_3_0_keeps_its_fingerprint_and_its_ids() {
     let (roster, _) = generate_roster();
     let content = encode_value(&(roster.get_parameters(), roster.list_members()));
@@ -211,8 +232,7 @@ fn members_keep_their_ids_when_the_first_bank_leaves() {
         new.get_fingerprint().0,
         blake3::derive_key("quorate v2 roster", &content)
     );
-    // A roster file would renumber the members.
-    assert!(postcard::to_stdvec(&new).is_err());
+    assert_eq!(postcard::from_bytes(&encode_value(&new)), Ok(new));
     for (banks, parties) in [
         (&[][..], &[1, 2, 3][..]),
         (&[0], &[1, 2, 3]),

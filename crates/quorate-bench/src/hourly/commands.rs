@@ -68,6 +68,7 @@ impl CommandCluster {
         command.args(options.dealt.then_some("--dealt"));
         for (name, value) in [
             ("parties", options.parties),
+            ("banks", options.banks),
             ("threshold", options.threshold),
             ("committee-size", options.committee_size),
         ] {

@@ -8,11 +8,14 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use quorate_types::roster::MAX_MEMBER_COUNT;
 use rustix::time::{ClockId, clock_gettime};
 use vm_memory::{FileOffset, MmapRegion, VolatileMemory};
 
 /// A reservation further ahead than this was made before a reboot.
 const MAX_BACKLOG_NS: u64 = 30_000_000_000;
+/// Only links between parties get a cap of their own, and this exceeds the number of parties.
+const LINK_ID_MODULUS: usize = 128;
 
 /// Returns the monotonic time, which is the same in all processes of a machine.
 pub(super) fn get_clock_ns() -> u64 {
@@ -20,30 +23,27 @@ pub(super) fn get_clock_ns() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
-/// Per member: the clock of its link to each member, then those of its total sent and received traffic.
+/// The file has the clocks of each member's sent and received traffic, then those of single links. Its layout
+/// does not depend on the roster: IDs count modulo [`MAX_MEMBER_COUNT`] and [`LINK_ID_MODULUS`].
 pub(super) struct Limiter {
     region: MmapRegion,
-    member_count: usize,
 }
 
 impl Limiter {
-    pub(super) fn open_file(path: &Path, member_count: usize) -> io::Result<Self> {
+    pub(super) fn open_file(path: &Path) -> io::Result<Self> {
         let file = File::options()
             .read(true)
             .write(true)
             .create(true)
             .truncate(false)
             .open(path)?;
-        let size_bytes = member_count * (member_count + 2) * size_of::<u64>();
+        let size_bytes = (2 * MAX_MEMBER_COUNT + LINK_ID_MODULUS.pow(2)) * size_of::<u64>();
         if file.metadata()?.len() < size_bytes as u64 {
             file.set_len(size_bytes as u64)?;
         }
         let region = MmapRegion::from_file(FileOffset::new(file, 0), size_bytes)
             .map_err(io::Error::other)?;
-        Ok(Self {
-            region,
-            member_count,
-        })
+        Ok(Self { region })
     }
 
     /// Reserves `size_bytes` on the caps of the sender, the link and the receiver, and returns when the
@@ -57,12 +57,12 @@ impl Limiter {
         now_ns: u64,
     ) -> u64 {
         let clocks = [
-            (from, self.member_count),
-            (from, to),
-            (to, self.member_count + 1),
+            from % MAX_MEMBER_COUNT,
+            2 * MAX_MEMBER_COUNT + from % LINK_ID_MODULUS * LINK_ID_MODULUS + to % LINK_ID_MODULUS,
+            MAX_MEMBER_COUNT + to % MAX_MEMBER_COUNT,
         ];
         let mut departure_ns = now_ns;
-        for ((row, column), bandwidth_mbit) in clocks.into_iter().zip(bandwidths_mbit) {
+        for (index, bandwidth_mbit) in clocks.into_iter().zip(bandwidths_mbit) {
             let Some(bandwidth_mbit) = bandwidth_mbit else {
                 continue;
             };
@@ -71,7 +71,7 @@ impl Limiter {
                 let is_backlogged = (now_ns..now_ns + MAX_BACKLOG_NS).contains(&reserved_ns);
                 duration_ns + if is_backlogged { reserved_ns } else { now_ns }
             };
-            let offset = (row * (self.member_count + 2) + column) * size_of::<u64>();
+            let offset = index * size_of::<u64>();
             let clock: &AtomicU64 = self
                 .region
                 .get_atomic_ref(offset)
@@ -96,7 +96,7 @@ mod tests {
     fn mappings_share_caps_and_a_slow_receiver_delays_only_its_own_link() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("links.clocks");
-        let [first, second] = [(); 2].map(|()| Limiter::open_file(&path, 3).unwrap());
+        let [first, second] = [(); 2].map(|()| Limiter::open_file(&path).unwrap());
         let (fast, slow) = (
             [Some(1000.0), None, Some(1000.0)],
             [Some(1000.0), None, Some(10.0)],

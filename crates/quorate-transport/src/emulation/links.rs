@@ -1,5 +1,6 @@
 //! The links file: the original conditions of an emulated network, and the changes to them.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::RangeInclusive;
@@ -12,6 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
+/// As one end of a [`LinkOverride`], stands for every member.
+const ANY_MEMBER: usize = 1 << u16::BITS;
 const LATENCY_RANGE_MS: RangeInclusive<f64> = 0.0..=60_000.0;
 const BANDWIDTH_RANGE_MBIT: RangeInclusive<f64> = 0.01..=1e6;
 
@@ -26,15 +29,12 @@ pub enum LinksError {
         /// The cause.
         source: io::Error,
     },
-    /// The file has another version, or the wrong dimensions.
-    #[error("the links file does not have format version {FORMAT_VERSION} and one row per member")]
+    /// The file has another version.
+    #[error("the links file does not have format version {FORMAT_VERSION}")]
     Format,
-    /// A selection names an unknown member, or the same member twice.
-    #[error("a link needs two different organizations, numbered from 1 to {member_count}")]
-    Selection {
-        /// The number of organizations.
-        member_count: usize,
-    },
+    /// A selection names the same member twice.
+    #[error("a link needs two different organizations")]
+    Selection,
     /// A latency or a bandwidth is out of range.
     #[error("{name} is {value}, expected {} to {}", range.start(), range.end())]
     Value {
@@ -81,9 +81,29 @@ struct LinkOverride {
     bandwidth_mbit: Option<f64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Gives the original latency of any pair of members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct LatencyDistribution {
+    min_ms: f64,
+    max_ms: f64,
+    seed: u64,
+}
+
+impl LatencyDistribution {
+    fn draw_latency_ms(&self, from: usize, to: usize) -> f64 {
+        if from == to {
+            return 0.0;
+        }
+        let mut generator = ChaCha8Rng::seed_from_u64(self.seed);
+        generator.set_stream((from.max(to) as u64) << 32 | from.min(to) as u64);
+        let drawn_ms = self.min_ms + generator.random::<f64>() * (self.max_ms - self.min_ms);
+        (drawn_ms * 100.0).round() / 100.0
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct MemberLinks {
-    /// The original one-way latency to each member.
+    /// The original one-way latency to each listed member, if this one is listed.
     latencies_ms: Vec<f64>,
     /// The original cap in each direction.
     bandwidth_mbit: Option<f64>,
@@ -92,11 +112,15 @@ struct MemberLinks {
 }
 
 /// The conditions of an emulated network. Endpoints read its file again when it changes.
+///
+/// The file lists the latencies among the first members only, so its size does not depend on the number of banks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Links {
     version: u32,
     members: Vec<MemberLinks>,
     overrides: Vec<LinkOverride>,
+    #[serde(default)]
+    distribution: LatencyDistribution,
 }
 
 /// The current conditions from one member to another.
@@ -110,28 +134,24 @@ pub(super) struct PathConditions {
 
 impl Links {
     /// Draws one latency per pair of members from `seed`, and caps each party at `bandwidth_mbit`.
-    /// The parties are the first `party_count` members. [`Self::write_file`] validates the values.
+    /// The parties are the first `party_count` members, and the first `listed_count` are listed.
+    /// [`Self::write_file`] validates the values.
     pub fn new(
         party_count: usize,
-        member_count: usize,
+        listed_count: usize,
         latency_ms: RangeInclusive<f64>,
         bandwidth_mbit: Option<f64>,
         seed: u64,
     ) -> Self {
-        let draw_latency_ms = |from: usize, to: usize| {
-            let mut generator = ChaCha8Rng::seed_from_u64(seed);
-            generator.set_stream((from.max(to) as u64) << 32 | from.min(to) as u64);
-            let spread_ms = latency_ms.end() - latency_ms.start();
-            let drawn_ms = latency_ms.start() + generator.random::<f64>() * spread_ms;
-            if from == to {
-                0.0
-            } else {
-                (drawn_ms * 100.0).round() / 100.0
-            }
+        let (min_ms, max_ms) = latency_ms.into_inner();
+        let distribution = LatencyDistribution {
+            min_ms,
+            max_ms,
+            seed,
         };
-        let members = (0..member_count).map(|from| MemberLinks {
-            latencies_ms: (0..member_count)
-                .map(|to| draw_latency_ms(from, to))
+        let members = (0..listed_count).map(|from| MemberLinks {
+            latencies_ms: (0..listed_count)
+                .map(|to| distribution.draw_latency_ms(from, to))
                 .collect(),
             bandwidth_mbit: bandwidth_mbit.filter(|_| from < party_count),
             send_override_mbit: None,
@@ -141,6 +161,7 @@ impl Links {
             version: FORMAT_VERSION,
             members: members.collect(),
             overrides: Vec::new(),
+            distribution,
         }
     }
 
@@ -180,13 +201,9 @@ impl Links {
         links.write_file(path)
     }
 
-    /// Returns the current one-way latency. Panics if a member is unknown.
+    /// Returns the current one-way latency.
     pub fn get_latency(&self, from: MemberId, to: MemberId) -> Duration {
         self.get_conditions(from.0.into(), to.0.into()).latency
-    }
-
-    pub(super) fn get_member_count(&self) -> usize {
-        self.members.len()
     }
 
     /// Traffic inside one organization has no latency and no cap.
@@ -194,20 +211,19 @@ impl Links {
         if from == to {
             return PathConditions::default();
         }
-        let (sender, receiver) = (&self.members[from], &self.members[to]);
-        let link = self
-            .find_override(from, to)
-            .map(|index| self.overrides[index])
-            .unwrap_or_default();
+        let (sender, receiver) = (self.members.get(from), self.members.get(to));
+        let link = self.get_override(from, to);
+        let latency_ms = (link.latency_ms.or(self.get_listed_latency_ms(from, to)))
+            .unwrap_or_else(|| self.distribution.draw_latency_ms(from, to));
         PathConditions {
             is_cut: link.is_cut,
-            latency: Duration::from_secs_f64(
-                link.latency_ms.unwrap_or(sender.latencies_ms[to]) / 1e3,
-            ),
+            latency: Duration::from_secs_f64(latency_ms / 1e3),
             bandwidths_mbit: [
-                sender.send_override_mbit.or(sender.bandwidth_mbit),
+                sender.and_then(|sender| sender.send_override_mbit.or(sender.bandwidth_mbit)),
                 link.bandwidth_mbit,
-                receiver.receive_override_mbit.or(receiver.bandwidth_mbit),
+                receiver.and_then(|receiver| {
+                    receiver.receive_override_mbit.or(receiver.bandwidth_mbit)
+                }),
             ],
         }
     }
@@ -218,12 +234,10 @@ impl Links {
         selection: LinkSelection,
         change: LinkChange,
     ) -> Result<(), LinksError> {
-        let member_count = self.members.len();
         let member = usize::from(selection.member.0);
         let peer = selection.peer.map(|peer| usize::from(peer.0));
-        if member >= member_count || peer.is_some_and(|peer| peer >= member_count || peer == member)
-        {
-            return Err(LinksError::Selection { member_count });
+        if peer == Some(member) {
+            return Err(LinksError::Selection);
         }
         match (peer, change) {
             (None, LinkChange::BandwidthMbit(cap)) => {
@@ -233,8 +247,15 @@ impl Links {
             (None, LinkChange::Heal) => self.override_member_cap(selection, None),
             _ => {}
         }
-        let peers = peer.map_or(0..member_count, |peer| peer..peer + 1);
-        for peer in peers.filter(|&peer| peer != member) {
+        let peers = match peer {
+            Some(peer) => BTreeSet::from([peer]),
+            None => (self.overrides.iter().flat_map(|link| [link.from, link.to]))
+                .chain(0..self.members.len())
+                .chain([ANY_MEMBER])
+                .collect(),
+        };
+        // `ANY_MEMBER` comes first, because an unlisted link has an override only if it differs from that one.
+        for peer in peers.into_iter().rev().filter(|&peer| peer != member) {
             self.change_link(member, peer, change);
             if !selection.is_one_way {
                 self.change_link(peer, member, change);
@@ -244,7 +265,9 @@ impl Links {
     }
 
     fn override_member_cap(&mut self, selection: LinkSelection, cap_mbit: Option<f64>) {
-        let member = &mut self.members[usize::from(selection.member.0)];
+        let index = usize::from(selection.member.0);
+        (self.members).resize_with(self.members.len().max(index + 1), MemberLinks::default);
+        let member = &mut self.members[index];
         member.send_override_mbit = cap_mbit;
         if !selection.is_one_way {
             member.receive_override_mbit = cap_mbit;
@@ -252,42 +275,54 @@ impl Links {
     }
 
     fn change_link(&mut self, from: usize, to: usize, change: LinkChange) {
-        let mut link = match self.find_override(from, to) {
-            Some(index) => self.overrides.swap_remove(index),
-            None => LinkOverride {
-                from,
-                to,
-                ..LinkOverride::default()
-            },
-        };
+        let mut link = self.get_override(from, to);
         match change {
-            LinkChange::Heal => return,
+            LinkChange::Heal => {
+                link = LinkOverride {
+                    from,
+                    to,
+                    ..LinkOverride::default()
+                }
+            }
             LinkChange::Cut => link.is_cut = true,
             LinkChange::LatencyMs(latency) => link.latency_ms = Some(latency),
             LinkChange::BandwidthMbit(cap) => link.bandwidth_mbit = Some(cap),
         }
-        self.overrides.push(link);
+        self.overrides
+            .retain(|link| (link.from, link.to) != (from, to));
+        if link != self.get_override(from, to) {
+            self.overrides.push(link);
+        }
     }
 
-    fn find_override(&self, from: usize, to: usize) -> Option<usize> {
-        self.overrides
-            .iter()
-            .position(|link| (link.from, link.to) == (from, to))
+    fn get_listed_latency_ms(&self, from: usize, to: usize) -> Option<f64> {
+        self.members.get(from)?.latencies_ms.get(to).copied()
+    }
+
+    /// An unlisted link without an override of its own has that of all links of one of its ends.
+    fn get_override(&self, from: usize, to: usize) -> LinkOverride {
+        let find_link = |ends| (self.overrides.iter()).find(|link| (link.from, link.to) == ends);
+        let mut link = find_link((from, to));
+        if self.get_listed_latency_ms(from, to).is_none() && from.max(to) != ANY_MEMBER {
+            link = link
+                .or(find_link((from, ANY_MEMBER)))
+                .or(find_link((ANY_MEMBER, to)));
+        }
+        LinkOverride {
+            from,
+            to,
+            ..link.copied().unwrap_or_default()
+        }
     }
 
     fn validate_values(&self) -> Result<(), LinksError> {
-        let is_square = self
-            .members
-            .iter()
-            .all(|member| member.latencies_ms.len() == self.members.len());
-        if self.version != FORMAT_VERSION || !is_square {
+        if self.version != FORMAT_VERSION {
             return Err(LinksError::Format);
         }
-        let latencies = (self
-            .members
-            .iter()
-            .flat_map(|member| member.latencies_ms.iter().copied()))
-        .chain(self.overrides.iter().filter_map(|link| link.latency_ms));
+        let latencies = (self.members.iter())
+            .flat_map(|member| member.latencies_ms.iter().copied())
+            .chain([self.distribution.min_ms, self.distribution.max_ms])
+            .chain(self.overrides.iter().filter_map(|link| link.latency_ms));
         check_range("latency_ms", latencies, LATENCY_RANGE_MS)?;
         let bandwidths = (self.members.iter())
             .flat_map(|member| {

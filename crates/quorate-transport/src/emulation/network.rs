@@ -1,5 +1,6 @@
 //! One member's view of the emulated network.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -33,26 +34,33 @@ pub(crate) struct EmulatedNetwork {
     pub(super) member: usize,
     pub(super) limiter: Limiter,
     poller: Arc<SocketPoller>,
-    /// Indexed by remote member.
-    conditions: Vec<Mutex<LinkConditions>>,
+    state: Mutex<LinkState>,
+}
+
+struct LinkState {
+    links: Links,
+    /// Caches the conditions of `links` by remote member.
+    conditions: BTreeMap<usize, LinkConditions>,
+}
+
+impl LinkState {
+    fn read_file(path: &Path) -> Result<Self, LinksError> {
+        Ok(Self {
+            links: Links::read_file(path)?,
+            conditions: BTreeMap::new(),
+        })
+    }
 }
 
 impl EmulatedNetwork {
-    pub(crate) fn open_file(
-        path: PathBuf,
-        member: MemberId,
-        member_count: usize,
-    ) -> Result<Self, LinksError> {
-        let member = usize::from(member.0);
-        let conditions = read_conditions(&path, member, member_count)?;
+    pub(crate) fn open_file(path: PathBuf, member: MemberId) -> Result<Self, LinksError> {
         let clocks_path = path.with_extension("clocks");
         Ok(Self {
-            limiter: Limiter::open_file(&clocks_path, member_count)
-                .map_err(attach_path(&clocks_path))?,
+            state: Mutex::new(LinkState::read_file(&path)?),
+            limiter: Limiter::open_file(&clocks_path).map_err(attach_path(&clocks_path))?,
             poller: Arc::new(SocketPoller::new().map_err(attach_path(&path))?),
             path,
-            member,
-            conditions: conditions.into_iter().map(Mutex::new).collect(),
+            member: member.0.into(),
         })
     }
 
@@ -78,12 +86,8 @@ impl EmulatedNetwork {
             if std::mem::replace(&mut applied_version, version) == version {
                 continue;
             }
-            match read_conditions(&self.path, self.member, self.conditions.len()) {
-                Ok(conditions) => {
-                    for (current, changed) in self.conditions.iter().zip(conditions) {
-                        *current.lock() = changed;
-                    }
-                }
+            match LinkState::read_file(&self.path) {
+                Ok(state) => *self.state.lock() = state,
                 Err(error) => tracing::warn!(%error, "keeping the previous link conditions"),
             }
         }
@@ -116,11 +120,6 @@ impl EmulatedNetwork {
         mut socket: TcpStream,
     ) -> io::Result<EmulatedStream> {
         let remote = usize::from(socket.read_u16_le().await?);
-        if remote >= self.conditions.len() {
-            return Err(io::Error::other(
-                "the dialer does not use the same links file",
-            ));
-        }
         self.wrap_socket(socket, remote)
     }
 
@@ -134,22 +133,10 @@ impl EmulatedNetwork {
     }
 
     pub(super) fn get_conditions(&self, remote: usize) -> LinkConditions {
-        *self.conditions[remote].lock()
+        let LinkState { links, conditions } = &mut *self.state.lock();
+        *conditions.entry(remote).or_insert_with(|| LinkConditions {
+            outbound: links.get_conditions(self.member, remote),
+            inbound: links.get_conditions(remote, self.member),
+        })
     }
-}
-
-fn read_conditions(
-    path: &Path,
-    member: usize,
-    member_count: usize,
-) -> Result<Vec<LinkConditions>, LinksError> {
-    let links = Links::read_file(path)?;
-    if links.get_member_count() != member_count {
-        return Err(LinksError::Format);
-    }
-    let conditions = (0..member_count).map(|remote| LinkConditions {
-        outbound: links.get_conditions(member, remote),
-        inbound: links.get_conditions(remote, member),
-    });
-    Ok(conditions.collect())
 }

@@ -371,7 +371,7 @@ mod tests {
             .write_file(&path)
             .unwrap();
         let [local, remote] = [0, 1].map(|member| {
-            Arc::new(EmulatedNetwork::open_file(path.clone(), MemberId(member), 2).unwrap())
+            Arc::new(EmulatedNetwork::open_file(path.clone(), MemberId(member)).unwrap())
         });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap())

@@ -32,13 +32,15 @@ impl LocalCluster {
     ) -> Result<Self, ClusterError> {
         let (resolved, parameters) = options.resolve_defaults()?;
         let party_count = parameters.party_count;
-        let (roster, identities) = Roster::generate_local(parameters, &mut Entropy::System);
+        let bank_count = resolved.bank_count.unwrap_or(party_count);
+        let (roster, identities) =
+            Roster::generate_with_banks(parameters, bank_count, &mut Entropy::System);
         let latency = options.latency_ms.unwrap_or_default();
         let links = options.has_emulation().then(|| {
             let seed = resolved.seed.unwrap_or_default();
             Links::new(
                 party_count,
-                identities.len(),
+                party_count + 1,
                 latency.min_ms..=latency.max_ms,
                 options.bandwidth_mbit,
                 seed,

@@ -85,7 +85,7 @@ impl LocalCluster {
         &self.options
     }
 
-    /// Returns the organizations: the banks, then the risk desk.
+    /// Returns the organizations.
     pub fn get_roster(&self) -> &Roster {
         &self.roster
     }

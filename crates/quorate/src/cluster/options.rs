@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use quorate_math::SharingParameters;
+use quorate_math::{MAX_BANK_COUNT, SharingParameters};
 use quorate_node::validate_committee_size;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ pub struct ClusterOptions {
     /// Number of parties [default: 11]
     #[arg(long = "parties", value_name = "N")]
     pub party_count: Option<usize>,
+    /// Number of banks; those after the last party run none [default: one per party]
+    #[arg(long = "banks", value_name = "B")]
+    pub bank_count: Option<usize>,
     /// Largest coalition that learns nothing [default: the smallest allowed]
     #[arg(long, value_name = "T")]
     pub threshold: Option<usize>,
@@ -65,6 +68,11 @@ impl ClusterOptions {
         }
         verify_option("--parties", self.party_count, existing.party_count)?;
         verify_option(
+            "--banks",
+            self.bank_count,
+            existing.bank_count.or(existing.party_count),
+        )?;
+        verify_option(
             "--dealt",
             self.is_dealt.then_some(true),
             Some(existing.is_dealt),
@@ -97,7 +105,14 @@ impl ClusterOptions {
         })
         .map_err(|error| ClusterError::Usage(error.to_string()))?;
         validate_committee_size(self.committee_size, parameters).map_err(ClusterError::Usage)?;
+        let bank_count = self.bank_count.unwrap_or(party_count);
+        if !(party_count..=MAX_BANK_COUNT).contains(&bank_count) {
+            return Err(ClusterError::Usage(format!(
+                "--banks is {bank_count}; expected {party_count}, the number of parties, to {MAX_BANK_COUNT}"
+            )));
+        }
         let resolved = Self {
+            bank_count: (bank_count != party_count).then_some(bank_count),
             party_count: Some(party_count),
             threshold: Some(parameters.threshold),
             is_dealt: parameters.is_dealt,

@@ -158,11 +158,12 @@ fn start_cluster(
     })?;
     let parameters = cluster.get_roster().get_parameters();
     print_progress(format_args!(
-        "The cluster in {} accepts jobs: {} parties, threshold {}, quorum {}",
+        "The cluster in {} accepts jobs: {} parties, threshold {}, quorum {}, {} banks",
         directory.display(),
         parameters.party_count,
         parameters.threshold,
-        parameters.get_quorum_size()
+        parameters.get_quorum_size(),
+        cluster.get_banks().len()
     ));
     Ok(())
 }

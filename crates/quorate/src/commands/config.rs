@@ -22,7 +22,7 @@ use super::output::print_progress;
 /// A command of the `config` group.
 #[derive(clap::Subcommand)]
 pub enum ConfigCommand {
-    /// Check the roster against the agreed fingerprint, and write client.toml and a bank's party.toml
+    /// Check the roster against the agreed fingerprint, and write client.toml and, for a party, party.toml
     Create(CreateCommand),
 }
 

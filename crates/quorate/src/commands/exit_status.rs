@@ -52,9 +52,7 @@ pub fn get_exit_status(error: &anyhow::Error) -> u8 {
             ClusterError::Usage(_) | ClusterError::Config(_) | ClusterError::NoEmulation => {
                 BAD_USAGE
             }
-            ClusterError::Links(LinksError::Value { .. } | LinksError::Selection { .. }) => {
-                BAD_USAGE
-            }
+            ClusterError::Links(LinksError::Value { .. } | LinksError::Selection) => BAD_USAGE,
             ClusterError::Timeout { .. } => TIMEOUT,
             _ => FAILURE,
         };

@@ -28,13 +28,16 @@ pub enum KeyCommand {
     },
 }
 
-/// Whether the organization is a bank.
+/// Whether the organization is a bank, and whether it runs a party.
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct RoleOptions {
-    /// For a bank: where the other organizations reach its party
+    /// For a bank that runs a party: where the other organizations reach it
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     address: Option<String>,
+    /// For a bank that submits inputs and runs no party
+    #[arg(long = "bank")]
+    is_bank: bool,
     /// For an organization that runs no party and has no input, such as the risk desk
     #[arg(long)]
     no_party: bool,
@@ -67,8 +70,12 @@ impl KeyCommand {
         }
         let member_path = directory.join(format!("{}.member.toml", member.name));
         let fingerprint = member.keys.compute_fingerprint();
-        let address = role.address;
-        create_toml_file(&member_path, &MemberFile { member, address })?;
+        let member_file = MemberFile {
+            address: role.address,
+            is_bank: role.is_bank,
+            member,
+        };
+        create_toml_file(&member_path, &member_file)?;
         print_progress(format_args!(
             "{} {}: keep it secret, and back it up\nWrote {}: send it to the other organizations",
             if is_new { "Wrote" } else { "Kept" },

@@ -7,7 +7,8 @@ use quorate_transport::membership::{
     ConfigError, MemberFile, ROSTER_FILE_NAME, RosterFile, create_toml_file, parse_address,
     read_toml_file,
 };
-use quorate_types::roster::Roster;
+use quorate_types::ids::MemberId;
+use quorate_types::roster::{Roles, Roster};
 
 use super::exit_status::UsageError;
 use super::output::print_result;
@@ -59,9 +60,17 @@ impl RosterCommand {
 fn assemble_roster(paths: &[PathBuf], threshold: Option<usize>) -> anyhow::Result<RosterFile> {
     let files = paths.iter().map(|path| read_member_file(path));
     let mut files = files.collect::<Result<Vec<_>, _>>()?;
-    files.sort_by_key(|file| (file.address.is_none(), file.member.name.clone()));
+    let is_bank = |file: &MemberFile| file.is_bank || file.address.is_some();
+    files.sort_by_cached_key(|file| {
+        (
+            file.address.is_none(),
+            !is_bank(file),
+            file.member.name.clone(),
+        )
+    });
     let party_count = files.partition_point(|file| file.address.is_some());
-    if party_count == files.len() {
+    let bank_count = files.partition_point(is_bank);
+    if bank_count == files.len() {
         let cause = "every member is a bank, so none could create a job; add the member file of a \
                      risk desk (`key generate risk-desk --no-party`)";
         return Err(UsageError::new(cause).into());
@@ -70,9 +79,18 @@ fn assemble_roster(paths: &[PathBuf], threshold: Option<usize>) -> anyhow::Resul
         Some(threshold) => SharingParameters::new(party_count, threshold),
         None => SharingParameters::with_default_threshold(party_count),
     };
-    let members = files.iter().map(|file| file.member.clone()).collect();
-    let roster =
-        Roster::new(parameters.map_err(UsageError::new)?, members).map_err(UsageError::new)?;
+    let ids = (0..=u16::MAX).map(MemberId);
+    let roles = Roles {
+        banks: ids.clone().take(bank_count).collect(),
+        parties: ids.clone().take(party_count).collect(),
+    };
+    let members = ids.zip(files.iter().map(|file| file.member.clone()));
+    let roster = Roster::with_roles(
+        parameters.map_err(UsageError::new)?,
+        members.collect(),
+        roles,
+    )
+    .map_err(UsageError::new)?;
     let addresses = files
         .into_iter()
         .filter_map(|file| Some((file.member.name, file.address?)));
@@ -93,18 +111,24 @@ fn read_member_file(path: &Path) -> Result<MemberFile, ConfigError> {
 fn format_roster(RosterFile { roster, addresses }: &RosterFile) -> String {
     let parameters = roster.get_parameters();
     let rows = roster.iter_members().map(|(id, member)| {
-        let is_bank = roster.get_bank(id).is_some();
+        let role = match (roster.get_bank(id), roster.get_party(id)) {
+            (Some(_), Some(_)) => "bank",
+            (Some(_), None) => "bank, no party",
+            (None, Some(_)) => "party",
+            (None, None) => "no party",
+        };
         [
             member.name.clone(),
-            if is_bank { "bank" } else { "no party" }.to_owned(),
+            role.to_owned(),
             (addresses.get(&member.name))
                 .map_or("-".to_owned(), |address| address.escape_debug().to_string()),
             member.keys.compute_fingerprint().to_string(),
         ]
     });
     format!(
-        "{}\n{} parties, threshold {}, quorum {}\nroster fingerprint: {}",
+        "{}\n{} banks, {} parties, threshold {}, quorum {}\nroster fingerprint: {}",
         format_table(["name", "role", "address", "key fingerprint"], rows),
+        roster.get_bank_count(),
         parameters.party_count,
         parameters.threshold,
         parameters.get_quorum_size(),

@@ -2,6 +2,7 @@
 
 mod gate;
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use quorate::cluster::LocalCluster;
 use quorate::dataset::Dataset;
 use quorate_files::format_amount;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{BankId, PartyId, PartySet};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -100,7 +101,7 @@ impl TestCluster {
     }
 
     pub fn get_bank_count(&self) -> usize {
-        self.get_parties().len()
+        self.get_banks().len()
     }
 
     pub fn run_quorate(&self, arguments: &str) -> Outcome {
@@ -252,10 +253,10 @@ impl Drop for TestCluster {
 
 impl TestJob<'_> {
     pub fn submit_input(&self, bank: usize, options: &str) -> Outcome {
-        let (id, party) = (&self.id, to_party(bank));
+        let (id, bank) = (&self.id, BankId::from_index(bank - 1));
         self.cluster.run_as(
-            party,
-            &format!("input submit {id} {id}/{party}.csv {options}"),
+            bank,
+            &format!("input submit {id} {id}/{bank}.csv {options}"),
         )
     }
 
@@ -294,27 +295,24 @@ impl TestJob<'_> {
     /// Waits for the result and compares it with the cleartext result over `included_banks`.
     #[track_caller]
     pub fn verify_result(&self, included_banks: impl IntoIterator<Item = usize>) {
-        let included = to_parties(included_banks);
-        let bank_indices: Vec<usize> = included.iter().map(PartyId::to_index).collect();
+        let included = BTreeSet::from_iter(included_banks.into_iter().map(|bank| bank - 1));
+        let (bank_indices, absent_indices): (Vec<_>, Vec<_>) =
+            (0..self.cluster.get_bank_count()).partition(|index| included.contains(index));
         let expected_rows: Vec<Value> = (1..)
             .zip(self.dataset.compute_top_rows(&bank_indices, self.top_count))
             .map(|(rank, (id, total))| json!([rank, id, format_amount(total)]))
             .collect();
         let arguments = format!("job result {} --wait --format json", self.id);
         let result = self.cluster.run_as(RISK_DESK, &arguments).parse_json();
-        let to_names = |parties: PartySet| {
-            json!(
-                parties
-                    .iter()
-                    .map(|party| party.to_string())
-                    .collect::<Vec<_>>()
+        let to_names = |indices: Vec<usize>| {
+            Value::from_iter(
+                indices
+                    .into_iter()
+                    .map(|index| BankId::from_index(index).to_string()),
             )
         };
-        assert_eq!(result["included_banks"], to_names(included));
-        assert_eq!(
-            result["absent_banks"],
-            to_names(self.cluster.get_parties() - included)
-        );
+        assert_eq!(result["included_banks"], to_names(bank_indices));
+        assert_eq!(result["absent_banks"], to_names(absent_indices));
         assert_eq!(result["stale_banks"], json!([]));
         let rows: Vec<Value> = (result["rows"].as_array().unwrap().iter())
             .map(|row| json!([row["rank"], row["counterparty_id"], row["total_exposure"]]))

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod audit_files;
+mod banks;
 mod command;
 mod command_timeouts;
 mod commands;
