@@ -336,7 +336,7 @@ impl OpenedBundle {
 }
 
 fn compute_seed_context(roster: &Roster, owner: MemberId, binding: Digest) -> Digest {
-    let content = (roster.get_fingerprint(), owner, binding);
+    let content = (roster.get_epoch(), owner, binding);
     Digest::from_value("quorate v1 bundle seeds", &content)
 }
 

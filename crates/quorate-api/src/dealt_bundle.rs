@@ -214,9 +214,6 @@ impl DealtHeader {
     ) -> Result<Vec<DealtPart>, BundleError> {
         let (signed, proofs) = decode_header(encoded)?;
 
-        if roster.get_bank(signed.signer).is_none() && roster.get_party(signed.signer).is_none() {
-            return Err(BundleError::Malformed);
-        }
         (signed.value).list_parts(
             proofs.as_deref(),
             roster.get_parameters(),

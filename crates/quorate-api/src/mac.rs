@@ -73,7 +73,7 @@ impl MacKeys {
         let sealing_key = self.roster.get_member(peer)?.keys.sealing_key;
         let secret =
             self.secrets[&peer].get_or_init(|| self.identity.derive_pairwise_secret(sealing_key));
-        let scope = (self.roster.get_fingerprint(), direction);
+        let scope = (self.roster.get_epoch(), direction);
         let label = Digest::from_value("quorate v4 MAC key", &scope);
         Some(MacKey(blake3::keyed_hash(secret, &label.0).into()))
     }

@@ -5,11 +5,7 @@ use quorate_types::roster::Roster;
 
 /// Returns the roster name of `member`.
 pub fn get_member_name(roster: &Roster, member: MemberId) -> String {
-    let entry = roster.get_member(member);
-    entry.map_or_else(
-        || format!("member ID {}", member.0),
-        |entry| entry.name.clone(),
-    )
+    (roster.get_name(member)).map_or_else(|| format!("member ID {}", member.0), str::to_owned)
 }
 
 /// Returns the roster name of `bank`.

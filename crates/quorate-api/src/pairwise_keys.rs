@@ -72,7 +72,7 @@ impl PairwiseKeys {
     }
 
     fn expand_secret(&self, secret: &[u8; 32], label: Digest) -> Keystream {
-        let context = [self.roster.get_fingerprint().0, label.0];
+        let context = [self.roster.get_epoch().0, label.0];
         let hash = Zeroizing::new(*blake3::keyed_hash(secret, context.as_flattened()).as_bytes());
         Keystream::new(hash.as_chunks().0[0])
     }

@@ -207,9 +207,9 @@ impl Plan {
         PlanDigest(Digest::from_value("quorate v1 plan", self))
     }
 
-    /// Returns whether the plan was decided for a roster other than `roster`.
+    /// Returns whether the plan was decided for neither `roster` nor an earlier version of it.
     pub fn names_other_roster(&self, roster: &Roster) -> bool {
-        matches!(self.closing, Closing::Run { roster: Some(named), .. } if named != roster.get_fingerprint())
+        matches!(self.closing, Closing::Run { roster: Some(named), .. } if roster.find_version(named).is_none())
     }
 
     /// Returns the participation of each bank.

@@ -151,7 +151,7 @@ fn identify_party(
             "identity_file holds the key of a member that is not a bank",
         )
     })?;
-    let content = (roster.get_fingerprint(), party);
+    let content = (roster.get_epoch(), party);
     Ok((
         party,
         Digest::from_value("quorate v1 storage owner", &content),

@@ -333,7 +333,7 @@ impl KeySetup {
     }
 
     fn compute_context(&self, epoch: u64, contributor: PartyId) -> Digest {
-        let content = (self.roster.get_fingerprint(), epoch, contributor);
+        let content = (self.roster.get_epoch(), epoch, contributor);
         Digest::from_value("quorate v1 key contribution seeds", &content)
     }
 }

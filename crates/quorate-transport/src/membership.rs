@@ -5,7 +5,7 @@ use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -33,7 +33,7 @@ pub struct MembershipConfig {
     pub identity_file: PathBuf,
     /// A [`RosterFile`].
     pub roster_file: PathBuf,
-    /// Pins the roster: a file with another fingerprint is refused.
+    /// Pins the roster: a file without a version that has this fingerprint is refused.
     pub roster_fingerprint: Option<String>,
     /// Enables link emulation with the conditions in this file.
     pub links_file: Option<PathBuf>,
@@ -58,7 +58,7 @@ pub struct MemberFile {
 /// The file that all organizations share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RosterFile {
-    /// The parameters and the public keys.
+    /// The parameters and the public keys of every version.
     #[serde(flatten)]
     pub roster: Roster,
     /// By bank name, the `host:port` of its party. Addresses are not part of the fingerprint.
@@ -67,7 +67,7 @@ pub struct RosterFile {
 
 /// A loaded [`MembershipConfig`].
 pub struct Membership {
-    /// The organization's keys.
+    /// The organization's keys in the last version of the roster.
     pub identity: Arc<Identity>,
     /// All organizations.
     pub roster: Arc<Roster>,
@@ -102,20 +102,28 @@ impl MembershipConfig {
     pub fn load_membership(&self, base_directory: &Path) -> Result<Membership, ConfigError> {
         let identity_path = base_directory.join(&self.identity_file);
         let roster_path = base_directory.join(&self.roster_file);
-        let identity = read_identity_file(&identity_path)?;
+        let identities = read_identity_files(&identity_path)?;
         let RosterFile {
             roster,
             mut addresses,
         } = read_toml_file(&roster_path)?;
         let fingerprint = roster.get_fingerprint().to_string();
         if let Some(expected) = &self.roster_fingerprint
-            && !expected.eq_ignore_ascii_case(&fingerprint)
+            && (expected
+                .parse()
+                .ok()
+                .and_then(|pin| roster.find_version(pin)))
+            .is_none()
         {
             let cause = format!("the roster fingerprint is {fingerprint}, expected {expected}");
             return Err(ConfigError::new(&roster_path, cause));
         }
-        let member = roster
-            .find_by_keys(&identity.get_public_keys())
+        let find_member = |identity: Arc<Identity>| {
+            Some((roster.find_by_keys(&identity.get_public_keys())?, identity))
+        };
+        let (member, identity) = identities
+            .into_iter()
+            .find_map(find_member)
             .ok_or_else(|| {
                 ConfigError::new(
                     &identity_path,
@@ -134,6 +142,9 @@ impl MembershipConfig {
                     .map_err(|cause| ConfigError::new(&roster_path, cause))
             })
             .collect::<Result<_, _>>()?;
+        for epoch in roster.iter_epochs() {
+            (epoch.iter_party_members()).for_each(|former| drop(addresses.remove(&former.name)));
+        }
         if let Some(name) = addresses.keys().next() {
             let cause = format!(
                 "addresses or address_overrides names {name:?}, which runs no party in this roster"
@@ -149,7 +160,7 @@ impl MembershipConfig {
                 .collect(),
             party_members: roster.get_roles().parties.clone(),
             party_addresses,
-            roster_fingerprint: roster.get_fingerprint(),
+            roster_fingerprint: roster.get_epoch(),
             links_file: self
                 .links_file
                 .as_ref()
@@ -164,11 +175,75 @@ impl MembershipConfig {
     }
 }
 
+impl RosterFile {
+    /// Moves on to `chain` with the addresses of its new parties, if it continues this roster. Returns whether it does.
+    pub fn advance_to(&mut self, chain: &Roster) -> bool {
+        let chain = chain.get_certified_ancestor();
+        if chain == self.roster || chain.find_version(self.roster.get_fingerprint()).is_none() {
+            return false;
+        }
+        for link in chain.iter_links(self.roster.get_version()) {
+            self.addresses.extend(link.change.added_parties.clone());
+        }
+        (self.addresses).retain(|name, _| {
+            chain
+                .iter_party_members()
+                .any(|member| member.name == *name)
+        });
+        self.roster = chain;
+        true
+    }
+
+    /// Applies [`Self::advance_to`] to the file at `path`.
+    pub fn store_chain(path: &Path, chain: &Roster) -> Result<(), ConfigError> {
+        update_file(path, |text| {
+            let mut file: Self = parse_toml(path, text)?;
+            let text = file.advance_to(chain).then(|| toml::to_string(&file));
+            text.transpose()
+                .map_err(|error| ConfigError::new(path, error))
+        })
+    }
+}
+
+/// Atomically replaces the text of the file at `path` with the result of `update`, if it has one.
+/// Concurrent calls take turns.
+pub fn update_file(
+    path: &Path,
+    update: impl FnOnce(&str) -> Result<Option<String>, ConfigError>,
+) -> Result<(), ConfigError> {
+    let to_error = |error| ConfigError::new(path, error);
+    let target = fs::canonicalize(path).map_err(to_error)?;
+    let parent = target.parent().unwrap_or(&target);
+    let directory = fs::File::open(parent).map_err(to_error)?;
+    directory.lock().map_err(to_error)?;
+    let Some(text) = update(&fs::read_to_string(&target).map_err(to_error)?)? else {
+        return Ok(());
+    };
+    let replace_durably = || {
+        let (mut file, metadata) = (
+            tempfile::NamedTempFile::new_in(parent)?,
+            fs::metadata(&target)?,
+        );
+        file.write_all(text.as_bytes())?;
+        // Only root can keep another user as the owner.
+        let _ = std::os::unix::fs::fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+        file.as_file().set_permissions(metadata.permissions())?;
+        file.as_file().sync_all()?;
+        file.persist(&target)?;
+        directory.sync_all()
+    };
+    replace_durably().map_err(to_error)
+}
+
 /// Parses the TOML file at `path`.
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text = fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?;
+    parse_toml(path, &text)
+}
+
+fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
     // The parser's own message quotes the line, which is a secret if `path` is a key file.
-    toml::from_str(&text).map_err(|error| {
+    toml::from_str(text).map_err(|error| {
         let prefix = error
             .span()
             .and_then(|span| text.get(..span.start))
@@ -229,6 +304,39 @@ pub fn read_identity_file(path: &Path) -> Result<Identity, ConfigError> {
             )
         })?;
     Ok(Identity::from_secret_bytes(&secret))
+}
+
+/// Returns where the key that replaces the one at `identity_path` is kept during a rotation.
+pub fn get_next_identity_path(identity_path: &Path) -> PathBuf {
+    let mut path = identity_path.as_os_str().to_owned();
+    path.push(".next");
+    path.into()
+}
+
+/// Reads the key file at `path`, and then that of a rotation, if one is in progress.
+pub fn read_identity_files(path: &Path) -> Result<Vec<Arc<Identity>>, ConfigError> {
+    // In this order, a concurrent `promote_next_identity` cannot hide the new key.
+    let next_path = get_next_identity_path(path);
+    let next = match read_identity_file(&next_path) {
+        Err(_) if !next_path.exists() => None,
+        outcome => Some(outcome?),
+    };
+    Ok([read_identity_file(path)?]
+        .into_iter()
+        .chain(next)
+        .map(Arc::new)
+        .collect())
+}
+
+/// Ends a rotation that is in effect in `roster`: the new key replaces the one at `path`.
+pub fn promote_next_identity(path: &Path, roster: &Roster) -> Result<(), ConfigError> {
+    let next_path = get_next_identity_path(path);
+    match read_identity_file(&next_path) {
+        Ok(next) if roster.find_by_keys(&next.get_public_keys()).is_some() => {
+            fs::rename(&next_path, path).map_err(|error| ConfigError::new(path, error))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Writes a new key file that is private to its owner. An existing file is never overwritten.

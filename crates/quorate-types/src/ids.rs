@@ -1,7 +1,7 @@
 //! Identifiers of parties, roster members and content.
 
 use std::fmt;
-use std::sync::OnceLock;
+use std::sync::RwLock;
 
 use quorate_math::ShareIndex;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,10 @@ mod bank;
 pub use bank::{BankId, BankSet};
 
 /// The names in the log, which is global to the process too.
-pub(crate) static DISPLAY_NAMES: OnceLock<DisplayNames> = OnceLock::new();
+pub(crate) static DISPLAY_NAMES: RwLock<DisplayNames> = RwLock::new(DisplayNames {
+    parties: Vec::new(),
+    banks: Vec::new(),
+});
 
 pub(crate) struct DisplayNames {
     pub parties: Vec<String>,
@@ -23,8 +26,9 @@ fn write_display_name(
     select_names: fn(&DisplayNames) -> &[String],
     index: usize,
 ) -> fmt::Result {
-    match DISPLAY_NAMES
-        .get()
+    let names = DISPLAY_NAMES.read().ok();
+    match names
+        .as_deref()
         .and_then(|names| select_names(names).get(index))
     {
         Some(name) => formatter.write_str(name),

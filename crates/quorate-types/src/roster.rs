@@ -1,18 +1,28 @@
 //! The organizations of a cluster and their public keys.
 
+mod chain;
+mod change;
 mod encoding;
+mod history;
+mod live;
 mod roles;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::VerifyingKey;
-use quorate_math::SharingParameters;
+use quorate_math::{ParameterError, SharingParameters};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+pub use self::chain::{LinkSignature, RosterLink};
+pub use self::change::RosterChange;
 use self::encoding::RosterFields;
+use self::history::{Epoch, History, KeyEntry, Version};
+pub use self::live::LiveRoster;
 pub use self::roles::Roles;
 use crate::identity::{Identity, PublicKeys, Signature};
 use crate::ids::{BankId, BankSet, Digest, DisplayNames, MemberId, PartyId, PartySet};
@@ -32,25 +42,24 @@ pub struct Member {
     pub keys: PublicKeys,
 }
 
-/// The validated members and their roles. Only a roster maps between the IDs of members, banks and parties.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One version of the validated members and their roles, with all earlier versions. Only a roster maps
+/// between the IDs of members, banks and parties. Clones are cheap.
+#[derive(Clone, derive_more::Debug, Serialize, Deserialize)]
+#[debug("Roster(version {version}, {:?})", self.get_fingerprint())]
 #[serde(try_from = "RosterFields", into = "RosterFields")]
 pub struct Roster {
-    parameters: SharingParameters,
-    entries: Arc<BTreeMap<MemberId, Entry>>,
-    roles: Arc<Roles>,
-    /// Whether the order of the members implies their IDs and roles, as in [`Self::new`].
-    is_positional: bool,
-    fingerprint: Digest,
+    /// It may have later versions, which this roster ignores.
+    history: Arc<History>,
+    version: u32,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-struct Entry {
-    member: Member,
-    verifying_key: VerifyingKey,
-    bank: Option<BankId>,
-    party: Option<PartyId>,
+impl PartialEq for Roster {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_fingerprint() == other.get_fingerprint()
+    }
 }
+
+impl Eq for Roster {}
 
 /// Why a list of members is not a roster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,6 +94,33 @@ pub enum RosterError {
         /// Its largest length.
         max_count: usize,
     },
+    /// A change names an organization that the roster lacks.
+    #[error("{0:?} is not a member of the roster")]
+    NotMember(String),
+    /// A change removes a member, and changes it too.
+    #[error("member {0} cannot be removed and changed at once")]
+    Contradiction(String),
+    /// A change removes a party that does not exist.
+    #[error("member {0} runs no party")]
+    NoParty(String),
+    /// A change adds a party for an organization that cannot run one.
+    #[error("{0:?} cannot start a party, because it is not a bank without one")]
+    NoCandidate(String),
+    /// A change leaves too few banks for a job.
+    #[error("the change leaves {0} banks; expected at least {1}")]
+    TooFewBanks(usize, usize),
+    /// IDs are never reused, and none is left.
+    #[error("a cluster can have at most {1} {0}, removed ones included")]
+    Exhausted(&'static str, usize),
+    /// A change has no effect.
+    #[error("the change leaves the roster as it is")]
+    EmptyChange,
+    /// The party count or the threshold after a change is not allowed.
+    #[error(transparent)]
+    Parameters(#[from] ParameterError),
+    /// A link of the chain is not proven.
+    #[error("roster version {0} lacks the valid signatures of 2t+1 parties")]
+    Uncertified(u32),
 }
 
 /// What a signature covers. No signature is valid as both versions.
@@ -92,7 +128,7 @@ pub enum RosterError {
 pub enum SignatureVersion {
     /// Releases up to 0.3.0 signed the value alone, so any roster with the signer's key accepts it.
     V1,
-    /// The value and the roster's fingerprint.
+    /// The value and [`Roster::get_epoch`].
     V2,
 }
 
@@ -137,32 +173,22 @@ impl Roster {
             ),
             false => Digest::from_value("quorate v2 roster", &(parameters, &members, &roles)),
         };
-        let banks = BTreeMap::from_iter(roles.banks.iter().zip((0..).map(BankId)));
-        let parties = BTreeMap::from_iter(roles.parties.iter().zip((0..).map(PartyId)));
-        let (mut names, mut keys, mut entries) =
-            (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+        let mut history = History::default();
+        history.is_positional = is_positional;
         for (id, member) in members {
-            let verifying_key = validate_member(&member)?;
-            if !(names.insert(member.name.clone())
-                && keys.insert(member.keys.signing_key)
-                && keys.insert(member.keys.sealing_key))
-            {
-                return Err(RosterError::Duplicate(member.name));
-            }
-            let entry = Entry {
-                member,
-                verifying_key,
-                bank: banks.get(&id).copied(),
-                party: parties.get(&id).copied(),
-            };
-            entries.insert(id, entry);
+            history.add_member(id, member)?;
         }
-        Ok(Self {
-            parameters,
-            entries: entries.into(),
-            roles: roles.into(),
-            is_positional,
+        let banks = BankSet::from_iter(roles.banks.iter().map(|&id| history.add_bank(id)));
+        history.versions.push_back(Version {
             fingerprint,
+            bank_count: banks.len(),
+            banks,
+            epoch: Epoch::new(0, parameters, roles.parties).into(),
+            link: None,
+        });
+        Ok(Self {
+            history: history.into(),
+            version: 0,
         })
     }
 
@@ -203,38 +229,36 @@ impl Roster {
 
     /// Returns n and t.
     pub fn get_parameters(&self) -> SharingParameters {
-        self.parameters
+        self.get_current().epoch.parameters
     }
 
-    /// Makes this process display every [`PartyId`] and [`BankId`] by its name in this roster. Only
-    /// the first call has an effect.
+    /// Makes this process display every [`PartyId`] and [`BankId`] by its name in this roster.
     pub fn install_display_names(&self) {
-        crate::ids::DISPLAY_NAMES.get_or_init(|| {
-            let get_name = |member| Some(self.get_member(member)?.name.clone());
-            DisplayNames {
-                parties: (self.get_parties().iter())
-                    .filter_map(|party| get_name(self.get_party_member(party)?))
-                    .collect(),
-                banks: (self.get_banks().iter())
-                    .filter_map(|bank| get_name(self.get_bank_member(bank)?))
-                    .collect(),
-            }
-        });
+        let get_name = |member: &MemberId| Some(self.get_name(*member)?.to_owned());
+        let Roles { banks, parties } = self.get_roles();
+        let names = DisplayNames {
+            parties: parties.iter().filter_map(get_name).collect(),
+            banks: banks.iter().filter_map(get_name).collect(),
+        };
+        if let Ok(mut installed) = crate::ids::DISPLAY_NAMES.write() {
+            *installed = names;
+        }
     }
 
     /// Returns all parties.
     pub fn get_parties(&self) -> PartySet {
-        PartySet::with_all(self.parameters.party_count)
+        PartySet::with_all(self.get_parameters().party_count)
     }
 
     /// Returns the digest that the organizations compare to confirm that they have one roster.
     pub fn get_fingerprint(&self) -> Digest {
-        self.fingerprint
+        self.get_current().fingerprint
     }
 
     /// Yields all members in the order of their IDs.
     pub fn iter_members(&self) -> impl Iterator<Item = (MemberId, &Member)> {
-        self.entries.iter().map(|(&id, entry)| (id, &entry.member))
+        (self.history.entries.iter())
+            .filter_map(|(&id, entry)| Some((id, &entry.find_keys(self.version)?.member)))
     }
 
     /// Returns a copy of all members in the order of their IDs.
@@ -244,34 +268,57 @@ impl Roster {
             .collect()
     }
 
-    /// Returns the members that are banks, and those that run parties.
-    pub fn get_roles(&self) -> &Roles {
-        &self.roles
+    /// Returns the members that are or were banks, and those that run parties.
+    pub fn get_roles(&self) -> Roles {
+        Roles {
+            banks: Vec::from_iter(
+                self.history
+                    .banks
+                    .iter()
+                    .copied()
+                    .take(self.get_bank_count()),
+            ),
+            parties: self.get_current().epoch.members.clone(),
+        }
     }
 
     /// Returns the member with this ID.
     pub fn get_member(&self, member: MemberId) -> Option<&Member> {
-        Some(&self.entries.get(&member)?.member)
+        Some(&self.find_keys(member)?.member)
     }
 
-    /// Returns the number of banks, which is the length of a per-bank vector.
+    /// Returns the version that added `member`, also after its removal.
+    pub fn get_joining_version(&self, member: MemberId) -> Option<u32> {
+        let first = self.history.entries.get(&member)?.keys.first()?;
+        (first.version <= self.version).then_some(first.version)
+    }
+
+    /// Returns the name of `member`, also after its removal.
+    pub fn get_name(&self, member: MemberId) -> Option<&str> {
+        self.get_joining_version(member)?;
+        Some(&self.history.entries.get(&member)?.keys.first()?.member.name)
+    }
+
+    /// Returns the number of banks, removed ones included, which is the length of a per-bank vector.
     pub fn get_bank_count(&self) -> usize {
-        self.roles.banks.len()
+        self.get_current().bank_count
     }
 
-    /// Returns all banks.
+    /// Returns the banks that have not been removed.
     pub fn get_banks(&self) -> BankSet {
-        BankSet::with_all(self.get_bank_count())
+        self.get_current().banks.clone()
     }
 
     /// Returns the ID under which `member` supplies inputs, if it is a bank.
     pub fn get_bank(&self, member: MemberId) -> Option<BankId> {
-        self.entries.get(&member)?.bank
+        let entry = self.history.entries.get(&member)?;
+        entry.find_keys(self.version).and(entry.bank)
     }
 
-    /// Returns the member that is `bank`, if the roster has that bank.
+    /// Returns the member that is `bank`, also after its removal.
     pub fn get_bank_member(&self, bank: BankId) -> Option<MemberId> {
-        self.roles.banks.get(bank.to_index()).copied()
+        let member = self.history.banks.get(bank.to_index()).copied();
+        member.filter(|_| bank.to_index() < self.get_bank_count())
     }
 
     /// Returns the party that `bank` runs, if any.
@@ -286,12 +333,16 @@ impl Roster {
 
     /// Returns the party that `member` runs, if any.
     pub fn get_party(&self, member: MemberId) -> Option<PartyId> {
-        self.entries.get(&member)?.party
+        self.get_current().epoch.parties.get(&member).copied()
     }
 
     /// Returns the member that runs `party`, if the roster has that party.
     pub fn get_party_member(&self, party: PartyId) -> Option<MemberId> {
-        self.roles.parties.get(party.to_index()).copied()
+        self.get_current()
+            .epoch
+            .members
+            .get(party.to_index())
+            .copied()
     }
 
     /// Like [`Self::get_party_member`], for a `party` that comes from this roster and not from a message.
@@ -300,26 +351,27 @@ impl Roster {
     ///
     /// If the roster has no such party.
     pub fn expect_party_member(&self, party: PartyId) -> MemberId {
-        self.roles.parties[party.to_index()]
+        self.get_current().epoch.members[party.to_index()]
     }
 
     /// Yields the member that runs each party, in the order of the parties.
     pub fn iter_party_members(&self) -> impl Iterator<Item = &Member> {
-        self.roles.parties.iter().map(|id| &self.entries[id].member)
+        (self.get_current().epoch.members.iter()).filter_map(|&id| self.get_member(id))
     }
 
     /// Returns the member with this `name`.
     pub fn find_by_name(&self, name: &str) -> Option<MemberId> {
-        self.find_member(|member| member.name == name)
+        let id = *self.history.names.get(name)?;
+        self.find_keys(id).map(|_| id)
     }
 
     /// Returns the member with both `keys`. A roster that pairs an organization's signing key with
     /// a foreign sealing key would give that organization's shares away.
     pub fn find_by_keys(&self, keys: &PublicKeys) -> Option<MemberId> {
-        self.find_member(|member| member.keys == *keys)
+        (self.iter_members()).find_map(|(id, member)| (member.keys == *keys).then_some(id))
     }
 
-    /// Verifies a signature that `signer` made with [`Identity::sign_value`].
+    /// Verifies a signature that `signer` made with [`Identity::sign_value`], in this epoch and with its current key.
     pub fn verify_value(
         &self,
         signer: MemberId,
@@ -330,7 +382,8 @@ impl Roster {
         self.verify_version(SignatureVersion::V2, signer, context, value, signature)
     }
 
-    /// Like [`Self::verify_value`], for a value that a release up to 0.3.0 may have signed and stored.
+    /// Like [`Self::verify_value`], for a stored value. It may be from any earlier version of the roster, or
+    /// from a release up to 0.3.0.
     pub fn verify_stored_value(
         &self,
         signer: MemberId,
@@ -338,10 +391,26 @@ impl Roster {
         value: &impl Serialize,
         signature: &Signature,
     ) -> Result<(), SignatureError> {
-        self.verify_value(signer, context, value, signature)
-            .or_else(|_| {
-                self.verify_version(SignatureVersion::V1, signer, context, value, signature)
-            })
+        let entry = (self.history.entries.get(&signer)).ok_or(SignatureError(signer))?;
+        let mut roster = self.clone();
+        while (roster.verify_value(signer, context, value, signature)).is_err() {
+            let key_version = (roster.find_keys(signer).map(|keys| keys.version))
+                .or(entry
+                    .removal_version
+                    .filter(|&first| first <= roster.version))
+                .ok_or(SignatureError(signer))?;
+            let Some(version) = key_version.max(roster.get_epoch_version()).checked_sub(1) else {
+                return roster.verify_version(
+                    SignatureVersion::V1,
+                    signer,
+                    context,
+                    value,
+                    signature,
+                );
+            };
+            roster.version = version;
+        }
+        Ok(())
     }
 
     /// Verifies a signature of exactly this `version`.
@@ -358,8 +427,7 @@ impl Roster {
             SignatureVersion::V1 => digest,
             SignatureVersion::V2 => self.bind_digest(digest),
         };
-        self.entries
-            .get(&signer)
+        self.find_keys(signer)
             .ok_or(SignatureError(signer))?
             .verifying_key
             .verify_strict(&message.0, signature)
@@ -368,12 +436,15 @@ impl Roster {
 
     /// Returns the message that a member signs for the value with `digest`.
     pub(crate) fn bind_digest(&self, digest: Digest) -> Digest {
-        Digest::from_value("quorate v2 signature", &(self.fingerprint, digest))
+        Digest::from_value("quorate v2 signature", &(self.get_epoch(), digest))
     }
 
-    fn find_member(&self, is_match: impl Fn(&Member) -> bool) -> Option<MemberId> {
-        self.iter_members()
-            .find_map(|(id, member)| is_match(member).then_some(id))
+    fn get_current(&self) -> &Version {
+        &self.history.versions[self.version as usize]
+    }
+
+    fn find_keys(&self, member: MemberId) -> Option<&KeyEntry> {
+        self.history.entries.get(&member)?.find_keys(self.version)
     }
 }
 

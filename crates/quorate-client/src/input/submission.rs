@@ -448,7 +448,7 @@ fn build_upload(
 ) -> Result<(Vec<Bytes>, BundleId, AmountsFingerprint), ClientError> {
     let digest = job.instance.compute_digest();
     let fingerprint = AmountsFingerprint::new(identity, digest, values);
-    let mut random = fingerprint.create_generator(roster.get_fingerprint(), seed);
+    let mut random = fingerprint.create_generator(roster.get_epoch(), seed);
     let format = InputFormat {
         roster,
         bank: member,

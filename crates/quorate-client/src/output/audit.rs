@@ -121,7 +121,9 @@ pub enum AuditError {
     #[error("the file is not a receipt or a certificate: {0}")]
     Json(#[from] serde_json::Error),
     /// The document names another roster.
-    #[error("the document belongs to the roster with fingerprint {0:?}")]
+    #[error(
+        "the document belongs to the roster with fingerprint {0:?}, which is not this roster or an earlier version of it"
+    )]
     OtherRoster(String),
     /// The proof does not decode.
     #[error("the proof is malformed: {0}")]
@@ -193,11 +195,11 @@ impl AuditDocument {
         Ok(serde_json::from_slice(bytes)?)
     }
 
-    /// Verifies that 2t+1 parties of `roster` signed the proof, and that all fields match it.
+    /// Verifies that 2t+1 parties of a version of `roster` signed the proof, and that all fields match it.
     pub fn verify_proof(&self, roster: &Roster) -> Result<(), AuditError> {
-        if self.roster_fingerprint != roster.get_fingerprint().to_string() {
-            return Err(AuditError::OtherRoster(self.roster_fingerprint.clone()));
-        }
+        let roster = &(self.roster_fingerprint.parse().ok())
+            .and_then(|fingerprint| roster.find_version(fingerprint))
+            .ok_or_else(|| AuditError::OtherRoster(self.roster_fingerprint.clone()))?;
         let version = self.format.get_signature_version();
         let mut expected = match self.format {
             AuditFormat::InputReceipt | AuditFormat::InputReceiptV1 => {

@@ -354,10 +354,7 @@ pub(crate) async fn download_through_cache<E: Environment>(
     let first_lock_name = match client.roster.get_party(client.member) {
         Some(own_party) if own_party != first_party => {
             let size_class = content.size_bytes.ilog(LOCK_SIZE_RATIO);
-            format!(
-                "{}-{own_party}-{size_class}",
-                client.roster.get_fingerprint()
-            )
+            format!("{}-{own_party}-{size_class}", client.roster.get_epoch())
         }
         _ => name.clone(),
     };

@@ -85,7 +85,7 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
         ),
         results: Results::new(
             Arc::new(PairwiseKeys::new(&roster, &identity, context.party)),
-            roster.get_fingerprint(),
+            roster.get_epoch(),
             &stored,
         ),
         engine: Engine::new(

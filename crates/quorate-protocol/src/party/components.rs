@@ -124,7 +124,7 @@ impl Components {
             inputs: mode.inputs,
             preparations,
             engine: Engine::new(config.engine, mode.properties, roster(), identity(), stored),
-            results: Results::new(pairwise_keys, config.roster.get_fingerprint(), stored),
+            results: Results::new(pairwise_keys, config.roster.get_epoch(), stored),
             outcomes: Outcomes::new(party, identity()),
         };
         let mut runs = Runs::new(parameters, mode.randomness);

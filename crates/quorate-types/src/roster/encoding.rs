@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use quorate_math::SharingParameters;
 use serde::{Deserialize, Serialize};
 
-use super::{Member, Roles, Roster, RosterError};
+use super::{Member, Roles, Roster, RosterError, RosterLink};
 use crate::identity::PublicKeys;
 use crate::ids::MemberId;
 
-/// The IDs and roles are omitted if the order of `members` implies them, as in [`Roster::new`].
+/// The first version, and the links to the last. The IDs and roles are omitted if the order of `members`
+/// implies them, as in [`Roster::new`].
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct RosterFields {
@@ -19,6 +20,7 @@ pub(super) struct RosterFields {
     banks: Option<Vec<String>>,
     parameters: SharingParameters,
     members: Vec<MemberFields>,
+    links: Option<Vec<RosterLink>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,26 +55,33 @@ impl TryFrom<RosterFields> for Roster {
             banks: find_ids(fields.banks, implied_roles.banks)?,
             parties: find_ids(fields.parties, implied_roles.parties)?,
         };
-        Self::with_roles(fields.parameters, members, roles)
+        Self::with_roles(fields.parameters, members, roles)?
+            .extend_chain(fields.links.unwrap_or_default())
     }
 }
 
 impl From<Roster> for RosterFields {
     fn from(roster: Roster) -> Self {
-        let is_explicit = !roster.is_positional;
-        let get_name = |id| roster.entries[id].member.name.clone();
+        let links = (roster.version > 0).then(|| roster.iter_links(0).cloned().collect());
+        let roster = Roster {
+            version: 0,
+            ..roster
+        };
+        let (is_explicit, roles) = (!roster.history.is_positional, roster.get_roles());
+        let get_name = |id: &MemberId| Some(roster.get_name(*id)?.to_owned());
         let members = roster.iter_members().map(|(id, member)| MemberFields {
             id: is_explicit.then_some(id),
             name: member.name.clone(),
             keys: member.keys,
         });
-        let [parties, banks] = [&roster.roles.parties, &roster.roles.banks]
-            .map(|ids| is_explicit.then(|| ids.iter().map(get_name).collect()));
+        let [parties, banks] = [&roles.parties, &roles.banks]
+            .map(|ids| is_explicit.then(|| ids.iter().filter_map(get_name).collect()));
         Self {
             parties,
             banks,
-            parameters: roster.parameters,
+            parameters: roster.get_parameters(),
             members: members.collect(),
+            links,
         }
     }
 }
