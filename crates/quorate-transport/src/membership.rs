@@ -167,7 +167,7 @@ impl MembershipConfig {
                 .map(|path| base_directory.join(path)),
         };
         Ok(Membership {
-            identity: Arc::new(identity),
+            identity,
             roster: Arc::new(roster),
             member,
             transport,
