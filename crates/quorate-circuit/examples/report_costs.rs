@@ -129,7 +129,7 @@ fn print_stages(
 
 fn count_mask_bits(stage: &Stage) -> usize {
     (stage.openings.iter())
-        .filter(|opening| opening.encoding != Encoding::Elements && !opening.is_revealed)
+        .filter(|opening| opening.encoding != Encoding::Elements && !opening.is_revealed())
         .map(Opening::get_mask_length)
         .sum()
 }

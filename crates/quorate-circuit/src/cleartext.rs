@@ -14,7 +14,9 @@ use crate::machine::{
     Backend, BitInput, BitShares, CheckTerm, Machine, Secret, SecretSource, StageError, Subject,
     WireVector, evaluate_view,
 };
-use crate::stage::{Encoding, InputId, InputSource, OpeningId, Release, Stage, Step, VariableId};
+use crate::stage::{
+    Encoding, InputId, InputSource, Masking, OpeningId, Release, Stage, Step, VariableId,
+};
 use crate::{InputKind, InputPart, Program, ProgramContext, ProgramError};
 
 /// Why a cleartext evaluation has no result.
@@ -66,7 +68,9 @@ pub struct CleartextEvaluator {
     inputs: BTreeMap<InputId, WireVector>,
     variables: BTreeMap<VariableId, Variable>,
     revealed: Vec<Bytes>,
+    published: Bytes,
     mask_seed: u32,
+    preparation_seed: u32,
 }
 
 struct Variable {
@@ -99,9 +103,19 @@ impl CleartextEvaluator {
         self.mask_seed = seed;
     }
 
+    /// Selects other prepared masks, and other randomness of the subsets.
+    pub fn set_preparation_seed(&mut self, seed: u32) {
+        self.preparation_seed = seed;
+    }
+
     /// Returns the public output of each stage that has run.
     pub fn get_revealed(&self) -> &[Bytes] {
         &self.revealed
+    }
+
+    /// Returns the concatenated results of the latest stage's openings with [`Masking::Published`].
+    pub fn get_published(&self) -> &[u8] {
+        &self.published
     }
 
     /// Ends a preparation. Its variables are those that the first stage of the remainder reads.
@@ -142,6 +156,7 @@ impl CleartextEvaluator {
         self.variables.retain(|id, _| stage.retained.contains(id));
         self.variables.extend(variables);
         self.revealed.push(machine.get_revealed());
+        self.published = machine.join_results(Masking::Published);
         Ok(())
     }
 
@@ -163,15 +178,15 @@ impl SecretSource for &CleartextEvaluator {
     }
 
     fn write_secret(&mut self, secret: Secret, output: &mut [u8]) {
+        let subset_seed: PrssSeed = u128::from(self.preparation_seed).to_le_bytes();
         match secret {
             Secret::Input { source, offset } => self.inputs[&source].write_elements(offset, output),
             Secret::Variable { id, .. } => output.copy_from_slice(&self.variables[&id].elements),
-            Secret::Permutation(_) => write_permutation_share(&PrssSeed::default(), 1, output),
-            Secret::SubsetRandomness(_, vector) => {
-                vector.write_share(&PrssSeed::default(), 1, output)
-            }
+            Secret::Permutation(_) => write_permutation_share(&subset_seed, 1, output),
+            Secret::SubsetRandomness(_, vector) => vector.write_share(&subset_seed, 1, output),
             Secret::PreparedMask { index, is_bits } => {
-                StdRng::seed_from_u64(!u64::from(index)).fill_bytes(output);
+                let seed = u64::from(self.preparation_seed) << 33 | u64::from(!is_bits) << 32;
+                StdRng::seed_from_u64(!(seed | u64::from(index))).fill_bytes(output);
                 if is_bits {
                     output.iter_mut().for_each(|element| *element &= 1);
                 }

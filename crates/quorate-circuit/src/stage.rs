@@ -313,9 +313,20 @@ pub struct Opening {
     pub terms: Vec<Term>,
     /// How the sum travels and what the mask consists of.
     pub encoding: Encoding,
-    /// Whether the mask is omitted. The wire form of all revealed openings of a stage,
-    /// concatenated, is the public output of the stage.
-    pub is_revealed: bool,
+    /// What hides the sum.
+    pub masking: Masking,
+}
+
+/// What hides the sum of an opening. Only [`Self::Fresh`] hides it whatever its terms are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Masking {
+    /// The opening's own mask is added.
+    Fresh,
+    /// Nothing is added. A term is a mask that covers no other value, or the sum depends on no input.
+    Published,
+    /// There is no mask. The wire form of all revealed openings of a stage, concatenated, is the
+    /// public output of the stage.
+    Revealed,
 }
 
 /// The wire form of an opening. Bit `i` of a packed vector is bit `i % 8` of byte `i / 8`.

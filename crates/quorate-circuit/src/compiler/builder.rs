@@ -289,6 +289,12 @@ impl Builder {
         self.push_publication(value, mask, None)
     }
 
+    /// Returns `value` as a public vector, without any mask. It must depend on no input.
+    pub fn publish_random(&mut self, value: NodeId) -> NodeId {
+        let zero = self.create_constant(0, self.get_length(value));
+        self.publish_masked(value, zero)
+    }
+
     /// Like [`Self::publish_masked`], for a `mask` that is intact only if the one element of `residual`
     /// is zero. Otherwise the result is independent of `value`, and the integrity check fails.
     pub fn publish_if_zero(&mut self, value: NodeId, mask: NodeId, residual: NodeId) -> NodeId {

@@ -14,7 +14,9 @@
 use quorate_math::Field;
 
 use super::graph::{Expression, Graph, Vertex, get_expansion, visit_operation, visit_terms};
-use crate::stage::{Encoding, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term};
+use crate::stage::{
+    Encoding, Masking, Node, NodeId, Opening, OpeningId, Operation, PublicFunction, Term,
+};
 
 /// The nodes of one vertex. Every form is emitted, and pruning drops those that nothing reads.
 #[derive(Clone, Copy)]
@@ -150,7 +152,10 @@ impl<'a> Lowering<'a> {
                 .map(|&term| map_term(term, |id| self.get_node(id)))
                 .collect(),
             encoding,
-            is_revealed,
+            masking: match is_revealed {
+                true => Masking::Revealed,
+                false => Masking::Fresh,
+            },
         });
         if is_revealed {
             return Forms::UNDEFINED;
@@ -163,7 +168,6 @@ impl<'a> Lowering<'a> {
         }
     }
 
-    /// The opening's own mask is one of its terms, negated, which leaves the sum and `Z`.
     fn lower_publication(
         &mut self,
         vertex: &Vertex,
@@ -175,10 +179,8 @@ impl<'a> Lowering<'a> {
             .iter()
             .map(|&term| map_term(term, |id| self.get_node(id)));
         let mut terms: Vec<Term> = terms.collect();
-        let minus_one = self.graph.field.negate_element(1);
         let opening = OpeningId(self.openings.len() as u32);
-        let [_, opened] = self.push_self_referring_opening(vertex, |mask| {
-            terms.push(Term::Scaled(minus_one, mask));
+        let [_, opened] = self.push_self_referring_opening(vertex, Masking::Published, |mask| {
             terms.extend(residual.map(|residual| Term::Product(residual, mask)));
             terms
         });
@@ -195,8 +197,9 @@ impl<'a> Lowering<'a> {
     /// In the binary field the mask itself is the bit, which `r * r + r = 0` proves.
     fn lower_random_bits(&mut self, vertex: &Vertex) -> Forms {
         let (field, length) = (self.graph.field, vertex.length);
-        let [mask, opened] =
-            self.push_self_referring_opening(vertex, |mask| vec![Term::Product(mask, mask)]);
+        let [mask, opened] = self.push_self_referring_opening(vertex, Masking::Fresh, |mask| {
+            vec![Term::Product(mask, mask)]
+        });
         if field == Field::Binary {
             self.zero_assertions.push(opened);
             return Forms::from_node(mask);
@@ -227,6 +230,7 @@ impl<'a> Lowering<'a> {
     fn push_self_referring_opening(
         &mut self,
         vertex: &Vertex,
+        masking: Masking,
         build_terms: impl FnOnce(NodeId) -> Vec<Term>,
     ) -> [NodeId; 2] {
         let (round, length) = (vertex.layer / 2 - 1, vertex.length);
@@ -239,7 +243,7 @@ impl<'a> Lowering<'a> {
             length,
             terms: build_terms(mask),
             encoding: vertex.get_encoding(),
-            is_revealed: false,
+            masking,
         });
         [mask, self.push_node(Operation::Opened(opening), length)]
     }
@@ -291,7 +295,7 @@ impl<'a> Lowering<'a> {
                 length: vertex.length,
                 terms: opened_terms,
                 encoding: vertex.get_encoding(),
-                is_revealed: false,
+                masking: Masking::Fresh,
             });
             self.add_opening_result(&mut sum, opening, vertex);
         }

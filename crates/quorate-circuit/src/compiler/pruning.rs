@@ -16,7 +16,7 @@ pub(super) fn sort_openings(stage: &mut Stage) {
     let mut openings: Vec<(usize, Opening)> = stage.openings.drain(..).enumerate().collect();
     for (_, opening) in openings
         .iter_mut()
-        .filter(|(_, opening)| opening.is_revealed)
+        .filter(|(_, opening)| opening.is_revealed())
     {
         opening.round = last_round;
     }

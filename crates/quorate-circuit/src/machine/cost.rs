@@ -7,7 +7,7 @@ use quorate_math::Field;
 use super::BitShares;
 use super::schedule::Schedule;
 use crate::stage::{
-    Encoding, Indices, InputId, InputSource, Opening, OpeningId, Operation, Stage, Term,
+    Encoding, Indices, InputId, InputSource, Masking, Opening, OpeningId, Operation, Stage, Term,
 };
 
 /// Allowance for the tiles of fused values.
@@ -17,6 +17,11 @@ const SCRATCH_BYTES: usize = 256 << 10;
 const BOOKKEEPING_BYTES: usize = 256;
 
 impl Opening {
+    /// Returns whether the result is part of the public output of the stage.
+    pub fn is_revealed(&self) -> bool {
+        self.masking == Masking::Revealed
+    }
+
     /// Returns the number of elements of `Mask` and of `Opened`.
     pub fn get_mask_length(&self) -> usize {
         match self.encoding {
@@ -66,7 +71,7 @@ impl Stage {
     /// Returns whether `round` opens a value without a mask.
     pub fn has_reveal(&self, round: usize) -> bool {
         self.get_round_openings(round)
-            .any(|(_, opening)| opening.is_revealed)
+            .any(|(_, opening)| opening.is_revealed())
     }
 
     /// Returns the input parts that the stage reads.

@@ -227,7 +227,7 @@ impl Graph {
 
     fn lower_opening(&mut self, id: OpeningId, opening: &Opening, offset_bytes: usize) {
         let (round, mask_length) = (opening.round, opening.get_mask_length());
-        let mask = match opening.is_revealed {
+        let mask = match opening.is_revealed() {
             true => Kind::Constant(0),
             false => Kind::Secret(Secret::Mask(id)),
         };

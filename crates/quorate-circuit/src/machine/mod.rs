@@ -39,7 +39,7 @@ use secret::validate_secrets;
 pub use secret::{BitInput, Secret, SecretSource, WireVector};
 pub use validation::{Defect, StageError};
 
-use crate::stage::{Encoding, InputId, OpeningId, Release, Stage, VariableId};
+use crate::stage::{Encoding, InputId, Masking, OpeningId, Release, Stage, VariableId};
 
 /// A vector identity that holds in a correct execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -187,9 +187,14 @@ impl Machine {
 
     /// Returns the concatenated results of the revealed openings that are opened.
     pub fn get_revealed(&self) -> Bytes {
+        self.join_results(Masking::Revealed)
+    }
+
+    /// Returns the concatenated results of the openings with `masking` that are opened.
+    pub(crate) fn join_results(&self, masking: Masking) -> Bytes {
         let openings = (0..).map(OpeningId).zip(&self.stage.openings);
-        let revealed = openings.filter(|(_, opening)| opening.is_revealed);
-        let results: Vec<_> = revealed.filter_map(|(id, _)| self.get_opened(id)).collect();
+        let openings = openings.filter(|(_, opening)| opening.masking == masking);
+        let results: Vec<_> = openings.filter_map(|(id, _)| self.get_opened(id)).collect();
         results.concat().into()
     }
 

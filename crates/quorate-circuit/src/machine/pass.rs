@@ -3,7 +3,7 @@
 use super::Subject;
 use super::gather::StridedView;
 use super::graph::{Graph, Kind, iter_term_operands};
-use crate::stage::{Encoding, NodeId, Opening, OpeningId, Stage, Term};
+use crate::stage::{Encoding, Masking, NodeId, Opening, OpeningId, Stage, Term};
 
 /// Some of the summands of an opening or an assertion.
 pub(super) struct Pass {
@@ -80,14 +80,7 @@ fn split_opening(graph: &mut Graph, id: OpeningId, opening: &Opening, passes: &m
     }
     let mut terms = graph.resolve_terms(&opening.terms);
     let minus_one = graph.field.negate_element(1);
-    let is_negated_mask = |term: &Term| matches!(*term, Term::Scaled(scalar, id) if (scalar, id) == (minus_one, mask));
-    match terms.iter().position(is_negated_mask) {
-        // A publication cancels its own mask, which then need not be computed.
-        Some(index) => {
-            terms.remove(index);
-        }
-        None => terms.extend((!opening.is_revealed).then_some(Term::Scaled(1, mask))),
-    }
+    terms.extend((opening.masking == Masking::Fresh).then_some(Term::Scaled(1, mask)));
     let (critical_terms, early_terms): (Vec<_>, Vec<_>) = terms
         .into_iter()
         .partition(|&term| opening.round > 0 && graph.get_ready_round(term) == opening.round);

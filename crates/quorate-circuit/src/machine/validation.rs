@@ -394,7 +394,7 @@ impl<'a> Validator<'a> {
 
     fn get_masked_opening(&self, id: OpeningId) -> Result<&Opening, Defect> {
         let opening = self.get_opening(id)?;
-        match opening.is_revealed {
+        match opening.is_revealed() {
             true => Err(Defect::RevealedMask(id.0)),
             false => Ok(opening),
         }

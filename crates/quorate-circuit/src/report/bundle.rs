@@ -75,17 +75,24 @@ impl ReportParameters {
 
 fn draw_shuffle(layout: &ShuffleLayout, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
     let mut part = Zeroizing::new(vec![0; layout.bit_count / 8]);
-    let network = &layout.network;
-    let mut destinations = Zeroizing::new(Vec::from_iter(0..network.get_row_count() as u32));
-    destinations.shuffle(rng);
-    network.route_permutation(&destinations, &mut |stage, block, from, to| {
-        let size = network.get_block_size(stage);
-        set_bit(
-            &mut part,
-            layout.matrix_offsets[stage] + (block * size + from) * size + to,
-        );
-    });
+    layout.draw_matrices(rng, &mut part);
     part
+}
+
+impl ShuffleLayout {
+    /// Sets the bits of a uniform permutation in `part`.
+    pub fn draw_matrices(&self, rng: &mut impl CryptoRng, part: &mut [u8]) {
+        let network = &self.network;
+        let mut destinations = Zeroizing::new(Vec::from_iter(0..network.get_row_count() as u32));
+        destinations.shuffle(rng);
+        network.route_permutation(&destinations, &mut |stage, block, from, to| {
+            let size = network.get_block_size(stage);
+            set_bit(
+                part,
+                self.matrix_offsets[stage] + (block * size + from) * size + to,
+            );
+        });
+    }
 }
 
 fn draw_sample(layout: &SampleLayout, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {

@@ -150,10 +150,6 @@ impl ShuffleLayout {
             None => tuning::choose_network(parameters.counterparty_count),
         };
         let row_count = network.get_row_count();
-        let mut bit_count = 0;
-        let matrix_offsets = (0..network.get_stage_count())
-            .map(|stage| allocate_bits(&mut bit_count, row_count * network.get_block_size(stage)))
-            .collect();
         let sample =
             tuning::choose_filter(row_count, parameters.get_result_row_count()).map(|plan| {
                 // A draw opens one bit per value of the two low digits together, and one key per value
@@ -175,9 +171,21 @@ impl ShuffleLayout {
                 }
             });
         Self {
+            sample,
+            ..Self::from_network(network, 0)
+        }
+    }
+
+    /// Returns the layout without a sample, whose matrices follow `bit_count` other bits of the part.
+    pub fn from_network(network: ClosNetwork, mut bit_count: usize) -> Self {
+        let row_count = network.get_row_count();
+        let matrix_offsets = (0..network.get_stage_count())
+            .map(|stage| allocate_bits(&mut bit_count, row_count * network.get_block_size(stage)))
+            .collect();
+        Self {
             network,
             matrix_offsets,
-            sample,
+            sample: None,
             bit_count,
         }
     }

@@ -50,4 +50,14 @@ impl Namespace {
     ) -> NodeId {
         builder.read_prepared_mask(self.get_variable(index).0, length, true)
     }
+
+    /// Like [`Self::read_mask_bits`], for an independent mask of bytes.
+    pub(super) fn read_mask_bytes(
+        self,
+        builder: &mut Builder,
+        index: usize,
+        length: usize,
+    ) -> NodeId {
+        builder.read_prepared_mask(self.get_variable(index).0, length, false)
+    }
 }

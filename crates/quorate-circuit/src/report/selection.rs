@@ -218,6 +218,13 @@ pub(super) fn read_bits(packed: &[u8], bit_count: usize) -> Option<impl Iterator
     (packed.len() == bit_count.div_ceil(8)).then_some(bits)
 }
 
+/// Returns the indices of the ones of [`read_bits`], or `None` unless there are `one_count` of them.
+pub(super) fn list_set_bits(packed: &[u8], bit_count: usize, one_count: usize) -> Option<Vec<u32>> {
+    let bits = (0..).zip(read_bits(packed, bit_count)?);
+    let indices = Vec::from_iter(bits.filter_map(|(index, is_set)| is_set.then_some(index)));
+    (indices.len() == one_count).then_some(indices)
+}
+
 #[cfg(test)]
 mod tests {
     use rand::seq::SliceRandom;

@@ -129,7 +129,7 @@ fn random_programs_agree_with_the_reference_and_reveal_nothing() -> TestResult {
         let (program, context) = (Program::Custom(program), create_context(included_banks));
         let mut revealed = Vec::new();
         while let Step::Stage(stage) = program.build_step(&context, &revealed)? {
-            assert!(stage.openings.iter().all(|opening| !opening.is_revealed));
+            assert!(stage.openings.iter().all(|opening| !opening.is_revealed()));
             revealed.push(bytes::Bytes::new());
         }
         max_stage_count = max_stage_count.max(revealed.len());

@@ -1,7 +1,7 @@
 //! Generates random well-formed stages, with their expected output.
 
 use quorate_circuit::stage::{
-    Encoding, Indices, InputId, Node, NodeId, Opening, OpeningId, Operation, Stage, Term,
+    Encoding, Indices, InputId, Masking, Node, NodeId, Opening, OpeningId, Operation, Stage, Term,
 };
 use quorate_math::{Field, MatrixShape};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -83,7 +83,10 @@ impl Generator {
             length,
             terms,
             encoding,
-            is_revealed,
+            masking: match is_revealed {
+                true => Masking::Revealed,
+                false => Masking::Fresh,
+            },
         });
         (OpeningId(self.stage.openings.len() as u32 - 1), sum)
     }

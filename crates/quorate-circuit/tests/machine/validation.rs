@@ -4,7 +4,8 @@ use quorate_circuit::InputKind;
 use quorate_circuit::cleartext::{CleartextError, CleartextEvaluator};
 use quorate_circuit::machine::{Defect, StageError, Subject};
 use quorate_circuit::stage::{
-    Encoding, Indices, Node, NodeId, Opening, OpeningId, Operation, Stage, Term, VariableId,
+    Encoding, Indices, Masking, Node, NodeId, Opening, OpeningId, Operation, Stage, Term,
+    VariableId,
 };
 use quorate_math::Field;
 
@@ -35,7 +36,7 @@ fn build_stage(operation: Operation) -> Stage {
             length: 8,
             terms: vec![Term::Product(SECRET, SECRET)],
             encoding: Encoding::Bits,
-            is_revealed: false,
+            masking: Masking::Fresh,
         }],
         zero_assertions: Vec::new(),
         outputs: vec![(VariableId(0), OpeningId(0))],
@@ -134,7 +135,7 @@ fn malformed_openings_and_outputs_are_refused() {
         StageError::Opening(0, Defect::Encoding(Encoding::Bits)),
     );
     assert_refused(
-        |stage| stage.openings[0].is_revealed = true,
+        |stage| stage.openings[0].masking = Masking::Revealed,
         StageError::Output(Defect::RevealedMask(0)),
     );
     assert_refused(

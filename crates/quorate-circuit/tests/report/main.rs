@@ -407,7 +407,7 @@ fn arbitrary_revealed_bytes_give_valid_steps_or_an_error() -> TestResult {
             let bit_count: usize = stage
                 .openings
                 .iter()
-                .filter(|opening| opening.is_revealed)
+                .filter(|opening| opening.is_revealed())
                 .map(|opening| opening.length)
                 .sum();
             revealed.push(

@@ -97,7 +97,7 @@ impl SegmentLayout {
             } else {
                 &mut demand.element_bytes
             };
-            let mask_length = if opening.is_revealed {
+            let mask_length = if opening.is_revealed() {
                 0
             } else {
                 opening.get_mask_length()

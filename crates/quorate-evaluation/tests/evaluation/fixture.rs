@@ -5,8 +5,8 @@ use std::sync::Arc;
 use quorate_circuit::InputKind;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::stage::{
-    Encoding, Indices, InputId, Node, NodeId, Opening, OpeningId, Operation, Release, Stage, Term,
-    VariableId,
+    Encoding, Indices, InputId, Masking, Node, NodeId, Opening, OpeningId, Operation, Release,
+    Stage, Term, VariableId,
 };
 use quorate_math::{Field, MatrixShape, PermutationShape, PrssDealer, SharingParameters, Subset};
 use quorate_types::ids::PlanDigest;
@@ -84,7 +84,10 @@ impl StageBuilder {
             length,
             terms: terms.to_vec(),
             encoding: choose_encoding(self.0.field, encoding),
-            is_revealed,
+            masking: match is_revealed {
+                true => Masking::Revealed,
+                false => Masking::Fresh,
+            },
         });
         OpeningId(self.0.openings.len() as u32 - 1)
     }

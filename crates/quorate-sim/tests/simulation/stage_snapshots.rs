@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["c829e1c2aeac3572e378a36f73c82690ffce12597a0d6bd3216700f8dc84c4e7"];
+const DIGESTS: &[&str] = &["9121cd0a770e8f7b12940168aa80956d2a80fa5ca175cb8c020e99c7430afa1e"];
 
 const BANK_COUNT: usize = 7;
 

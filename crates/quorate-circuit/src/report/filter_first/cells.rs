@@ -14,7 +14,7 @@ use crate::Builder;
 use crate::gadgets::{encode_one_hot, pack_planes, sample_planes};
 use crate::integer::multiply_matrix;
 use crate::report::keys::KeyTable;
-use crate::report::selection::read_bits;
+use crate::report::selection::list_set_bits;
 use crate::report::variables::{KEY_BITS, VariableArray};
 use crate::stage::{NodeId, Term};
 
@@ -148,10 +148,7 @@ impl CellShuffle {
 
     /// Returns the occupied cells, or `None` unless the `output` of [`Self::scatter_rows`] has one per row.
     pub fn list_occupied_cells(&self, output: &[u8], row_count: usize) -> Option<Vec<u32>> {
-        let flags = (0..).zip(read_bits(output, self.get_cell_count())?);
-        let cells =
-            Vec::from_iter(flags.filter_map(|(cell, is_occupied)| is_occupied.then_some(cell)));
-        (cells.len() == row_count).then_some(cells)
+        list_set_bits(output, self.get_cell_count(), row_count)
     }
 }
 

@@ -188,18 +188,22 @@ impl Compaction {
         mean.saturating_sub(deviation)..total.min(mean + 1 + deviation) + 1
     }
 
-    /// Returns the row at each position of the array `[member][group]`, by a Fisher-Yates shuffle whose
-    /// result no library version can change.
+    /// Returns the row at each position of the array `[member][group]`.
     fn order_rows(&self, products: &MaskProducts) -> Arc<[u32]> {
-        let mut order = Vec::from_iter(0..self.get_row_count() as u32);
-        let mut words = vec![0; 8 * order.len()];
-        Keystream::new(products.seed).add_bytes(0, 0, &mut words);
-        for (index, &word) in words.as_chunks().0.iter().enumerate() {
-            let other = (u128::from(u64::from_le_bytes(word)) * (index as u128 + 1)) >> 64;
-            order.swap(index, other as usize);
-        }
-        order.into()
+        order_rows(self.get_row_count(), products.seed)
     }
+}
+
+/// Returns the row at each position, by a Fisher-Yates shuffle whose result no library version can change.
+pub(super) fn order_rows(row_count: usize, seed: [u8; 16]) -> Arc<[u32]> {
+    let mut order = Vec::from_iter(0..row_count as u32);
+    let mut words = vec![0; 8 * order.len()];
+    Keystream::new(seed).add_bytes(0, 0, &mut words);
+    for (index, &word) in words.as_chunks().0.iter().enumerate() {
+        let other = (u128::from(u64::from_le_bytes(word)) * (index as u128 + 1)) >> 64;
+        order.swap(index, other as usize);
+    }
+    order.into()
 }
 
 impl Ordinals {

@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::extension::{
-    Element, GROUP_ORDER, ONE, get_logarithm, get_power, list_powers_below, multiply_vectors,
+    Element, GROUP_ORDER, ONE, get_power, list_powers_below, multiply_vectors, pack_pair,
+    parse_logarithms,
 };
 use crate::Builder;
-use crate::gadgets::{encode_one_hot, pack_planes, sample_planes};
+use crate::gadgets::{encode_one_hot, sample_planes};
 use crate::report::variables::VariableArray;
 use crate::stage::{NodeId, Term, VariableId};
 
@@ -211,15 +212,4 @@ impl PrefixCounter {
         });
         planes.collect()
     }
-}
-
-fn pack_pair(builder: &mut Builder, planes: &[NodeId]) -> [NodeId; 2] {
-    let bytes = pack_planes(builder, planes);
-    [bytes[0], bytes[1]]
-}
-
-/// Yields the logarithms of the revealed elements `[byte][element]`, if there are `count` of them.
-fn parse_logarithms(output: &[u8], count: usize) -> Option<impl Iterator<Item = Option<usize>>> {
-    let parse_element = move |index| get_logarithm([output[index], output[count + index]]);
-    (output.len() == 2 * count).then(|| (0..count).map(parse_element))
 }

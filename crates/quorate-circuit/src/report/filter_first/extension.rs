@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use quorate_math::Field;
 
 use crate::Builder;
+use crate::gadgets::pack_planes;
 use crate::stage::{NodeId, Term};
 
 /// The number of nonzero elements.
@@ -53,7 +54,7 @@ pub(super) fn list_powers_below(exponent: usize, count: usize) -> [&'static [Ele
 }
 
 /// Inverts [`get_power`], or returns `None` for zero.
-pub(super) fn get_logarithm(element: Element) -> Option<usize> {
+fn get_logarithm(element: Element) -> Option<usize> {
     let index = usize::from(u16::from_le_bytes(element));
     (index > 0).then(|| LOGARITHMS[index].into())
 }
@@ -76,6 +77,47 @@ pub(super) fn multiply_vectors(
         ];
         builder.sum_terms(length, terms)
     })
+}
+
+/// Returns each element times its conjugate, which is its power 257 and lies in GF(2^8).
+pub(super) fn compute_norms(builder: &mut Builder, vector: [NodeId; 2]) -> NodeId {
+    let conjugates = conjugate_vector(builder, vector);
+    multiply_vectors(builder, vector, conjugates)[0]
+}
+
+/// Returns the inverse of each element of a public `vector`, or zero for zero.
+pub(super) fn invert_public_vector(builder: &mut Builder, vector: [NodeId; 2]) -> [NodeId; 2] {
+    let norms = compute_norms(builder, vector);
+    let inverses = invert_public_bytes(builder, norms);
+    conjugate_vector(builder, vector).map(|plane| builder.multiply_values(plane, inverses))
+}
+
+/// Like [`invert_public_vector`], in GF(2^8): the power 254.
+pub(super) fn invert_public_bytes(builder: &mut Builder, bytes: NodeId) -> NodeId {
+    let one = builder.create_constant(1, builder.get_length(bytes));
+    (0..7).fold(one, |power, _| {
+        let odd_power = builder.multiply_values(power, bytes);
+        builder.multiply_values(odd_power, odd_power)
+    })
+}
+
+fn conjugate_vector(builder: &mut Builder, vector: [NodeId; 2]) -> [NodeId; 2] {
+    [builder.add_values(&vector), vector[1]]
+}
+
+/// Returns the vector with these 16 bit `planes`.
+pub(super) fn pack_pair(builder: &mut Builder, planes: &[NodeId]) -> [NodeId; 2] {
+    let bytes = pack_planes(builder, planes);
+    [bytes[0], bytes[1]]
+}
+
+/// Yields the logarithms of the revealed elements `[byte][element]`, if there are `count` of them.
+pub(super) fn parse_logarithms(
+    output: &[u8],
+    count: usize,
+) -> Option<impl Iterator<Item = Option<usize>>> {
+    let parse_element = move |index| get_logarithm([output[index], output[count + index]]);
+    (output.len() == 2 * count).then(|| (0..count).map(parse_element))
 }
 
 fn multiply_elements(left: Element, right: Element) -> Element {

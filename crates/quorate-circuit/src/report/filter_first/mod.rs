@@ -13,6 +13,12 @@ mod pivot;
 mod progress;
 mod report;
 mod shape;
+#[allow(
+    dead_code,
+    unused_imports,
+    reason = "no report compiles these stages yet"
+)]
+mod survivors;
 
 use quorate_math::Field;
 

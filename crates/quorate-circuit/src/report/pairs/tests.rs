@@ -18,9 +18,15 @@ fn generate_keys(shape: &PairShape, rng: &mut ChaCha8Rng) -> Vec<u128> {
     (0..shape.key_count).map(generate_key).collect()
 }
 
-/// Asserts that the last batch of `shape` orders `partitions` in two rounds.
-fn assert_ordered(shape: &PairShape, digit_count: usize, partitions: &Partitions, seed: u64) {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+/// Asserts that each batch of `shape` orders `partitions` in two rounds, and returns what they publish.
+/// The keys do not depend on `seed`.
+fn assert_ordered(
+    shape: &PairShape,
+    digit_count: usize,
+    partitions: &Partitions,
+    seed: u32,
+) -> Vec<u8> {
+    let mut rng = ChaCha8Rng::seed_from_u64(digit_count as u64);
     let (keys, pair_count) = (
         generate_keys(shape, &mut rng),
         partitions.count_comparisons(),
@@ -35,6 +41,7 @@ fn assert_ordered(shape: &PairShape, digit_count: usize, partitions: &Partitions
         Vec::from_iter(bits.map(|bit| builder.read_prepared_mask(bit, shape.key_count, true)))
     };
     let (mut builder, mut evaluator) = (Builder::new(Field::Binary), CleartextEvaluator::default());
+    evaluator.set_preparation_seed(seed);
     let masks = read_masks(&mut builder);
     let low_results = builder.create_literal(ties.iter().map(|&bit| u8::from(bit)).collect());
     comparator.prepare_tables(
@@ -65,17 +72,6 @@ fn assert_ordered(shape: &PairShape, digit_count: usize, partitions: &Partitions
     comparator.retain_tables(&mut builder);
     evaluator.run_stage(builder.compile_stage()).unwrap();
 
-    let mut builder = Builder::new(Field::Binary);
-    let (published, batch) = (
-        builder.read_published(variable, length),
-        shape.batches.len() - 1,
-    );
-    let results = comparator.compare_keys(&mut builder, published, partitions, batch);
-    builder.reveal_value(results);
-    let stage = builder.compile_stage();
-    assert_eq!(stage.get_round_count(), 2, "{comparator:?}");
-    evaluator.run_stage(stage).unwrap();
-
     let [left, right] = (partitions.list_operands()).map(|indices| {
         indices
             .into_iter()
@@ -83,8 +79,23 @@ fn assert_ordered(shape: &PairShape, digit_count: usize, partitions: &Partitions
     });
     let expected =
         (left.zip(right).zip(ties)).map(|((left, right), tie)| (left, tie) > (right, false));
-    let results = read_bits(&evaluator.get_revealed()[2], pair_count).unwrap();
-    assert!(results.eq(expected), "{comparator:?}");
+    let expected = Vec::from_iter(expected);
+    let run_batch = |batch: usize| {
+        let mut builder = Builder::new(Field::Binary);
+        let published = builder.read_published(variable, length);
+        let results = comparator.compare_keys(&mut builder, published, partitions, batch);
+        builder.reveal_value(results);
+        builder.retain_variable(variable);
+        comparator.retain_digits(&mut builder);
+        comparator.retain_batches(&mut builder, batch + 1);
+        let stage = builder.compile_stage();
+        assert_eq!(stage.get_round_count(), 2, "{comparator:?}");
+        evaluator.run_stage(stage).unwrap();
+        let results = read_bits(&evaluator.get_revealed()[2 + batch], pair_count).unwrap();
+        assert!(results.eq(expected.iter().copied()), "{comparator:?}");
+        evaluator.get_published().to_vec()
+    };
+    (0..shape.batches.len()).flat_map(run_batch).collect()
 }
 
 #[test]
@@ -101,7 +112,7 @@ fn all_pairs_are_ordered_and_equal_keys_get_their_prepared_result() {
                 capacity: count,
             }],
         };
-        assert_ordered(&shape, digit_count, &partitions, digit_count as u64);
+        assert_ordered(&shape, digit_count, &partitions, 0);
     }
 }
 
@@ -125,18 +136,37 @@ fn buckets_are_ordered_in_two_rounds_with_any_share_of_prepared_pairs() {
                 has_low_results: false,
                 batches: vec![batch; 2],
             };
-            assert_ordered(&shape, digit_count, &partitions, prepared_count as u64);
+            assert_ordered(&shape, digit_count, &partitions, prepared_count as u32);
         }
     }
 }
 
+/// With fixed keys, a mask that covered two values would make some published bits linearly dependent.
 #[test]
-fn each_cell_has_its_own_mask() {
-    let cells = CellLayout::new(&Partitions {
-        rows: (0..60).collect(),
-        buckets: vec![(0..30, 4), (30..50, 12), (50..60, 10)],
+fn the_published_bits_of_all_batches_are_independent() {
+    let partitions = Partitions {
+        rows: (0..8).collect(),
+        buckets: vec![(0..4, 1), (4..8, 3)],
+    };
+    let batch = PairBatch {
+        prepared_count: 5,
+        capacity: 9,
+    };
+    let shape = PairShape {
+        key_count: 8,
+        key_bit_count: 6,
+        has_low_results: false,
+        batches: vec![batch; 2],
+    };
+    let bit_count = 2 * 3 * (8 + 16);
+    let rows = (0..bit_count as u32 + 30).map(|seed| {
+        let published = assert_ordered(&shape, 3, &partitions, seed);
+        Vec::from_iter(
+            read_bits(&published, bit_count)
+                .unwrap()
+                .map(u64::from)
+                .chain([1]),
+        )
     });
-    let mut masks = cells.masks.to_vec();
-    masks.sort_unstable();
-    assert!(masks.into_iter().eq(0..8 * 30 + 20 * 20 + 10 * 10));
+    assert_eq!(Field::Binary.compute_rank(rows), bit_count + 1);
 }

@@ -129,7 +129,7 @@ mod tests {
         let shares = quorate_math::index_shares(&shares);
         let mut permutation = reconstruct_vector(Field::Binary, 2, &shares).unwrap();
         let mut masked = permutation.split_off(64);
-        if !stage.openings[0].is_revealed {
+        if !stage.openings[0].is_revealed() {
             std::mem::swap(&mut permutation, &mut masked);
         }
         (permutation, masked)

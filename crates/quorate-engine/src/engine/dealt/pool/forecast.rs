@@ -44,7 +44,7 @@ pub(crate) fn forecast_stages(
         && let Ok(Step::Stage(stage)) = program.build_step(context, &revealed)
     {
         forecasts.push((revealed.len() as u32, Forecast::from_stage(&stage)));
-        if stage.openings.iter().any(|opening| opening.is_revealed) {
+        if stage.openings.iter().any(|opening| opening.is_revealed()) {
             forecasts.extend(estimate_stages(program, context, &revealed));
             break;
         }
