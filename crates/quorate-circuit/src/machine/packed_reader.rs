@@ -51,9 +51,13 @@ impl<'a> Reader<'a> {
             .collect()
     }
 
-    /// Returns `range` of the value if it is stored in this form.
+    /// Returns `range` of the value if it is contiguous in memory, in this form.
     pub fn borrow_packed(self, id: NodeId, range: Range<usize>) -> Option<&'a [u8]> {
-        let nibbles = self.stored[id.0 as usize].as_ref()?;
+        let Some(nibbles) = &self.stored[id.0 as usize] else {
+            let (source, range) = self.locate_range(id, range)?;
+            let is_aligned = range.start.is_multiple_of(2);
+            return self.borrow_packed(source, range).filter(|_| is_aligned);
+        };
         let is_compact = self.graph.get_value(id).is_compact;
         is_compact.then(|| &nibbles[range.start / 2..range.end / 2])
     }
@@ -74,6 +78,20 @@ impl<'a> Reader<'a> {
                     output,
                     &unpacked.read_range(source, range.start / 8..range.end / 8),
                 );
+            }
+            (None, Kind::Strided(..) | Kind::Concatenate(_)) => {
+                let mut index = range.start;
+                while index < range.end
+                    && let Some((source, run)) = self.locate_run(id, index)
+                {
+                    let end = range.end.min(index + (run.len() / 8).max(1) * 8);
+                    let part = &mut output[self.to_bytes(index - range.start..end - range.start)];
+                    match run.start.is_multiple_of(8) && run.len() >= 8 {
+                        true => self.write_range(source, run.start, part),
+                        false => pack_nibbles(part, &unpacked.read_range(id, index..end)),
+                    }
+                    index = end;
+                }
             }
             _ => pack_nibbles(output, &unpacked.read_range(id, range)),
         }

@@ -265,18 +265,21 @@ impl<'a> Reader<'a> {
                 },
             ) => &self.opened[round][offset_bytes..],
             _ => {
-                let (source, run) = self.locate_run(id, range.start)?;
-                let source_range = run.start..run.start + range.len();
-                return (range.len() <= run.len())
-                    .then(|| self.borrow_range(source, source_range))
-                    .flatten();
+                let (source, range) = self.locate_range(id, range)?;
+                return self.borrow_range(source, range);
             }
         };
         Some(&elements[self.to_bytes(range)])
     }
 
+    /// For a view, returns the range of a source that holds all of `range`, if there is one.
+    pub fn locate_range(self, id: NodeId, range: Range<usize>) -> Option<(NodeId, Range<usize>)> {
+        let (source, run) = self.locate_run(id, range.start)?;
+        (range.len() <= run.len()).then(|| (source, run.start..run.start + range.len()))
+    }
+
     /// For a view, returns the contiguous range of a source that starts at its element `index`.
-    fn locate_run(self, id: NodeId, index: usize) -> Option<(NodeId, Range<usize>)> {
+    pub fn locate_run(self, id: NodeId, index: usize) -> Option<(NodeId, Range<usize>)> {
         match &self.graph.get_value(id).kind {
             Kind::Strided(source, view) => {
                 let (start, length) = view.locate_element(index);
@@ -290,7 +293,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn write_range(self, id: NodeId, start: usize, output: &mut [u8]) {
+    pub fn write_range(self, id: NodeId, start: usize, output: &mut [u8]) {
         let range = self.get_range(start, output);
         if let Some(elements) = self.borrow_range(id, range.clone()) {
             return output.copy_from_slice(elements);

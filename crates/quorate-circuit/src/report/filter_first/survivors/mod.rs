@@ -2,6 +2,7 @@
 
 mod compaction;
 mod counter;
+mod pivots;
 mod ranking;
 mod scatter;
 mod slots;
@@ -10,4 +11,5 @@ mod tests;
 
 pub(in crate::report) use compaction::PreparedCompaction;
 pub(in crate::report) use counter::{CountSetup, MaskedCounts};
-pub(in crate::report) use ranking::{PreparedRanking, SurvivorCounts};
+pub(in crate::report) use pivots::SurvivorCounts;
+pub(in crate::report) use ranking::PreparedRanking;

@@ -3,15 +3,15 @@
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
+use super::pivots::{ComparisonPlan, SurvivorCounts};
 use super::scatter::Scatter;
 use crate::gadgets::pack_planes;
 use crate::report::contributors::Contributor;
 use crate::report::keys::{KeyTable, compare_rows};
 use crate::report::namespace::Namespace;
-use crate::report::pairs::{PairBatch, PairComparator, PairShape};
+use crate::report::pairs::{PairComparator, PairShape};
 use crate::report::query::Partitions;
 use crate::report::selection::list_set_bits;
-use crate::report::tuning::count_pairs;
 use crate::report::variables::KEY_BITS;
 use crate::stage::{NodeId, VariableId};
 use crate::{Builder, InputPart};
@@ -24,31 +24,13 @@ const MASKED_KEYS: VariableId = NAMESPACE.get_variable(0);
 /// A larger matrix takes longer to open than the round that it saves.
 const MAX_DENSE_ROW_COUNT: usize = 3072;
 
-/// Up to this many pairs are cheaper than a partition before them.
-const MIN_COMPARISON_LIMIT: usize = 4096;
-
-/// The second stage can sort a bucket of this many times the mean size.
-const MAX_BUCKET_FACTOR: usize = 7;
-
-/// The distribution of the number of rows that are ranked.
-#[derive(Clone, Copy, Debug)]
-pub(in crate::report) struct SurvivorCounts {
-    pub median: usize,
-    /// More rows than this take one more round.
-    pub typical: usize,
-    pub capacity: usize,
-}
-
 /// The prepared tables of a shuffle and of the comparisons after it.
 #[derive(Clone, Debug)]
 pub(in crate::report) struct PreparedRanking {
-    /// The number of greatest rows whose order is needed.
-    sorted_count: usize,
     key_bit_count: usize,
     /// For the typical number of rows, and for the capacity if that is larger.
     scatters: Vec<Scatter>,
-    /// One per comparison stage.
-    batches: Vec<PairBatch>,
+    plan: ComparisonPlan,
     comparator: PairComparator,
 }
 
@@ -64,18 +46,17 @@ impl PreparedRanking {
                 NAMESPACE.get_variable(2),
             )
         });
-        let batches = plan_batches(counts, sorted_count);
+        let plan = ComparisonPlan::new(counts, sorted_count);
         let shape = PairShape {
             key_count: typical.get_cell_count(),
             key_bit_count,
             has_low_results: false,
-            batches: batches.clone(),
+            batches: plan.batches.clone(),
         };
         Self {
-            sorted_count,
             key_bit_count,
             scatters: [typical].into_iter().chain(largest).collect(),
-            batches,
+            plan,
             comparator: PairComparator::new(shape, Namespace::SURVIVORS.get_child(4)),
         }
     }
@@ -152,29 +133,12 @@ impl PreparedRanking {
 
     /// Returns the most comparisons of the zero-based comparison stage `step` among `row_count` rows.
     pub fn get_comparison_limit(&self, step: usize, row_count: usize) -> usize {
-        match self.batches.get(step) {
-            Some(batch) if step == 0 => count_first_comparisons(row_count, self.sorted_count)
-                .clamp(batch.prepared_count, batch.capacity),
-            Some(batch) => batch.capacity,
-            None => row_count.max(MIN_COMPARISON_LIMIT),
-        }
+        self.plan.get_comparison_limit(step, row_count)
     }
 
     /// Returns partitions of the usual size for each comparison stage among `row_count` rows.
     pub fn predict_partitions(&self, row_count: usize) -> Vec<Partitions> {
-        let pivot_count = choose_pivot_count(row_count, self.sorted_count);
-        let mean_size = row_count / (pivot_count + 1);
-        let bucket_size = ((6 * mean_size + 2 * self.sorted_count) * mean_size).isqrt();
-        let sizes = [(row_count, pivot_count), (bucket_size, bucket_size)];
-        let create_partitions = |(size, pivot_count): (usize, usize)| Partitions {
-            buckets: vec![(0..size, pivot_count)],
-            ..Partitions::list_all_pairs(size)
-        };
-        (sizes
-            .into_iter()
-            .filter(|&(size, _)| size > 1)
-            .map(create_partitions))
-        .collect()
+        self.plan.predict_partitions(row_count)
     }
 
     /// Reveals the results of `partitions`, which are within [`Self::get_comparison_limit`].
@@ -186,7 +150,7 @@ impl PreparedRanking {
         partitions: &Partitions,
     ) {
         let table = self.get_table(row_count);
-        let results = if step < self.batches.len() {
+        let results = if step < self.plan.batches.len() {
             let published = builder.read_published(MASKED_KEYS, table.get_length() / 8);
             self.comparator
                 .compare_keys(builder, published, partitions, step)
@@ -197,7 +161,7 @@ impl PreparedRanking {
         };
         builder.reveal_value(results);
         builder.retain_variable(KEY_BITS[1]);
-        if step + 1 < self.batches.len() && !partitions.is_sorting() {
+        if step + 1 < self.plan.batches.len() && !partitions.is_sorting() {
             builder.retain_variable(MASKED_KEYS);
             self.comparator.retain_digits(builder);
             self.comparator.retain_batches(builder, step + 1);
@@ -212,45 +176,4 @@ impl PreparedRanking {
         let read_plane = |bit| NAMESPACE.read_mask_bits(builder, bit, scatter.get_cell_count());
         (0..self.key_bit_count).map(read_plane).collect()
     }
-}
-
-/// Returns the batches of a partition, of all pairs in the buckets that it leaves, and of a rare third stage.
-/// Each allows one pivot per bucket.
-fn plan_batches(counts: SurvivorCounts, sorted_count: usize) -> Vec<PairBatch> {
-    let create_batch = |prepared_count: usize, capacity: usize| PairBatch {
-        prepared_count,
-        capacity: (capacity.max(counts.capacity).max(MIN_COMPARISON_LIMIT))
-            .min(count_pairs(counts.capacity))
-            .max(prepared_count),
-    };
-    let [prepared_count, capacity] =
-        [counts.median, counts.capacity].map(|count| count_first_comparisons(count, sorted_count));
-    let mut batches = vec![create_batch(prepared_count, capacity)];
-    if capacity < count_pairs(counts.capacity) {
-        let [median_size, typical_size] = [counts.median, counts.typical]
-            .map(|count| count / choose_pivot_count(count, sorted_count));
-        batches.extend([
-            create_batch(
-                (2 * median_size + sorted_count) * median_size,
-                count_pairs(MAX_BUCKET_FACTOR * typical_size) + sorted_count * typical_size,
-            ),
-            create_batch(0, 0),
-        ]);
-    }
-    batches
-}
-
-fn count_first_comparisons(row_count: usize, sorted_count: usize) -> usize {
-    count_pairs(row_count) - count_pairs(row_count - choose_pivot_count(row_count, sorted_count))
-}
-
-/// Returns the number of pivots that minimizes the mean number of pairs of the first two stages.
-fn choose_pivot_count(row_count: usize, sorted_count: usize) -> usize {
-    let count_comparisons = |&pivot_count: &usize| {
-        row_count * pivot_count
-            + (3 * row_count / pivot_count + sorted_count) * row_count / pivot_count
-    };
-    ((1..=2 * row_count.isqrt()).min_by_key(count_comparisons))
-        .filter(|_| count_pairs(row_count) > MIN_COMPARISON_LIMIT)
-        .unwrap_or(row_count)
 }
