@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::content_id::ContentId;
 use crate::input_shares::{InputShares, mask_input};
 use crate::names::get_member_name;
-use crate::sealed_seeds::{SealedSeeds, SeedError, ShortSeedHash};
+use crate::sealed_seeds::{OpenSeeds, SealedSeedLists, SealedSeeds, SeedError};
 
 /// An input as the bank's client uploads it.
 #[derive(Clone, Debug)]
@@ -65,7 +65,7 @@ impl Signable for BundleHeader {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Masks {
     /// Only in the inputs that releases up to 0.3.0 have saved.
-    V1(SealedSeeds<ShortSeedHash>),
+    V1(SealedSeedLists),
     V2(SealedSeeds),
 }
 
@@ -285,8 +285,8 @@ impl VerifiedHeader {
         let context = compute_seed_context(roster, self.owner, self.header.binding);
         let subsets = list_subsets(parameters);
         let seeds = match &self.header.masks {
-            Masks::V1(sealed) => sealed.open_seeds(identity, party, &subsets, context)?,
-            Masks::V2(sealed) => sealed.open_seeds(identity, party, &subsets, context)?,
+            Masks::V1(sealed) => sealed.open_seeds(roster, identity, party, &subsets, context)?,
+            Masks::V2(sealed) => sealed.open_seeds(roster, identity, party, &subsets, context)?,
         };
         Ok(OpenedBundle {
             owner_party: roster.get_party(self.owner),
@@ -360,6 +360,10 @@ mod tests {
             is_bank_randomness: false,
         }];
         let (owner, identity, binding) = (MemberId(0), &identities[0], Digest([1; 32]));
+        let subsets = list_subsets(roster.get_parameters());
+        let context = compute_seed_context(&roster, owner, binding);
+        let (_, seeds) =
+            SealedSeeds::generate_seeds(&roster, &subsets, context, &mut random.clone()).unwrap();
         let bundle = Bundle::mask_values(
             &roster,
             identity,
@@ -382,10 +386,9 @@ mod tests {
         let mut header = bundle.header.value.clone();
         let (share, outcome) = open_header(header.clone());
         assert_eq!(outcome, Ok(()));
-        let Masks::V2(sealed) = header.masks else {
-            panic!("a new header has format version 1");
-        };
-        header.masks = Masks::V1(sealed.truncate_hashes());
+        header.masks = Masks::V1(SealedSeedLists::seal_seeds(
+            &roster, &subsets, context, &seeds, random,
+        ));
         assert_eq!(
             open_header(header),
             (share, Err(BundleError::ObsoleteFormat))

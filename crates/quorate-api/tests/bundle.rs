@@ -138,7 +138,7 @@ fn the_header_matches_its_snapshot() {
     let header = create_bundle().2.encode_header();
     assert_eq!(
         Digest::from_bytes(&header).to_string(),
-        "b289a46c7a97bb52145d8d0b37fc92d75b414685a1a8c10b5d9d5c18246844f7"
+        "6521b830ebe25de589d8e6c6ebf106b16eab71bb8129d0d90521e6820f2a77e5"
     );
 }
 

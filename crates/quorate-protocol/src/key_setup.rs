@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_api::sealed_seeds::{SealedSeeds, SeedError, SeedHash, Seeds, ShortSeedHash};
+use quorate_api::sealed_seeds::{OpenSeeds, SealedSeedLists, SealedSeeds, SeedError, Seeds};
 use quorate_component::peers::timeouts::KEY_SETUP_RETRY_INTERVAL;
 use quorate_component::retry::ProposerDelay;
 use quorate_math::{PrssError, PrssKeys, Subset, list_held_subsets};
@@ -34,16 +34,16 @@ const PROPOSER_DELAY: ProposerDelay = ProposerDelay(Duration::from_secs(2));
 
 /// One party's seeds for one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contribution<Hash = SeedHash> {
+pub struct Contribution<Format = SealedSeeds> {
     epoch: u64,
-    seeds: SealedSeeds<Hash>,
+    seeds: Format,
 }
 
 impl Signable for Contribution {
     const CONTEXT: &'static str = "quorate v2 key contribution";
 }
 
-impl Signable for Contribution<ShortSeedHash> {
+impl Signable for Contribution<SealedSeedLists> {
     const CONTEXT: &'static str = "quorate v1 key contribution";
 }
 
@@ -51,7 +51,7 @@ impl Signable for Contribution<ShortSeedHash> {
 #[derive(Serialize, Deserialize)]
 enum EpochValue {
     /// Only in the registers that releases up to 0.3.0 have written.
-    V1(Vec<Signed<Contribution<ShortSeedHash>>>),
+    V1(Vec<Signed<Contribution<SealedSeedLists>>>),
     V2(Vec<Signed<Contribution>>),
 }
 
@@ -274,13 +274,13 @@ impl KeySetup {
     }
 
     /// Returns the contributor, and its seeds for the subsets that contain neither it nor this party.
-    fn open_contribution<Hash: AsRef<[u8]>>(
+    fn open_contribution<Format: OpenSeeds>(
         &self,
         epoch: u64,
-        signed: &Signed<Contribution<Hash>>,
+        signed: &Signed<Contribution<Format>>,
     ) -> Result<(PartyId, Seeds), KeySetupError>
     where
-        Contribution<Hash>: Signable,
+        Contribution<Format>: Signable,
     {
         // The sealed seeds bind a contribution of any release to its roster.
         let contribution = signed.verify_stored_signature(&self.roster)?;
@@ -288,19 +288,23 @@ impl KeySetup {
         let contributor = contributor.ok_or(KeySetupError::Malformed)?;
         let subsets = self.list_subsets(contributor);
         let context = self.compute_context(epoch, contributor);
-        let seeds = contribution
-            .seeds
-            .open_seeds(&self.identity, self.party, &subsets, context)?;
+        let seeds = contribution.seeds.open_seeds(
+            &self.roster,
+            &self.identity,
+            self.party,
+            &subsets,
+            context,
+        )?;
         Ok((contributor, seeds))
     }
 
-    fn derive_keys<Hash: AsRef<[u8]>>(
+    fn derive_keys<Format: OpenSeeds>(
         &self,
         epoch: u64,
-        contributions: &[Signed<Contribution<Hash>>],
+        contributions: &[Signed<Contribution<Format>>],
     ) -> Result<PrssKeys, KeySetupError>
     where
-        Contribution<Hash>: Signable,
+        Contribution<Format>: Signable,
     {
         let parameters = self.roster.get_parameters();
         if contributions.len() != parameters.threshold + 1
