@@ -331,7 +331,7 @@ impl Fetcher {
             let Some(blob) = self.blobs.get_mut(&digest).filter(|_| !lane.is_full()) else {
                 return false;
             };
-            let candidates = blob.get_sources().get_candidates(context.responsive_peers);
+            let candidates = blob.get_sources().get_candidates(context);
             if candidates.is_empty() {
                 let time = context.now + blob.get_sources().finish_round(context);
                 self.update_blob(digest, |blob| blob.phase = Phase::DelayedUntil(time));

@@ -36,12 +36,17 @@ impl Sources {
         !(holders - self.holders.replace(holders).unwrap_or_default()).is_empty()
     }
 
-    pub(super) fn get_candidates(&self, responsive_peers: PartySet) -> PartySet {
+    /// A peer that reports itself as slow comes last, because its bank may need the link.
+    pub(super) fn get_candidates(&self, context: &Context) -> PartySet {
+        let responsive_peers = context.responsive_peers;
         let candidates =
             (responsive_peers & self.holders.unwrap_or(responsive_peers)) - self.excluded;
         let contributors = candidates & self.contributors;
+        let fast_peers = candidates - context.peer_view.self_suspects;
         if self.had_wrong_hash && !contributors.is_empty() {
             contributors
+        } else if !fast_peers.is_empty() {
+            fast_peers
         } else {
             candidates
         }

@@ -19,6 +19,7 @@ struct Harness {
     read_count: usize,
     deletion_count: usize,
     write_outcome: Result<(), WriteError>,
+    peer_view: quorate_component::peers::PeerView<'static>,
 }
 
 impl Harness {
@@ -33,6 +34,7 @@ impl Harness {
             read_count: 0,
             deletion_count: 0,
             write_outcome: Ok(()),
+            peer_view: Default::default(),
         }
     }
 
@@ -44,7 +46,7 @@ impl Harness {
             party: PartyId(0),
             peers,
             responsive_peers: peers,
-            peer_view: Default::default(),
+            peer_view: self.peer_view,
             outbox: &mut self.outbox,
         };
         handle(&mut self.content, context);
@@ -186,6 +188,21 @@ fn a_fetch_skips_unresponsive_empty_and_corrupted_peers() {
         (harness.requests.len(), harness.content.get_missing_count()),
         (0, 0)
     );
+}
+
+#[test]
+fn a_peer_with_a_saturated_link_is_asked_only_after_all_others() {
+    for slow_peer in (1..4).map(PartyId) {
+        let mut harness = Harness::new();
+        harness.peer_view.self_suspects.insert(slow_peer);
+        let (id, _) = build_blob(1, 1);
+        harness.load_blob(id, 0);
+        for request_index in 0..3 {
+            let (peer, _) = harness.take_request();
+            assert_eq!(peer == slow_peer, request_index == 2);
+            harness.deliver_message(peer, Message::Missing(id.digest));
+        }
+    }
 }
 
 #[test]

@@ -219,6 +219,7 @@ fn run_with_input<T>(
     (path, options): (&Path, InputOptions),
     operation: impl AsyncFnOnce(&NetworkClient, Job, ParsedFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
+    quorate_node::disable_huge_pages();
     let (started_at, file_name, path) =
         (Instant::now(), path.display().to_string(), path.to_owned());
     let bytes = match connection.timeout {
