@@ -46,6 +46,8 @@ impl InputSeed {
 pub enum EventKind {
     /// All parties have stopped, and start with the next compiler version. Unfinished jobs start again.
     CompilerUpgraded,
+    /// A finished report of a set is running again.
+    ReportRestarted,
     /// The creation of a job succeeded. From here on its recipient waits for the result.
     JobCreated {
         /// The job ID.

@@ -346,6 +346,7 @@ impl Workload {
                 .filter(|status| status.state == state)
                 .count()
         };
+        let mut finished_ids = std::collections::BTreeSet::new();
         loop {
             self.runtime.sleep_for(STATUS_INTERVAL).await;
             let requested_at = self.runtime.get_time();
@@ -366,6 +367,13 @@ impl Workload {
                         .iter()
                         .all(|status| status.state >= JobState::Running) =>
                 {
+                    for status in &statuses {
+                        if status.state == JobState::Finished {
+                            finished_ids.insert(status.id.clone());
+                        } else if finished_ids.remove(&status.id) {
+                            self.runtime.record_event(EventKind::ReportRestarted);
+                        }
+                    }
                     for status in statuses.iter().filter(|status| status.has_quorum) {
                         self.runtime.record_event(EventKind::CommitReported {
                             job: status.id.to_string(),

@@ -63,13 +63,23 @@ fn collect_progress_times(history: &History) -> BTreeMap<&str, Vec<Duration>> {
     times
 }
 
+/// Returns whether earlier commits end at the event with `index`. After an upgrade, a finished report that too few
+/// parties have stored is computed again too.
+fn discards_commits(history: &History, index: usize) -> bool {
+    let mut events = history.events[..=index].iter();
+    matches!(
+        history.events[index].kind,
+        EventKind::CompilerUpgraded | EventKind::ReportRestarted
+    ) && events.any(|event| matches!(event.kind, EventKind::CompilerUpgraded))
+}
+
 /// A later status shows at least the layer that an earlier one reported as committed, also after
 /// disks were damaged or memory was corrupted.
 fn check_committed_layers(history: &History) -> Vec<String> {
     let mut commits: BTreeMap<&str, BTreeMap<u64, Duration>> = BTreeMap::new();
     let mut violations = Vec::new();
-    for event in &history.events {
-        if matches!(event.kind, EventKind::CompilerUpgraded) {
+    for (index, event) in history.events.iter().enumerate() {
+        if discards_commits(history, index) {
             commits.clear();
         }
         if let EventKind::StatusReceived {
@@ -98,8 +108,8 @@ fn check_committed_layers(history: &History) -> Vec<String> {
 fn check_reported_commits(history: &History) -> Vec<String> {
     let mut commits: BTreeMap<&str, BTreeMap<u32, Duration>> = BTreeMap::new();
     let mut violations = Vec::new();
-    for event in &history.events {
-        if matches!(event.kind, EventKind::CompilerUpgraded) {
+    for (index, event) in history.events.iter().enumerate() {
+        if discards_commits(history, index) {
             commits.clear();
         }
         if let EventKind::CommitReported {
