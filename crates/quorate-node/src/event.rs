@@ -2,27 +2,19 @@
 
 use quorate_api::request::Request;
 use quorate_protocol::message::Message;
-use quorate_protocol::message::TaskOutput;
-use quorate_transport::{InboundFrame, PartyEvent};
-use quorate_types::ids::{ClientId, PartyId};
+use quorate_protocol::party::PartyEvent;
+use quorate_transport::{InboundFrame, PartyEvent as TransportEvent};
+use quorate_types::ids::Digest;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::Snapshot;
 use crate::storage::StorageEvent;
 
 /// An input of the event loop.
+#[expect(clippy::large_enum_variant, reason = "the other variants are rare")]
 pub(crate) enum Event {
-    /// A message. Its frame holds the transport's receive budget until the message is handled.
-    Message(PartyId, Message, InboundFrame),
-    /// A request, with its frame as for a message.
-    Request(ClientId, Request, InboundFrame),
-    ConnectionChange {
-        peer: PartyId,
-        is_connected: bool,
-    },
-    ClientClosed(ClientId),
-    Storage(StorageEvent),
-    Computed(TaskOutput),
+    /// An event of the party in this epoch. A frame holds the transport's receive budget until then.
+    Party(Digest, PartyEvent, Option<InboundFrame>),
     Inspect(oneshot::Sender<Snapshot>),
     Shutdown,
 }
@@ -40,23 +32,35 @@ impl EventSender {
         let _ = self.0.send(event);
     }
 
+    pub(crate) fn send_storage_event(&self, epoch: Digest, event: StorageEvent) {
+        let event = match event {
+            StorageEvent::Written(id, result) => PartyEvent::Written(id, result),
+            StorageEvent::Read(name, data) => PartyEvent::Read(name, data),
+        };
+        self.send_event(Event::Party(epoch, event, None));
+    }
+
     /// Decodes `event` on the calling I/O thread and queues it. A malformed frame is dropped.
-    pub(crate) fn send_transport_event(&self, event: PartyEvent) {
-        self.send_event(match event {
-            PartyEvent::Message { from, frame } => match Message::from_frame(frame.get_bytes()) {
-                Ok(message) => Event::Message(from, message, frame),
+    pub(crate) fn send_transport_event(&self, epoch: Digest, event: TransportEvent) {
+        let (event, frame) = match event {
+            TransportEvent::Message { from, frame } => match Message::from_frame(frame.get_bytes())
+            {
+                Ok(message) => (PartyEvent::Message(from, message), Some(frame)),
                 Err(error) => return tracing::warn!(%from, %error, "dropping a malformed message"),
             },
-            PartyEvent::Request { client, frame } => match Request::from_frame(frame.get_bytes()) {
-                Ok(request) => Event::Request(client, request, frame),
-                Err(error) => {
-                    return tracing::warn!(?client, %error, "dropping a malformed request");
+            TransportEvent::Request { client, frame } => {
+                match Request::from_frame(frame.get_bytes()) {
+                    Ok(request) => (PartyEvent::Request(client, request), Some(frame)),
+                    Err(error) => {
+                        return tracing::warn!(?client, %error, "dropping a malformed request");
+                    }
                 }
-            },
-            PartyEvent::ConnectionChange { peer, is_connected } => {
-                Event::ConnectionChange { peer, is_connected }
             }
-            PartyEvent::ClientClosed(client) => Event::ClientClosed(client),
-        });
+            TransportEvent::ConnectionChange { peer, is_connected } => {
+                (PartyEvent::ConnectionChange(peer, is_connected), None)
+            }
+            TransportEvent::ClientClosed(client) => (PartyEvent::ClientClosed(client), None),
+        };
+        self.send_event(Event::Party(epoch, event, frame));
     }
 }

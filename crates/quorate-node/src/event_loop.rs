@@ -2,22 +2,20 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use quorate_math::allocator::Allocator;
-use quorate_protocol::action::{Action, Task};
 use quorate_protocol::party::Party;
-use quorate_transport::{PartyEndpoint, create_ticker};
+use quorate_transport::create_ticker;
 use quorate_types::roster::Roster;
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::clock::{Clock, read_wall_time};
-use crate::event::{Event, EventSender};
+use crate::epoch::{EpochIo, TaskRunner};
+use crate::event::Event;
 use crate::metrics::Snapshot;
-use crate::pool::ComputePool;
-use crate::storage::{Storage, StorageEvent};
 
 /// The event loop yields to the connections on its thread after running for this long.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(2);
@@ -28,14 +26,11 @@ pub(crate) struct EventLoop {
     pub roster: Arc<Roster>,
     pub party: Party,
     pub clock: Clock,
-    pub endpoint: PartyEndpoint,
-    pub storage: Storage,
-    pub compute_pool: ComputePool,
-    pub sender: EventSender,
+    pub epoch: EpochIo,
+    pub tasks: TaskRunner,
     pub receiver: UnboundedReceiver<Event>,
     pub busy_time: Duration,
     pub busy_time_at_yield: Duration,
-    pub compute_time_us: Arc<AtomicU64>,
 }
 
 impl EventLoop {
@@ -52,7 +47,7 @@ impl EventLoop {
                     self.handle_queued_events().await?;
                     if Instant::now() >= next_measurement_at {
                         next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
-                        self.storage.probe_disk();
+                        self.epoch.storage.probe_disk();
                         self.measure_links();
                     }
                     self.handle_tick();
@@ -66,9 +61,7 @@ impl EventLoop {
     }
 
     fn measure_links(&mut self) {
-        let Self {
-            party, endpoint, ..
-        } = self;
+        let (party, endpoint) = (&mut self.party, &self.epoch.endpoint);
         party.set_round_trip_times(endpoint.get_round_trip_times());
         party.set_congestion_control_error(endpoint.get_congestion_control_error().map(Into::into));
     }
@@ -95,12 +88,12 @@ impl EventLoop {
     fn handle_tick(&mut self) {
         let started_at = Instant::now();
         self.party
-            .set_disk_error(self.storage.get_statistics().health.get_error());
+            .set_disk_error(self.epoch.storage.get_statistics().health.get_error());
         let now = self.clock.read_time();
         (self.party).set_wall_time(now, Timestamp::default() + read_wall_time());
         self.party.set_heap_bytes(Allocator::get_live_bytes());
         self.party.handle_tick(now);
-        (self.endpoint).set_link_reserved(self.party.is_link_reserved(now), |peers| {
+        (self.epoch.endpoint).set_link_reserved(self.party.is_link_reserved(now), |peers| {
             self.party.has_unreserved_quorum(now, peers)
         });
         self.perform_actions();
@@ -111,21 +104,10 @@ impl EventLoop {
         let started_at = Instant::now();
         let now = self.clock.read_time();
         match event {
-            Event::Message(from, message, _frame) => self.party.handle_message(now, from, message),
-            Event::Request(client, request, _frame) => {
-                self.party.handle_request(now, client, request)
+            Event::Party(epoch, event, _frame) if epoch == self.epoch.epoch => {
+                self.party.handle_event(now, event)
             }
-            Event::ConnectionChange { peer, is_connected } => {
-                self.party.handle_connection_change(now, peer, is_connected)
-            }
-            Event::ClientClosed(client) => self.party.handle_client_closed(now, client),
-            Event::Storage(StorageEvent::Written(id, result)) => {
-                self.party.handle_written(now, id, result)
-            }
-            Event::Storage(StorageEvent::Read(name, data)) => {
-                self.party.handle_read(now, name, data)
-            }
-            Event::Computed(output) => self.party.handle_computed(now, output),
+            Event::Party(..) => {}
             Event::Inspect(reply) => drop(reply.send(self.take_snapshot())),
             Event::Shutdown => return ControlFlow::Break(()),
         }
@@ -136,47 +118,8 @@ impl EventLoop {
 
     fn perform_actions(&mut self) {
         while let Some(action) = self.party.poll_action() {
-            match action {
-                Action::Send {
-                    receivers,
-                    message,
-                    delivery,
-                } => {
-                    self.endpoint
-                        .send_message(receivers, &message.to_frame(), delivery);
-                }
-                Action::CancelSends {
-                    receivers,
-                    group,
-                    sequences,
-                } => {
-                    self.endpoint.cancel_sends(receivers, group, sequences);
-                }
-                Action::Respond { client, response } => {
-                    self.endpoint.send_response(client, response.to_frame());
-                }
-                Action::WriteRecords { id, records } => self.storage.write_records(id, records),
-                Action::WriteBlob {
-                    id,
-                    name,
-                    data,
-                    priority,
-                } => self.storage.write_blob(id, name, data, priority),
-                Action::ReadBlob(name) => self.storage.read_blob(name),
-                Action::DeleteBlob(name) => self.storage.delete_blob(name),
-                Action::MarkDiskIntact => self.storage.mark_intact(),
-                Action::Compute(task) => self.spawn_task(task),
-            }
+            self.epoch.perform_action(action, &self.tasks);
         }
-    }
-
-    fn spawn_task(&self, task: Task) {
-        let (sender, compute_time_us) = (self.sender.clone(), Arc::clone(&self.compute_time_us));
-        self.compute_pool.spawn_task(task.priority, move || {
-            let started_at = Instant::now();
-            sender.send_event(Event::Computed((task.run)()));
-            compute_time_us.fetch_add(started_at.elapsed().as_micros() as u64, Ordering::Relaxed);
-        });
     }
 
     fn take_snapshot(&self) -> Snapshot {
@@ -185,13 +128,13 @@ impl EventLoop {
             quorum_size: self.roster.get_parameters().get_quorum_size(),
             outcomes: self.party.summarize_outcomes(),
             roster: Roster::clone(&self.roster),
-            is_fenced: self.endpoint.is_fenced(),
-            is_bbr_enabled: self.endpoint.get_congestion_control_error().is_none(),
-            traffic: self.endpoint.get_traffic(),
-            storage: self.storage.get_statistics(),
+            is_fenced: self.epoch.endpoint.is_fenced(),
+            is_bbr_enabled: self.epoch.endpoint.get_congestion_control_error().is_none(),
+            traffic: self.epoch.endpoint.get_traffic(),
+            storage: self.epoch.storage.get_statistics(),
             queued_event_count: self.receiver.len(),
             event_loop_time: self.busy_time,
-            compute_time: Duration::from_micros(self.compute_time_us.load(Ordering::Relaxed)),
+            compute_time: Duration::from_micros(self.tasks.compute_time_us.load(Ordering::Relaxed)),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod clock;
 mod config;
+mod epoch;
 mod error;
 mod event;
 mod event_loop;

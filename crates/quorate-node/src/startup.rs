@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use quorate_component::storage::DiskCondition;
 use quorate_math::allocator::Allocator;
 use quorate_protocol::party::{Party, PartyConfig};
-use quorate_transport::PartyEndpoint;
 use quorate_transport::membership::{ConfigError, Membership};
+use quorate_transport::{Listener, PartyEndpoint};
 use quorate_types::entropy::Entropy;
 use quorate_types::ids::{Digest, PartyId};
 use tokio::runtime::{Builder, Runtime};
@@ -21,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use crate::clock::Clock;
+use crate::epoch::{EpochIo, TaskRunner};
 use crate::event::{Event, EventSender};
 use crate::event_loop::EventLoop;
 use crate::pool::ComputePool;
@@ -39,8 +40,18 @@ const TASK_POLLS_PER_EVENT_LOOP_POLL: u32 = 24;
 pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     let (config, membership) = NodeConfig::load_file(config_path)?;
     let (party, owner) = identify_party(config_path, &membership)?;
+    let names = membership.roster.build_display_names();
+    names.run_in_scope(|| run_process(config, membership, party, owner))
+}
+
+fn run_process(
+    config: NodeConfig,
+    membership: Membership,
+    party: PartyId,
+    owner: Digest,
+) -> Result<(), NodeError> {
     let roster = membership.roster;
-    roster.install_display_names();
+    let epoch = roster.get_epoch();
     process::configure_process()?;
     let pid_lock = config
         .pid_file
@@ -59,7 +70,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
 
     let storage_sender = sender.clone();
     let (storage, stored) = Storage::open_directory(&config.storage, owner, move |event| {
-        storage_sender.send_event(Event::Storage(event));
+        storage_sender.send_storage_event(epoch, event);
     })?;
     tracing::info!(
         %party,
@@ -79,13 +90,14 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     }
 
     let transport_sender = sender.clone();
-    let endpoint = PartyEndpoint::start_listening(
-        membership.transport,
+    let listener = Listener::start_accepting(
         bind_listener(config.listen_address)?,
-        move |event| {
-            transport_sender.send_transport_event(event);
-        },
+        membership.member,
+        membership.transport.links_file.clone(),
     )?;
+    let endpoint = PartyEndpoint::start_listening(membership.transport, &listener, move |event| {
+        transport_sender.send_transport_event(epoch, event);
+    })?;
     if let Some(error) = endpoint.get_congestion_control_error() {
         tracing::warn!(
             error,
@@ -110,21 +122,26 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         roster: party_config.roster.clone(),
         party: Party::new(party_config, stored, clock.read_time(), Entropy::System),
         clock,
-        endpoint,
-        storage,
-        compute_pool: ComputePool::new(
-            config
-                .compute_thread_count
-                .map_or(core_count, NonZeroUsize::get),
-        )?,
-        sender,
+        epoch: EpochIo {
+            epoch,
+            endpoint,
+            storage,
+        },
+        tasks: TaskRunner {
+            pool: ComputePool::new(
+                config
+                    .compute_thread_count
+                    .map_or(core_count, NonZeroUsize::get),
+            )?,
+            sender,
+            compute_time_us: Arc::default(),
+        },
         receiver,
         busy_time: Duration::ZERO,
         busy_time_at_yield: Duration::ZERO,
-        compute_time_us: Arc::default(),
     };
     let _ = runtime.block_on(event_loop.run_until_shutdown());
-    drop((event_loop, runtime_context));
+    drop((event_loop, listener, runtime_context));
     // A name lookup that is still running must not delay the exit.
     runtime.shutdown_background();
     tracing::info!("stopped");

@@ -1,6 +1,7 @@
 //! One party: its components, and the routing between them and the peers.
 
 mod components;
+mod event;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -26,6 +27,7 @@ use quorate_types::time::Timestamp;
 use rand::Rng;
 
 use self::components::Components;
+pub use self::event::PartyEvent;
 use crate::action::{Action, Outbox, TaskOutput};
 use crate::context::Context;
 use crate::directory::DirectoryConfig;

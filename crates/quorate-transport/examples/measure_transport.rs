@@ -133,11 +133,14 @@ async fn run_party(options: Options, party: usize) -> anyhow::Result<()> {
             links.get_latency(MemberId(peer), MemberId(party as u16))
         })
     });
-    let listener = std::io::stdin().as_fd().try_clone_to_owned()?.into();
+    let socket = std::io::stdin().as_fd().try_clone_to_owned()?.into();
+    let member = MemberId(party as u16);
+    let listener =
+        quorate_transport::Listener::start_accepting(socket, member, config.links_file.clone())?;
     let (sender, events) = unbounded_channel();
     let started_at = Instant::now();
     let mut probe = Probe {
-        endpoint: PartyEndpoint::start_listening(config, listener, move |event| {
+        endpoint: PartyEndpoint::start_listening(config, &listener, move |event| {
             drop(sender.send(event))
         })?,
         events,

@@ -14,9 +14,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::channel::{Channel, Traffic, TrafficCounters};
 use crate::config::TransportConfig;
 use crate::connection::Connection;
-use crate::connector::{Connector, RedialBackoff, Stream};
+use crate::connector::{Connector, RedialBackoff, SocketFactory, Stream};
 use crate::error::{ConnectionError, TransportError};
 use crate::inbound::{InboundBudget, InboundFrame};
+use crate::listener::Listener;
 use crate::tls::ConnectionKind;
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
@@ -75,7 +76,25 @@ impl ClientEndpoint {
         config: TransportConfig,
         dialing: Dialing,
     ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
-        let (connector, shutdown) = Connector::new(config)?;
+        let member = config.find_own_member().ok_or(TransportError::UnknownKey)?;
+        let sockets = SocketFactory::new(member, config.links_file.clone())?;
+        Self::start_with_sockets(config, dialing, sockets)
+    }
+
+    /// Dials all parties as the member of `listener`, whose key need not be in `config`.
+    pub fn start_dialing_from(
+        listener: &Listener,
+        config: TransportConfig,
+    ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
+        Self::start_with_sockets(config, Dialing::AllParties, listener.get_sockets())
+    }
+
+    fn start_with_sockets(
+        config: TransportConfig,
+        dialing: Dialing,
+        sockets: Arc<SocketFactory>,
+    ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
+        let (connector, shutdown) = Connector::new(config, sockets)?;
         let (events, receiver) = unbounded_channel();
         let shared = Arc::new(ClientState {
             channels: connector

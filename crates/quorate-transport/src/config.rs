@@ -15,7 +15,7 @@ pub const MAX_CLIENT_CONNECTIONS_PER_MEMBER: usize = 1024;
 /// The identity and the peers of an endpoint.
 #[derive(Clone)]
 pub struct TransportConfig {
-    /// The identity key. Its public half must be in `member_keys`.
+    /// The identity key.
     pub signing_key: SigningKey,
     /// The Ed25519 public key of each organization.
     pub member_keys: BTreeMap<MemberId, [u8; 32]>,
@@ -28,4 +28,12 @@ pub struct TransportConfig {
     /// Enables link emulation with this [`Links`](crate::Links) file. All endpoints of the cluster
     /// must then run on one machine and name the same file.
     pub links_file: Option<PathBuf>,
+}
+
+impl TransportConfig {
+    /// Returns the member that has the public half of `signing_key`.
+    pub fn find_own_member(&self) -> Option<MemberId> {
+        let own_key = self.signing_key.verifying_key().to_bytes();
+        (self.member_keys.iter()).find_map(|(&member, key)| (*key == own_key).then_some(member))
+    }
 }

@@ -3,6 +3,7 @@
 //! A [`PartyEndpoint`] keeps a control and a bulk connection to every other party, and accepts
 //! clients. A [`ClientEndpoint`] keeps one connection to every party. Messages are opaque bytes, and
 //! are lost when a connection fails, a send queue overflows or the sender cancels them.
+//! Endpoints with different fingerprints can share one [`Listener`].
 //! `docs/transport.md` describes the wire format, the timeouts and the limits.
 
 mod channel;
@@ -15,6 +16,7 @@ mod emulation;
 mod error;
 mod frame;
 mod inbound;
+mod listener;
 pub mod membership;
 mod party;
 mod queue;
@@ -29,6 +31,7 @@ pub use descriptors::compute_descriptor_share;
 pub use emulation::{LinkChange, LinkSelection, Links, LinksError};
 pub use error::TransportError;
 pub use inbound::InboundFrame;
+pub use listener::Listener;
 pub use party::{FENCE_REASON, PartyEndpoint, PartyEvent, PeerStatus};
 pub use reassembly::decode_stream;
 pub use ticker::create_ticker;

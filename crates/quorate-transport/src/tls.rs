@@ -21,6 +21,7 @@ use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
+use tokio::sync::watch;
 
 use crate::config::TransportConfig;
 use crate::error::ConnectionError;
@@ -84,12 +85,19 @@ pub(crate) fn check_version(hello: &[u8]) -> Result<(), ConnectionError> {
     }
 }
 
+/// Returns the fingerprint that `hello` names.
+pub(crate) fn decode_fingerprint(hello: &[u8]) -> Option<Digest> {
+    str::from_utf8(hello).ok()?.split('/').nth(2)?.parse().ok()
+}
+
+type MemberKeys = BTreeMap<MemberId, [u8; 32]>;
+
 /// The keys from which an endpoint builds its TLS configurations.
 pub(crate) struct TlsIdentity {
     provider: Arc<CryptoProvider>,
     own_key: Arc<CertifiedKey>,
-    members: Arc<PinnedKeys>,
-    roster_fingerprint: Digest,
+    keys: watch::Sender<MemberKeys>,
+    pub(crate) fingerprint: Digest,
 }
 
 impl TlsIdentity {
@@ -106,23 +114,21 @@ impl TlsIdentity {
         .concat();
         Ok(Self {
             own_key: Arc::new(CertifiedKey::new(vec![public_key.into()], signer)),
-            members: Arc::new(PinnedKeys {
-                keys: config.member_keys.clone(),
-                provider: provider.clone(),
-            }),
+            keys: watch::Sender::new(config.member_keys.clone()),
             provider,
-            roster_fingerprint: config.roster_fingerprint,
+            fingerprint: config.roster_fingerprint,
         })
     }
 
-    /// Builds a configuration that accepts only the key of `member`.
+    /// Builds a configuration that accepts only the key of `member`, or any key for `None`.
     pub(crate) fn build_client_config(
         &self,
-        member: MemberId,
+        member: Option<MemberId>,
         kind: ConnectionKind,
     ) -> Result<ClientConfig, Error> {
+        let select_key = |member| [(member, self.keys.borrow()[&member])].into();
         let verifier = PinnedKeys {
-            keys: [(member, self.members.keys[&member])].into(),
+            keys: member.map(select_key).map(watch::Sender::new),
             provider: self.provider.clone(),
         };
         let resolver = AlwaysResolvesClientRawPublicKeys::new(self.own_key.clone());
@@ -133,7 +139,7 @@ impl TlsIdentity {
             .with_client_cert_resolver(Arc::new(resolver));
         // Earlier versions are offered only so that a refusal can name the remote end's version.
         config.alpn_protocols = ((1..=WIRE_VERSION).rev())
-            .map(|version| kind.encode_hello(version, self.roster_fingerprint))
+            .map(|version| kind.encode_hello(version, self.fingerprint))
             .collect();
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
@@ -145,10 +151,13 @@ impl TlsIdentity {
         let resolver = AlwaysResolvesServerRawPublicKeys::new(self.own_key.clone());
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(self.members.clone())
+            .with_client_cert_verifier(Arc::new(PinnedKeys {
+                keys: Some(self.keys.clone()),
+                provider: self.provider.clone(),
+            }))
             .with_cert_resolver(Arc::new(resolver));
         config.alpn_protocols = ConnectionKind::ALL
-            .map(|kind| kind.encode_hello(WIRE_VERSION, self.roster_fingerprint))
+            .map(|kind| kind.encode_hello(WIRE_VERSION, self.fingerprint))
             .into();
         config.send_tls13_tickets = 0;
         Ok(config)
@@ -159,31 +168,60 @@ impl TlsIdentity {
         &self,
         session: &CommonState,
     ) -> Option<(MemberId, ConnectionKind)> {
-        let member = self
-            .members
-            .find_key(session.peer_certificates()?.first()?)
-            .ok()?;
+        let member = find_member(&self.keys.borrow(), session.peer_certificates()?.first()?)?;
         let hello = session.alpn_protocol()?;
         let kind = (ConnectionKind::ALL.into_iter())
-            .find(|kind| kind.encode_hello(WIRE_VERSION, self.roster_fingerprint) == hello)?;
+            .find(|kind| kind.encode_hello(WIRE_VERSION, self.fingerprint) == hello)?;
         Some((member, kind))
+    }
+
+    /// Replaces the keys of all members outside `fixed_members`.
+    pub(crate) fn replace_keys(&self, mut keys: MemberKeys, fixed_members: &[MemberId]) {
+        self.keys.send_if_modified(|current| {
+            keys.extend(fixed_members.iter().map(|id| (*id, current[id])));
+            std::mem::replace(current, keys) != *current
+        });
+    }
+
+    /// Returns a future that ends when the remote key of `session` no longer belongs to `member`.
+    pub(crate) fn wait_until_revoked(
+        &self,
+        session: &CommonState,
+        member: MemberId,
+    ) -> impl Future<Output = ()> + use<> {
+        let presented = session.peer_certificates().and_then(<[_]>::first).cloned();
+        let mut receiver = self.keys.subscribe();
+        async move {
+            let is_revoked = |keys: &MemberKeys| {
+                presented.as_ref().and_then(|key| find_member(keys, key)) != Some(member)
+            };
+            // The only error is a dropped endpoint.
+            let _ = receiver.wait_for(is_revoked).await;
+        }
     }
 }
 
-/// Accepts a remote end that proves possession of one of `keys`.
+/// Accepts a remote end that proves possession of one of `keys`, or of any key for `None`.
 #[derive(Debug)]
 struct PinnedKeys {
-    keys: BTreeMap<MemberId, [u8; 32]>,
+    keys: Option<watch::Sender<MemberKeys>>,
     provider: Arc<CryptoProvider>,
 }
 
 impl PinnedKeys {
-    fn find_key(&self, presented: &CertificateDer<'_>) -> Result<MemberId, Error> {
-        (presented.strip_prefix(PUBLIC_KEY_PREFIX))
-            .and_then(|presented| self.keys.iter().find(|(_, key)| *key == presented))
-            .map(|(&member, _)| member)
-            .ok_or(CertificateError::ApplicationVerificationFailure.into())
+    fn check_key(&self, presented: &CertificateDer<'_>) -> Result<(), Error> {
+        match &self.keys {
+            Some(keys) if find_member(&keys.borrow(), presented).is_none() => {
+                Err(CertificateError::ApplicationVerificationFailure.into())
+            }
+            _ => Ok(()),
+        }
     }
+}
+
+fn find_member(keys: &MemberKeys, presented: &CertificateDer<'_>) -> Option<MemberId> {
+    let presented = presented.strip_prefix(PUBLIC_KEY_PREFIX)?;
+    (keys.iter()).find_map(|(&member, key)| (key == presented).then_some(member))
 }
 
 /// The methods that the two verifier traits have in common.
@@ -232,7 +270,8 @@ impl ServerCertVerifier for PinnedKeys {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.find_key(key).map(|_| ServerCertVerified::assertion())
+        self.check_key(key)
+            .map(|()| ServerCertVerified::assertion())
     }
 
     implement_signature_methods!();
@@ -249,7 +288,8 @@ impl ClientCertVerifier for PinnedKeys {
         _intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.find_key(key).map(|_| ClientCertVerified::assertion())
+        self.check_key(key)
+            .map(|()| ClientCertVerified::assertion())
     }
 
     implement_signature_methods!();

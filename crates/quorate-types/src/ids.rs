@@ -1,40 +1,16 @@
 //! Identifiers of parties, roster members and content.
 
 use std::fmt;
-use std::sync::RwLock;
 
 use quorate_math::ShareIndex;
 use serde::{Deserialize, Serialize};
 
 mod bank;
+mod display_names;
 
 pub use bank::{BankId, BankSet};
-
-/// The names in the log, which is global to the process too.
-pub(crate) static DISPLAY_NAMES: RwLock<DisplayNames> = RwLock::new(DisplayNames {
-    parties: Vec::new(),
-    banks: Vec::new(),
-});
-
-pub(crate) struct DisplayNames {
-    pub parties: Vec<String>,
-    pub banks: Vec<String>,
-}
-
-fn write_display_name(
-    formatter: &mut fmt::Formatter<'_>,
-    select_names: fn(&DisplayNames) -> &[String],
-    index: usize,
-) -> fmt::Result {
-    let names = DISPLAY_NAMES.read().ok();
-    match names
-        .as_deref()
-        .and_then(|names| select_names(names).get(index))
-    {
-        Some(name) => formatter.write_str(name),
-        None => write!(formatter, "bank-{:02}", index + 1),
-    }
-}
+pub use display_names::DisplayNames;
+use display_names::write_display_name;
 
 fn write_name_set(
     formatter: &mut fmt::Formatter<'_>,
@@ -68,8 +44,8 @@ impl Attempt {
     }
 }
 
-/// Zero-based index of a party within one roster. Party 0 is displayed as `bank-01`, unless the process
-/// has called [`crate::roster::Roster::install_display_names`].
+/// Zero-based index of a party within one roster. Party 0 is displayed as `bank-01`, outside the scope of
+/// any [`DisplayNames`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartyId(pub u8);
 

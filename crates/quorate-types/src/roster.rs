@@ -232,17 +232,12 @@ impl Roster {
         self.get_current().epoch.parameters
     }
 
-    /// Makes this process display every [`PartyId`] and [`BankId`] by its name in this roster.
-    pub fn install_display_names(&self) {
-        let get_name = |member: &MemberId| Some(self.get_name(*member)?.to_owned());
+    /// Returns the names under which to display this roster's parties and banks.
+    pub fn build_display_names(&self) -> DisplayNames {
+        let get_name = |member| Some(self.get_name(member)?.to_owned());
+        let list_names = |members: Vec<_>| members.into_iter().filter_map(get_name).collect();
         let Roles { banks, parties } = self.get_roles();
-        let names = DisplayNames {
-            parties: parties.iter().filter_map(get_name).collect(),
-            banks: banks.iter().filter_map(get_name).collect(),
-        };
-        if let Ok(mut installed) = crate::ids::DISPLAY_NAMES.write() {
-            *installed = names;
-        }
+        DisplayNames::new(list_names(parties), list_names(banks))
     }
 
     /// Returns all parties.

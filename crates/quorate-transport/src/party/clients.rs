@@ -77,7 +77,10 @@ impl Clients {
             budget: &self.budget,
         };
         let handle_frame = |frame| (state.handle_event)(PartyEvent::Request { client, frame });
+        let revocation = (state.connector.identity).wait_until_revoked(stream.get_ref().1, member);
         let error = tokio::select! {
+            biased;
+            () = revocation => ConnectionError::Violation("the key has left the roster"),
             error = connection.exchange_messages(stream, handle_frame) => error,
             () = state.fence.wait_for_state(true) => ConnectionError::Fenced,
         };

@@ -6,6 +6,7 @@ mod fence;
 mod greeting;
 mod peer;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +16,6 @@ use quorate_types::delivery::Delivery;
 use quorate_types::entropy::Entropy;
 use quorate_types::ids::{ClientId, MemberId, PartyId, PartySet};
 use rand::Rng;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::DropGuard;
 
 use self::clients::Clients;
@@ -26,17 +25,11 @@ use self::peer::Peer;
 use crate::channel::Traffic;
 use crate::config::TransportConfig;
 use crate::connector::Connector;
-use crate::descriptors::compute_descriptor_share;
 use crate::error::TransportError;
 use crate::frame::ProcessId;
 use crate::inbound::{InboundBudget, InboundFrame};
+use crate::listener::{AcceptedConnection, Listener, Service};
 use crate::tls::{ConnectionKind, Lane};
-
-/// The number of accepted sockets that may be unauthenticated, and the length of the accept queue.
-const MAX_PENDING_HANDSHAKES: usize = 2048;
-
-/// The pause after a failed `accept`, which usually means that no file descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// An event of a [`PartyEndpoint`].
 #[derive(Debug)]
@@ -81,9 +74,10 @@ pub struct PeerStatus {
 }
 
 /// The connections of one party. Its methods never block, and may be called from any thread.
-/// Dropping the endpoint closes the connections and the listener.
+/// Dropping the endpoint closes the connections.
 pub struct PartyEndpoint {
     shared: Arc<PartyState>,
+    _listener: Listener,
     _shutdown: DropGuard,
 }
 
@@ -106,34 +100,13 @@ impl PartyEndpoint {
     /// channel, because [`InboundFrame`] applies backpressure.
     pub fn start_listening(
         config: TransportConfig,
-        listener: std::net::TcpListener,
+        listener: &Listener,
         handle_event: impl Fn(PartyEvent) + Send + Sync + 'static,
     ) -> Result<Self, TransportError> {
-        let (connector, shutdown) = Connector::new(config)?;
-        let peers: Vec<Peer> = connector.get_parties().map(Peer::new).collect();
-        let own_party = connector
-            .find_party(connector.member)
-            .ok_or(TransportError::NotParty)?;
-        let listener = register_listener(listener).map_err(TransportError::Listener)?;
-        // This reveals an unavailable algorithm before the first connection.
-        connector
-            .congestion_control
-            .configure_socket((&listener).into());
-        let shared = Arc::new(PartyState {
-            connector,
-            process: ProcessId(Entropy::System.random()),
-            fence: Fence::new(peers.len() - 1),
-            peers,
-            peer_budgets: [
-                InboundBudget::default(),
-                InboundBudget::create_for_uploads(),
-            ],
-            clients: Clients::new(),
-            handle_event: Box::new(handle_event),
-        });
-        shared
-            .connector
-            .spawn_task(shared.clone().accept_sockets(listener));
+        let member = config.find_own_member().ok_or(TransportError::UnknownKey)?;
+        let endpoint = Self::start_serving(config, listener, handle_event)?;
+        let shared = &endpoint.shared;
+        let own_party = (shared.connector.find_party(member)).ok_or(TransportError::NotParty)?;
         let state = shared.clone();
         shared.connector.spawn_task(async move {
             let PartyState {
@@ -158,10 +131,42 @@ impl PartyEndpoint {
                 });
             }
         }
+        Ok(endpoint)
+    }
+
+    /// Like [`Self::start_listening`], but dials nobody. Without parties in `config`, the endpoint only
+    /// serves clients, and its own key need not be among theirs.
+    pub fn start_serving(
+        config: TransportConfig,
+        listener: &Listener,
+        handle_event: impl Fn(PartyEvent) + Send + Sync + 'static,
+    ) -> Result<Self, TransportError> {
+        let (connector, shutdown) = Connector::new(config, listener.get_sockets())?;
+        let peers: Vec<Peer> = connector.get_parties().map(Peer::new).collect();
+        let shared = Arc::new(PartyState {
+            connector,
+            process: ProcessId(Entropy::System.random()),
+            fence: Fence::new(peers.len().saturating_sub(1)),
+            peers,
+            peer_budgets: [
+                InboundBudget::default(),
+                InboundBudget::create_for_uploads(),
+            ],
+            clients: Clients::new(),
+            handle_event: Box::new(handle_event),
+        });
+        listener.add_service(&shared);
         Ok(Self {
             shared,
+            _listener: listener.clone(),
             _shutdown: shutdown,
         })
+    }
+
+    /// Replaces [`TransportConfig::member_keys`], and closes the connections of the clients whose keys
+    /// are no longer in it. The keys of the parties stay.
+    pub fn set_member_keys(&self, keys: BTreeMap<MemberId, [u8; 32]>) {
+        self.shared.connector.set_member_keys(keys);
     }
 
     /// Queues the concatenation of `pieces` for those of `receivers` that have a connection.
@@ -247,7 +252,7 @@ impl PartyEndpoint {
 
     /// Returns why this party's sockets cannot use BBR.
     pub fn get_congestion_control_error(&self) -> Option<&str> {
-        self.shared.connector.congestion_control.get_error()
+        self.shared.connector.sockets.congestion_control.get_error()
     }
 
     /// Returns whether most peers admit another process with this identity key. This process then has
@@ -263,59 +268,34 @@ impl PartyEndpoint {
     }
 }
 
-fn register_listener(listener: std::net::TcpListener) -> std::io::Result<TcpListener> {
-    // The standard library's backlog of 128 overflows when 99 peers dial twice each.
-    socket2::SockRef::from(&listener).listen(MAX_PENDING_HANDSHAKES as i32)?;
-    listener.set_nonblocking(true)?;
-    TcpListener::from_std(listener)
-}
-
 impl PartyState {
     fn find_peer(&self, member: MemberId) -> Option<&Peer> {
         self.peers
             .get(self.connector.find_party(member)?.to_index())
     }
 
-    async fn accept_sockets(self: Arc<Self>, listener: TcpListener) {
-        let max_count = MAX_PENDING_HANDSHAKES.min(compute_descriptor_share(8));
-        let handshake_permits = Arc::new(Semaphore::new(max_count));
-        while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
-            match listener.accept().await {
-                Ok((socket, _)) => self
-                    .connector
-                    .spawn_task(self.clone().serve_socket(socket, permit)),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
-        }
-    }
-
-    async fn serve_socket(self: Arc<Self>, socket: TcpStream, permit: OwnedSemaphorePermit) {
-        let address = socket.peer_addr().ok();
-        let handshake = self.connector.accept_socket(socket).await;
-        drop(permit);
-        match handshake {
-            Ok((stream, member, ConnectionKind::Client)) => {
+    async fn serve_connection(self: Arc<Self>, connection: AcceptedConnection) {
+        let (stream, member, kind) = (connection.stream, connection.member, connection.kind);
+        match self.find_peer(member) {
+            _ if kind == ConnectionKind::Client => {
                 self.clients.serve_connection(&self, member, stream).await;
             }
-            Ok((stream, member, kind)) => match self.find_peer(member) {
-                Some(peer) if member != self.connector.member || kind == ConnectionKind::Probe => {
-                    if let Err(error) = peer.accept_connection(&self, kind, stream).await {
-                        tracing::debug!(?address, ?kind, %error, "accepted connection ended");
-                    }
+            Some(peer) if member != self.connector.member || kind == ConnectionKind::Probe => {
+                if let Err(error) = peer.accept_connection(&self, kind, stream).await {
+                    tracing::debug!(member = member.0, ?kind, %error, "accepted connection ended");
                 }
-                _ => tracing::warn!(
-                    ?address,
-                    member = member.0,
-                    "refused a member that is not a peer"
-                ),
-            },
-            Err(error) => match error.get_refusal_reason() {
-                Some(reason) => tracing::warn!(?address, reason, "refused a connection"),
-                None => tracing::debug!(?address, %error, "handshake failed"),
-            },
+            }
+            _ => tracing::warn!(member = member.0, "refused a member that is not a peer"),
         }
+    }
+}
+
+impl Service for PartyState {
+    fn get_connector(&self) -> &Connector {
+        &self.connector
+    }
+
+    fn start_connection(self: Arc<Self>, connection: AcceptedConnection) {
+        (self.connector).spawn_task(self.clone().serve_connection(connection));
     }
 }

@@ -157,3 +157,29 @@ async fn a_connection_past_the_limit_is_refused_and_other_members_still_connect(
     let reason = wait_for_refusal(cluster.build_config(1)).await;
     assert!(reason.contains("limit of client connections"), "{reason}");
 }
+
+#[tokio::test]
+async fn a_replaced_key_loses_its_connection_and_the_new_key_connects() {
+    let cluster = Cluster::new(1);
+    let party = cluster.start_party(0);
+    let mut config = cluster.build_config(1);
+    let (_old_client, mut old_events) =
+        ClientEndpoint::start_dialing(config.clone(), Dialing::AllParties).unwrap();
+    wait_for_connection(&mut old_events).await;
+
+    config.signing_key = create_key(9);
+    let new_key = config.signing_key.verifying_key().to_bytes();
+    config.member_keys.insert(MemberId(1), new_key);
+    party.endpoint.set_member_keys(config.member_keys.clone());
+    wait_for_event(&mut old_events, |event| {
+        matches!(event, ClientEvent::Refused { .. }).then_some(())
+    })
+    .await;
+    let (client, mut events) = ClientEndpoint::start_dialing(config, Dialing::AllParties).unwrap();
+    wait_for_connection(&mut events).await;
+    client.send_request(PartyId(0), vec![Bytes::from_static(b"request")]);
+    wait_for_event(&mut { party.events }, |event| {
+        matches!(event, PartyEvent::Request { .. }).then_some(())
+    })
+    .await;
+}

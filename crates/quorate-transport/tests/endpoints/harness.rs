@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use quorate_transport::{
-    LinkChange, LinkSelection, Links, PartyEndpoint, PartyEvent, TransportConfig,
+    LinkChange, LinkSelection, Links, Listener, PartyEndpoint, PartyEvent, TransportConfig,
+    TransportError,
 };
 use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
 use quorate_types::ids::{Digest, MemberId, PartyId, PartySet};
@@ -158,6 +159,11 @@ impl Cluster {
     }
 }
 
+pub fn start_listener(config: &TransportConfig, socket: TcpListener) -> Listener {
+    let member = config.find_own_member().expect("the key of a member");
+    Listener::start_accepting(socket, member, config.links_file.clone()).expect("a listener")
+}
+
 pub struct Party {
     pub endpoint: PartyEndpoint,
     pub events: UnboundedReceiver<PartyEvent>,
@@ -165,13 +171,18 @@ pub struct Party {
 
 impl Party {
     pub fn start_endpoint(config: TransportConfig, listener: TcpListener) -> Self {
+        let listener = start_listener(&config, listener);
+        Self::attach_endpoint(config, &listener).expect("a valid configuration")
+    }
+
+    pub fn attach_endpoint(
+        config: TransportConfig,
+        listener: &Listener,
+    ) -> Result<Self, TransportError> {
         let (sender, events) = unbounded_channel();
-        let endpoint =
-            PartyEndpoint::start_listening(config, listener, move |event| drop(sender.send(event)));
-        Self {
-            endpoint: endpoint.expect("a valid configuration"),
-            events,
-        }
+        let handle_event = move |event| drop(sender.send(event));
+        let endpoint = PartyEndpoint::start_listening(config, listener, handle_event)?;
+        Ok(Self { endpoint, events })
     }
 
     pub fn send_message(&self, receiver: u8, data: impl Into<Bytes>, delivery: Delivery) {

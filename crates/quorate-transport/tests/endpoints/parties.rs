@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_transport::{PartyEndpoint, TransportError};
+use quorate_transport::{PartyEndpoint, TransportConfig, TransportError};
 use quorate_types::delivery::{Delivery, RANGE_PRIORITY, TrafficClass};
-use quorate_types::ids::{MemberId, PartyId, PartySet};
+use quorate_types::ids::{Digest, MemberId, PartyId, PartySet};
 
-use crate::harness::{Cluster, Party, build_bulk_delivery};
+use crate::harness::{Cluster, Party, build_bulk_delivery, start_listener};
 
 #[tokio::test]
 async fn broadcasts_arrive_intact_and_are_counted() {
@@ -116,7 +116,9 @@ async fn a_stalled_application_stops_bulk_traffic_and_keeps_its_connections() {
 #[tokio::test]
 async fn a_member_without_a_party_cannot_start_one() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let result = PartyEndpoint::start_listening(Cluster::new(2).build_config(2), listener, drop);
+    let config = Cluster::new(2).build_config(2);
+    let listener = start_listener(&config, listener);
+    let result = PartyEndpoint::start_listening(config, &listener, drop);
     assert!(matches!(result, Err(TransportError::NotParty)));
 }
 
@@ -176,6 +178,32 @@ async fn the_id_of_a_member_implies_no_party() {
         .map(|index| Party::start_endpoint(build_config(index), cluster.clone_listener(index)));
     assert_eq!(first.wait_for_change(true).await, PartyId(1));
     assert_eq!(second.wait_for_change(true).await, PartyId(0));
-    let outcome = PartyEndpoint::start_listening(build_config(2), cluster.clone_listener(1), drop);
+    let listener = start_listener(&build_config(2), cluster.clone_listener(1));
+    let outcome = PartyEndpoint::start_listening(build_config(2), &listener, drop);
     assert!(matches!(outcome, Err(TransportError::NotParty)));
+}
+
+#[tokio::test]
+async fn endpoints_of_two_fingerprints_share_a_port_and_end_independently() {
+    let cluster = Cluster::new(2);
+    let [
+        [old_sender, mut new_sender],
+        [mut old_receiver, mut new_receiver],
+    ] = [0, 1].map(|index| {
+        let listener = start_listener(&cluster.build_config(index), cluster.clone_listener(index));
+        [1, 2].map(|byte| {
+            let config = TransportConfig {
+                roster_fingerprint: Digest([byte; 32]),
+                ..cluster.build_config(index)
+            };
+            Party::attach_endpoint(config, &listener).unwrap()
+        })
+    });
+    for party in [&mut old_receiver, &mut new_sender, &mut new_receiver] {
+        party.wait_for_change(true).await;
+    }
+    drop(old_sender);
+    old_receiver.wait_for_change(false).await;
+    new_sender.send_message(1, "new", Delivery::Control);
+    assert_eq!(new_receiver.receive_message().await.1, "new");
 }
