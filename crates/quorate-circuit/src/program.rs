@@ -55,6 +55,9 @@ pub struct ProgramContext {
     pub bank_count: usize,
     /// The banks whose inputs are in the plan, in ascending order.
     pub included_banks: Vec<usize>,
+    /// The included banks whose amounts the caller has added to the input of another bank with the same
+    /// rows, in ascending order. A report reads no input of theirs.
+    pub summed_banks: Vec<usize>,
     /// By bank, the amounts that a report reads in place of that bank's input.
     pub derived_inputs: BTreeMap<usize, DerivedInput>,
     /// For each bank whose input to a report has the rows of another list, the map from those rows
@@ -112,6 +115,7 @@ impl ProgramContext {
             party_count,
             bank_count,
             included_banks,
+            summed_banks: Vec::new(),
             derived_inputs: BTreeMap::new(),
             input_maps: BTreeMap::new(),
             dealers: (0..report::count_dealers(threshold, is_dealt)).collect(),

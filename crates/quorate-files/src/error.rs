@@ -335,8 +335,8 @@ pub enum FileErrorKind {
         cause: AmountError,
     },
     /// The rows of one counterparty add up to an amount out of range.
-    #[error("the net exposure to {0:?} is out of range: its absolute value must be below 10^13")]
-    NetOutOfRange(String),
+    #[error("the net exposure to {0:?} is out of range: its absolute value must be below 10^{1}")]
+    NetOutOfRange(String, u32),
     /// An ID is not in the job's list.
     #[error("unknown counterparty_id {0:?}: it is not in the job's counterparty list")]
     UnknownId(String),

@@ -4,7 +4,8 @@ use std::fmt::Write;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use quorate_files::{AMOUNT_LIMIT_HUNDREDTHS, Report, format_amount};
+use quorate_circuit::report::compute_amount_limit;
+use quorate_files::{Report, format_amount};
 use quorate_types::ids::BankId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -46,6 +47,7 @@ impl Dataset {
         let densities: Vec<f64> = (0..bank_count)
             .map(|_| random.random_range(0.3..0.9))
             .collect();
+        let amount_limit = compute_amount_limit(bank_count, true);
         Self::from_fn(
             bank_count,
             counterparty_count,
@@ -59,7 +61,7 @@ impl Dataset {
                 } else {
                     1
                 };
-                sign * (magnitude as i64).min(AMOUNT_LIMIT_HUNDREDTHS - 1)
+                sign * (magnitude as i64).min(amount_limit - 1)
             },
         )
     }

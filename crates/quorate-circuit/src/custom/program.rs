@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_math::{Field, MAX_PARTY_COUNT};
+use quorate_math::{Field, MAX_BANK_COUNT};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::filtered::FilteredPlan;
@@ -343,7 +343,7 @@ impl Output {
 }
 
 fn validate_counts(definition: &Definition) -> Result<(), String> {
-    require_count("banks", definition.banks.len(), MAX_PARTY_COUNT)?;
+    require_count("banks", definition.banks.len(), MAX_BANK_COUNT)?;
     require_count(
         "operations",
         definition.operations.len(),

@@ -9,6 +9,12 @@ use crate::migration::count_padding_elements;
 use crate::stage::{InputId, NodeId};
 use crate::{Builder, InputKind, InputPart, ProgramContext, ProgramError};
 
+/// Returns the banks whose [`read_amounts`] add up to the totals.
+pub(super) fn list_read_banks(context: &ProgramContext) -> Vec<usize> {
+    let banks = context.included_banks.iter().copied();
+    Vec::from_iter(banks.filter(|bank| context.summed_banks.binary_search(bank).is_err()))
+}
+
 /// Returns the input of `bank`, as amounts of the program's `row_count` input rows. Every circuit reads
 /// amounts through this function.
 pub(super) fn read_amounts(

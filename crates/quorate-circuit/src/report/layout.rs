@@ -27,6 +27,9 @@ const MAGNITUDE_BIT_COUNT: usize = 50;
 /// In a released key, any bit of the total from this one up indicates an overflow.
 pub(super) const OVERFLOW_BIT: usize = PRIME_BIT_COUNT - 1;
 
+/// Exceeds every total in range, because many banks get a lower [`super::compute_amount_limit`].
+const MAX_TOTAL_OFFSET: u64 = (1 << (OVERFLOW_BIT - 1)) - 1;
+
 /// Everything that banks, parties and recipients derive from the parameters alone.
 #[derive(Clone, Debug)]
 pub(super) struct Layout {
@@ -98,16 +101,15 @@ impl Layout {
     pub fn get_total_offset(&self, bank_count: usize, unit: u64) -> u64 {
         let offset = match self.mapped_bit_count {
             Some(bit_count) => (1 << (bit_count - 1)) - 1,
-            None => bank_count as u64 * self.amount_offset,
+            None => (bank_count as u64 * self.amount_offset).min(MAX_TOTAL_OFFSET),
         };
         offset.next_multiple_of(unit)
     }
 
     /// Returns the number of bits of a total, which `bank_count` amounts in range cannot overflow.
     pub fn count_total_bits(&self, bank_count: usize) -> usize {
-        (self.mapped_bit_count).unwrap_or(count_bits(
-            bank_count as u128 * ((1 << self.amount_bit_count) - 1),
-        ))
+        let bit_count = count_bits(bank_count as u128 * ((1 << self.amount_bit_count) - 1));
+        (self.mapped_bit_count).unwrap_or(bit_count.min(OVERFLOW_BIT))
     }
 
     /// Returns the number of bits of a key whose total is in range.

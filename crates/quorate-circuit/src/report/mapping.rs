@@ -12,6 +12,16 @@ use crate::{Builder, ProgramError};
 /// The largest absolute value of a row. With its offset and a rounding unit, it stays below 2^60.
 pub(super) const MAX_MAGNITUDE: u128 = (1 << 59) - 2 * AMOUNT_LIMIT_HUNDREDTHS as u128;
 
+/// The limit of an amount leaves room for groups of at least this many rows.
+const MIN_GROUP_CAPACITY: u128 = 5;
+
+/// Returns the exclusive limit of the absolute value of an amount in hundredths: [`AMOUNT_LIMIT_HUNDREDTHS`], or the
+/// largest power of ten that `bank_count` banks leave room for. With `has_groups`, the parties also add up rows.
+pub fn compute_amount_limit(bank_count: usize, has_groups: bool) -> i64 {
+    let summand_count = bank_count.max(1) as u128 * if has_groups { MIN_GROUP_CAPACITY } else { 1 };
+    AMOUNT_LIMIT_HUNDREDTHS.min(10i64.pow((MAX_MAGNITUDE / summand_count).max(1).ilog10()))
+}
+
 /// A report ranks each mapped total minus its limit, and releases only the rows above their limits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportMapping {
@@ -75,7 +85,8 @@ impl ReportMapping {
     }
 
     fn get_max_row_total(&self) -> u128 {
-        self.bank_count.max(1) as u128 * AMOUNT_LIMIT_HUNDREDTHS as u128
+        let limit = compute_amount_limit(self.bank_count, self.rows.get_max_group_size() > 1);
+        self.bank_count.max(1) as u128 * limit as u128
     }
 
     fn get_max_limit(&self) -> u128 {

@@ -37,7 +37,7 @@ mod tuning;
 mod variables;
 
 pub use ids::{normalize_id, trim_id};
-pub use mapping::ReportMapping;
+pub use mapping::{ReportMapping, compute_amount_limit};
 pub use output::ReportRow;
 pub use parameters::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use quorate_math::Field;
 
-use super::input::read_amounts;
-use super::mapping::ReportMapping;
+use super::input::{list_read_banks, read_amounts};
+use super::mapping::{MAX_MAGNITUDE, ReportMapping};
 use super::output::ReportRow;
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
 use crate::integer::{MAX_DIFFERENCE, decode_integers};
@@ -36,12 +36,12 @@ pub(super) fn plan_stages(
     let mut planner = Planner::new(Field::Prime);
     let totals = sum_amounts(
         &mut planner,
-        &context.included_banks,
+        &list_read_banks(context),
         parameters.get_input_row_count(),
     );
     let bank_count = context.included_banks.len() as i64;
     let range = [parameters.get_least_amount(), AMOUNT_LIMIT_HUNDREDTHS - 1]
-        .map(|amount| amount * bank_count);
+        .map(|amount| (amount * bank_count).clamp(-(MAX_MAGNITUDE as i64), MAX_MAGNITUDE as i64));
     let (totals, range) = match &parameters.mapping {
         Some(mapping) => map_totals(&mut planner, mapping, totals),
         None => (totals, range),

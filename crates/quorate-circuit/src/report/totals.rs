@@ -7,7 +7,7 @@
 //! negative ranks above every total in range.
 
 use super::contributors::Contributor;
-use super::input::read_amounts;
+use super::input::{list_read_banks, read_amounts};
 use super::layout::Layout;
 use super::variables::{MASKED_SUM, VariableArray};
 use crate::gadgets::{ReducedMask, SumReader, compress_difference, sum_columns_with_carry};
@@ -43,7 +43,7 @@ impl<'a> Totals<'a> {
 
     /// Returns the mapped sum of the ring inputs plus `offset`, in the prime field.
     pub fn sum_ring_inputs(&self, builder: &mut Builder, offset: u64) -> NodeId {
-        let amounts: Vec<_> = (self.context.included_banks.iter())
+        let amounts: Vec<_> = (list_read_banks(self.context).iter())
             .map(|&bank| {
                 (
                     1,

@@ -2,7 +2,7 @@
 
 use quorate_circuit::ProgramError;
 use quorate_circuit::custom::MAX_MAGNITUDE;
-use quorate_circuit::report::{ReportParameters, ReportView};
+use quorate_circuit::report::{ReportParameters, ReportView, compute_amount_limit};
 
 use crate::job::Job;
 use crate::mapping::{ALGORITHMS, build_groups, build_job, build_parameters};
@@ -38,6 +38,68 @@ fn check_amounts(job: &mut Job) -> TestResult {
         for amount in [magnitude, -magnitude] {
             job.set_amount(0, 1, amount);
             assert!(detect_overflow(job)? || magnitude < MAX_MAGNITUDE);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_amount_limit_is_the_largest_power_of_ten_that_fits() {
+    for (bank_count, has_groups, exponent) in [
+        (3, true, 13),
+        (114, true, 13),
+        (115, true, 12),
+        (574, false, 13),
+        (575, false, 12),
+        (2048, false, 12),
+        (1500, true, 11),
+    ] {
+        assert_eq!(
+            compute_amount_limit(bank_count, has_groups),
+            100 * 10i64.pow(exponent)
+        );
+    }
+}
+
+#[test]
+#[ignore = "second tier"]
+fn the_largest_amounts_of_many_banks_give_exact_totals() -> TestResult {
+    let rounded = ReportParameters {
+        rounding_unit_hundredths: 1000,
+        has_ranks_view: true,
+        ..ReportParameters::new(4, 4)
+    };
+    let floored = ReportParameters {
+        is_floored: true,
+        ..ReportParameters::new(4, 3)
+    };
+    for parameters in [
+        ReportParameters::new(4, 3),
+        ReportParameters::new(4, 4),
+        rounded,
+        floored,
+    ] {
+        for (algorithm, bank_count) in ALGORITHMS
+            .into_iter()
+            .flat_map(|algorithm| [(algorithm, 574), (algorithm, 2048)])
+        {
+            let parameters = ReportParameters {
+                algorithm,
+                ..parameters.clone()
+            };
+            let mut job = Job::new(parameters, bank_count, 1, |_, _| 0, 1)?;
+            let amount = compute_amount_limit(bank_count, false) - 1;
+            let least_amount = if job.parameters.is_floored {
+                0
+            } else {
+                -amount
+            };
+            for bank in 0..bank_count {
+                for (row, amount) in [least_amount, amount, least_amount].into_iter().enumerate() {
+                    job.set_amount(bank, row, amount);
+                }
+            }
+            job.verify_result()?;
         }
     }
     Ok(())

@@ -86,6 +86,7 @@ impl<E: Environment> Client<E> {
             instance: Arc::new(instance),
             program: Arc::new(program),
             counterparties: parameters.counterparties.clone(),
+            bank_count: self.roster.get_banks().len(),
             approved_program: None,
             has_restatement_consent: false,
         })

@@ -29,6 +29,7 @@ use crate::definition::creation::store_blobs;
 use crate::definition::options::split_names;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
+use crate::programs::report::find_amount_limit;
 use crate::requests::exchange::Exchange;
 use crate::state::job::{Job, download_job, read_instance, read_schedule};
 
@@ -190,6 +191,14 @@ async fn prepare_amendment<E: Environment>(
     deadline: Timestamp,
 ) -> Result<AmendedJob, ClientError> {
     let amended = apply_changes(client, changes, current).await?;
+    if find_amount_limit(&amended.program, current.bank_count) != current.get_amount_limit() {
+        let cause = format!(
+            "with {} banks, `group_by` lowers the limit of an amount, which carried inputs rely on; \
+             create a new series to add the first such report or to remove the last",
+            current.bank_count
+        );
+        return Err(ClientError::InvalidOption("reports", cause));
+    }
     let is_unchanged = amended.specification == *current.instance.get_specification();
     match store_blobs(client, &amended.blobs, deadline).await {
         // The amendment is in effect, so its repetition needs no disk space.

@@ -175,6 +175,9 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         .get_bank(client.member)
         .ok_or(Refusal::NotBank)?;
     client.check_policy(job)?;
+    if client.upload_builder.is_none() {
+        job.check_amounts(&values)?;
+    }
     let (roster, identity, owned) = (client.roster.clone(), client.identity.clone(), job.clone());
     let digest = job.instance.compute_digest();
     let build_bundle = |derived_seed: Option<Seed>| {

@@ -6,7 +6,9 @@ use std::time::UNIX_EPOCH;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_api::specification::SpecificationError;
-use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, RowMap};
+use quorate_circuit::report::{
+    MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, RowMap, compute_amount_limit,
+};
 use quorate_circuit::{Program, ProgramError};
 use quorate_files::{
     CounterpartyList, Exposures, Groups, ListFile, Report, ReportRow, ReportScope,
@@ -97,6 +99,11 @@ impl Job {
         self.finish_values(exposures, exposures.compute_net_amounts(list)?, groups)
     }
 
+    /// Returns the exclusive limit of the absolute value of a net amount in a report, in hundredths.
+    pub fn get_amount_limit(&self) -> i64 {
+        find_amount_limit(&self.program, self.bank_count)
+    }
+
     fn check_qualifiers(&self, exposures: &Exposures) -> Result<(), ClientError> {
         let specification = self.instance.get_specification();
         let as_of =
@@ -111,17 +118,32 @@ impl Job {
         groups: Option<Groups>,
     ) -> Result<Vec<i64>, ClientError> {
         let specification = self.instance.get_specification();
+        exposures.check_amount_limit(self.get_amount_limit())?;
         if specification.series.is_some() || specification.get_restatement().is_some() {
             exposures.check_series_values(&amounts)?;
         }
         // The encoding floors each value, which for a group would be after its members are netted.
         if groups.is_none() || !self.is_floored_report() {
-            return Self::sum_groups(amounts, groups);
+            return self.sum_groups(amounts, groups);
         }
         amounts
             .iter_mut()
             .for_each(|amount| *amount = (*amount).max(0));
-        Self::sum_groups(amounts, groups)
+        self.sum_groups(amounts, groups)
+    }
+
+    /// Refuses `values` for a report that are not all within [`Self::get_amount_limit`].
+    pub(crate) fn check_amounts(&self, values: &[i64]) -> Result<(), ProgramError> {
+        let limit = self.get_amount_limit().unsigned_abs();
+        let index = values
+            .iter()
+            .position(|value| value.unsigned_abs() >= limit);
+        match index.filter(|_| self.get_custom_program().is_none()) {
+            Some(index) => Err(ProgramError::InvalidInput(format!(
+                "the amount at index {index} is not below {limit} hundredths in absolute value"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Returns whether this is a single report with `--floor`.
@@ -129,7 +151,11 @@ impl Job {
         matches!(&*self.program, Program::Report(report) if report.is_floored)
     }
 
-    fn sum_groups(amounts: Vec<i64>, groups: Option<Groups>) -> Result<Vec<i64>, ClientError> {
+    fn sum_groups(
+        &self,
+        amounts: Vec<i64>,
+        groups: Option<Groups>,
+    ) -> Result<Vec<i64>, ClientError> {
         let Some(groups) = groups else {
             return Ok(amounts);
         };
@@ -137,10 +163,15 @@ impl Job {
         for (&index, amount) in groups.indices.iter().zip(amounts) {
             totals[index] += i128::from(amount);
         }
+        let limit = self.get_amount_limit();
+        let exponent = limit.ilog10() - 2;
         let check_range = |(total, id): (i128, &String)| {
-            let is_in_range = total.abs() < quorate_files::AMOUNT_LIMIT_HUNDREDTHS.into();
-            let cause =
-                || format!("the net amount of group {id:?} is not below 10^13 in absolute value");
+            let is_in_range = total.abs() < limit.into();
+            let cause = || {
+                format!(
+                    "the net amount of group {id:?} is not below 10^{exponent} in absolute value"
+                )
+            };
             is_in_range
                 .then_some(total as i64)
                 .ok_or_else(|| ClientError::InvalidInput(cause()))
@@ -171,6 +202,13 @@ impl Job {
         }
         Err(ClientError::InvalidCounterparties(self.get_id()))
     }
+}
+
+/// Returns [`Job::get_amount_limit`] of a job with `program`.
+pub(crate) fn find_amount_limit(program: &Program, bank_count: usize) -> i64 {
+    let has_groups = matches!(program, Program::ReportSet(set)
+        if set.reports.iter().any(|report| report.group_column.is_some()));
+    compute_amount_limit(bank_count, has_groups)
 }
 
 pub(crate) fn compute_report_values<E: Environment>(

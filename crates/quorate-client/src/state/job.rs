@@ -56,6 +56,8 @@ pub struct Job {
     pub program: Arc<Program>,
     /// The counterparty list of a report.
     pub counterparties: Option<Arc<CounterpartyList>>,
+    /// The number of banks in the roster, which limits the amounts.
+    pub(crate) bank_count: usize,
     /// See [`Self::with_approval`].
     pub(crate) approved_program: Option<Digest>,
     /// See [`Self::with_restatement_consent`].
@@ -153,6 +155,7 @@ pub(crate) async fn download_job<E: Environment>(
         instance: Arc::new(instance),
         program: Arc::new(program),
         counterparties,
+        bank_count: client.roster.get_banks().len(),
         approved_program: None,
         has_restatement_consent: false,
     })

@@ -72,6 +72,8 @@ pub struct ReportSummary {
     pub result_row_count: usize,
     /// Totals are multiples of this amount.
     pub rounding_unit: String,
+    /// The absolute value of a bank's net amount per counterparty is below this.
+    pub amount_limit: String,
     /// Whether each bank's negative net amounts count as zero.
     pub is_floored: bool,
     /// The reports of a set.
@@ -178,6 +180,7 @@ impl Job {
                 group_count: None,
                 result_row_count: set.count_result_rows(),
                 rounding_unit: format_amount(units.min()?.into()),
+                amount_limit: format_amount(self.get_amount_limit().into()),
                 is_floored: set.is_floored,
                 reports: set
                     .reports
@@ -195,6 +198,7 @@ impl Job {
             group_count: list.has_groups().then_some(parameters.counterparty_count),
             result_row_count: parameters.get_result_row_count(),
             rounding_unit: format_amount(parameters.rounding_unit_hundredths.into()),
+            amount_limit: format_amount(self.get_amount_limit().into()),
             is_floored: parameters.is_floored,
             reports: Vec::new(),
         })

@@ -151,6 +151,12 @@ impl Exposures {
             .map_err(|error| error.attach_file(&self.file_name))
     }
 
+    /// Refuses a net amount whose absolute value is not below a job's `limit_hundredths`, a power of ten.
+    pub fn check_amount_limit(&self, limit_hundredths: i64) -> Result<(), FileError> {
+        reader::check_net_range(&self.net_exposures, limit_hundredths)
+            .map_err(|error| error.attach_file(&self.file_name))
+    }
+
     /// Refuses the `values` of this input to a series if all are zero, unless its options allow it.
     pub fn check_series_values(&self, values: &[i64]) -> Result<(), FileError> {
         if self.is_empty_allowed || values.iter().any(|&value| value != 0) {

@@ -102,7 +102,7 @@ pub(super) fn read_exposures(
         reader.check_rows(&columns)?
     };
     reader.read_qualifiers(source, &mut summary)?;
-    reader.check_net_range()?;
+    check_net_range(&reader.net_exposures, AMOUNT_LIMIT_HUNDREDTHS)?;
     let exposures = Exposures {
         file_name: file_name.to_owned(),
         row_count,
@@ -361,14 +361,18 @@ impl<'a> ExposureReader<'a> {
         self.qualifiers.set_as_of_heading(&summary.headings[3]);
         Ok(())
     }
+}
 
-    fn check_net_range(&self) -> Result<(), LineError> {
-        let out_of_range = (self.net_exposures.get_entries().iter())
-            .filter(|net| net.hundredths.abs() >= AMOUNT_LIMIT_HUNDREDTHS.into())
-            .min_by_key(|net| net.last_line);
-        out_of_range.map_or(Ok(()), |net| {
-            let id = self.net_exposures.get_spelling(net).to_owned();
-            Err(FileErrorKind::NetOutOfRange(id).attach_line(net.last_line as usize))
-        })
-    }
+/// Refuses a net amount whose absolute value is not below `limit_hundredths`, a power of ten.
+pub(super) fn check_net_range(table: &NetTable, limit_hundredths: i64) -> Result<(), LineError> {
+    let out_of_range = (table.get_entries().iter())
+        .filter(|net| net.hundredths.abs() >= limit_hundredths.into())
+        .min_by_key(|net| net.last_line);
+    out_of_range.map_or(Ok(()), |net| {
+        let (id, exponent) = (
+            table.get_spelling(net).to_owned(),
+            limit_hundredths.ilog10() - 2,
+        );
+        Err(FileErrorKind::NetOutOfRange(id, exponent).attach_line(net.last_line as usize))
+    })
 }

@@ -22,7 +22,7 @@ use super::tests::build_plan;
 use super::{Directory, Job, JobRegister, JobRegisters, KeyEpochs};
 use crate::action::Outbox;
 use crate::context::Context;
-use crate::inputs::MaskedInputs;
+use crate::inputs::{InputSums, MaskedInputs};
 use crate::migration::register_index::migrate_index;
 use crate::results::Results;
 use crate::runs::{Outcomes, Resources};
@@ -76,6 +76,7 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
         content,
         outcomes: Outcomes::new(context.party, identity.clone()),
         inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone())),
+        sums: InputSums::new(EngineConfig::default().memory_budget_bytes),
         preparations: Preparations::new(
             &MaskedBundles,
             context.party,

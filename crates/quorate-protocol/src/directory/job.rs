@@ -241,6 +241,11 @@ impl Job {
         }
     }
 
+    /// Returns whether the job is known to be a report or a set, whose stages read sums of inputs.
+    pub(crate) fn has_summed_inputs(&self) -> bool {
+        (self.input_layouts.as_ref()).is_some_and(|layouts| layouts.summand_bytes.is_some())
+    }
+
     pub(crate) fn get_slots(&self) -> &[Slot] {
         &self.slots
     }

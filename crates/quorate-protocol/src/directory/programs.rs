@@ -52,6 +52,8 @@ pub(crate) struct InputLayouts {
     pub banks: Vec<Vec<InputPart>>,
     /// By bank, the ranges that it must prove.
     pub ranges: Vec<Vec<RangeClaim>>,
+    /// The size of an input to a report, of which the parties need only the sum.
+    pub summand_bytes: Option<usize>,
     /// See [`compute_size_delay`].
     size_delay: Duration,
     /// See [`estimate_plan_bytes`].
@@ -64,6 +66,8 @@ impl InputLayouts {
         Self {
             ranges: Vec::from_iter(banks.clone().map(|bank| program.get_input_ranges(bank))),
             banks: banks.map(|bank| program.get_input_layout(bank)).collect(),
+            summand_bytes: (!matches!(program, Program::Custom(_)))
+                .then(|| program.get_input_layout(0)[0].get_size_bytes()),
             size_delay: compute_size_delay(program),
             plan_bytes: estimate_plan_bytes(program),
         }

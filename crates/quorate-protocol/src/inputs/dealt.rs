@@ -14,14 +14,13 @@ use quorate_api::dealt_bundle::DealtPart;
 use quorate_api::input_shares::InputShares;
 use quorate_api::input_upload::ReceiverKeys;
 use quorate_api::pairwise_keys::PairwiseKeys;
-use quorate_api::plan::InputRecord;
 use quorate_circuit::stage::InputId;
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_component::retry::Backoff;
 use quorate_transfer::content::{
     BlobCache, CHUNK_BYTES, Content, EXPEDITED_ITEM_COUNT, Urgency, cancel_chunks,
 };
-use quorate_types::ids::{Digest, PartyId, PlanDigest};
+use quorate_types::ids::{Digest, PartyId};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +28,9 @@ use super::dealt_headers::DealtHeaders;
 use super::retries::InputRetries;
 use super::share_repair::{ChunkId, RepairMessage, RepairOutput, ShareRepair};
 use super::sharing_check::{CheckMessage, ShareHash, SharingChecks};
-use super::{BlobRanks, InputOutput, InputRequest, InputStore};
+use super::{
+    BlobRanks, Consumer, EARLY_PRIORITY, InputOutput, InputRequest, InputStore, SavedInput,
+};
 use crate::context::Context;
 use crate::directory::{Directory, Job};
 
@@ -49,8 +50,8 @@ pub struct PartId {
 /// What waits for this party's share of a part.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reader {
-    /// The engine, for this plan.
-    Engine(PlanDigest, InputId),
+    /// A job of this party.
+    Job(Consumer, InputId),
     /// A peer that repairs this chunk of its own share.
     Peer(PartyId, ChunkId, Urgency),
     /// This party or a peer, which checks a part that has no proof.
@@ -80,12 +81,14 @@ impl InputStore for DealtInputs {
         &mut self,
         context: &mut Context,
         content: &mut Content,
-        _: &Job,
-        record: &InputRecord,
+        input: &SavedInput,
         request: InputRequest,
     ) {
-        let (header, index) = (record.bundle.header.digest, request.input.part);
-        let reader = Reader::Engine(request.plan, request.input);
+        let (header, index) = (input.bundle.header.digest, request.input.part);
+        if content.is_referenced(header) {
+            self.headers.add_header(context.now, header);
+        }
+        let reader = Reader::Job(request.consumer, request.input);
         let schedule = (request.priority, request.backoff);
         self.read_share(context, content, PartId { header, index }, reader, schedule);
     }
@@ -152,9 +155,11 @@ impl InputStore for DealtInputs {
         }
     }
 
-    fn cancel_requests(&mut self, plan: PlanDigest) {
-        self.retain_readers(|reader| !matches!(reader, Reader::Engine(other, _) if *other == plan));
-        self.retries.cancel_requests(plan);
+    fn cancel_requests(&mut self, consumer: Consumer) {
+        self.retain_readers(
+            |reader| !matches!(reader, Reader::Job(other, _) if *other == consumer),
+        );
+        self.retries.cancel_requests(consumer);
     }
 
     /// Handles a loaded blob, which may be a header or a correction.
@@ -162,7 +167,6 @@ impl InputStore for DealtInputs {
         &mut self,
         context: &mut Context,
         content: &mut Content,
-        _: &Directory,
         digest: Digest,
         data: &Bytes,
     ) {
@@ -239,7 +243,7 @@ impl InputStore for DealtInputs {
             .handle_tick(context, content.get_paused_urgency(context.now));
         let is_awaited = |id| {
             let mut readers = self.readers.get(&id).into_iter().flat_map(BTreeMap::keys);
-            readers.any(|reader| matches!(reader, Reader::Engine(..)))
+            readers.any(|reader| matches!(reader, Reader::Job(..)))
         };
         for id in self.checks.handle_tick(context, is_awaited) {
             let schedule = (CLIENT_PRIORITY, Backoff::default());
@@ -390,10 +394,12 @@ impl DealtInputs {
         self.start_read(context, content, id);
     }
 
-    /// Returns the urgency of the first job that waits for this party's share of `id`.
+    /// Returns the urgency of the first due job that waits for this party's share of `id`.
     fn find_job_urgency(&self, id: PartId) -> Option<Urgency> {
         let readers = self.readers.get(&id)?.iter();
-        let jobs = readers.filter(|(reader, _)| matches!(reader, Reader::Engine(..)));
+        let jobs = readers.filter(|(reader, (priority, _))| {
+            matches!(reader, Reader::Job(..)) && *priority != EARLY_PRIORITY
+        });
         jobs.map(|(_, &(priority, _))| Urgency::InJobOrder(priority))
             .min()
     }
@@ -460,23 +466,23 @@ impl DealtInputs {
     ) {
         part.lacks_proof &= !self.checks.has_passed(id);
         for (reader, (priority, backoff)) in self.readers.remove(&id).unwrap_or_default() {
-            if part.lacks_proof && matches!(reader, Reader::Engine(..)) {
+            if part.lacks_proof && matches!(reader, Reader::Job(..)) {
                 (self.readers.entry(id).or_default()).insert(reader, (priority, backoff));
                 self.checks.start_check(id);
                 continue;
             }
             let (keys, correction) = (self.keys.clone(), correction.clone());
             context.outbox.spawn_task(priority, move || match reader {
-                Reader::Engine(plan, input) => {
+                Reader::Job(consumer, input) => {
                     let request = InputRequest {
-                        plan,
+                        consumer,
                         input,
                         priority,
                         backoff,
                     };
                     match part.decrypt_share(&keys, correction.as_deref()) {
                         Ok(share) => {
-                            InputOutput::Shares(plan, input, InputShares::from_explicit(share))
+                            InputOutput::Shares(consumer, input, InputShares::from_explicit(share))
                         }
                         Err(error) => InputOutput::Unopened(request, error),
                     }
@@ -501,6 +507,7 @@ mod tests {
     mod unproven;
 
     use quorate_types::identity::Identity;
+    use quorate_types::ids::PlanDigest;
 
     use super::*;
     use crate::action::{Action, Outbox};
@@ -552,8 +559,8 @@ mod tests {
     #[test]
     fn read_waits_until_its_plan_is_cancelled_or_its_header_is_released() {
         run_test(|inputs, context, content| {
-            let plans = [1, 2].map(|byte| PlanDigest(Digest([byte; 32])));
-            let readers = plans.map(|plan| Reader::Engine(plan, InputId::from_bank(0, 0)));
+            let plans = [1, 2].map(|byte| Consumer::Engine(PlanDigest(Digest([byte; 32]))));
+            let readers = plans.map(|plan| Reader::Job(plan, InputId::from_bank(0, 0)));
             for reader in readers {
                 inputs.read_share(context, content, PART, reader, Default::default());
             }

@@ -2,13 +2,13 @@
 
 mod dealt;
 mod dealt_headers;
-mod expanded;
+mod groups;
 mod masked;
 mod opener;
 mod retries;
-mod set_inputs;
 mod share_repair;
 mod sharing_check;
+mod sums;
 #[cfg(test)]
 mod tests;
 
@@ -19,27 +19,59 @@ use bytes::Bytes;
 use quorate_api::bundle::BundleError;
 use quorate_api::input_shares::InputShares;
 use quorate_api::input_upload::ReceiverKeys;
-use quorate_api::plan::InputRecord;
+use quorate_api::plan::{BundleId, InputRecord};
+use quorate_api::specification::JobInstance;
 use quorate_circuit::stage::InputId;
 use quorate_component::retry::Backoff;
 use quorate_transfer::content::Content;
-use quorate_types::ids::{Digest, PartyId, PlanDigest};
+use quorate_types::ids::{Digest, JobDigest, PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
 
 pub(crate) use self::dealt::DealtInputs;
 use self::dealt::PartId;
-use self::expanded::Expansion;
+pub(crate) use self::groups::InputGroups;
 pub(crate) use self::masked::MaskedInputs;
 use self::share_repair::RepairOutput;
 pub(crate) use self::share_repair::{Holders, RepairMessage, WINDOW_BYTES};
 use self::sharing_check::ShareHash;
+pub(crate) use self::sums::{InputSums, Sources};
 use crate::context::Context;
 use crate::directory::{Directory, Job};
 
-/// The engine's request for one input part.
+/// The inputs of a job that is not due are read after all other work.
+const EARLY_PRIORITY: u64 = u64::MAX;
+
+/// What waits for the shares of an input part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Consumer {
+    /// The engine, for this plan.
+    Engine(PlanDigest),
+    /// The load with this number of the [`InputSums`].
+    Sum(u64),
+}
+
+/// What a party needs to open a stored input.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct SavedInput {
+    bundle: BundleId,
+    /// The job that it was submitted to.
+    job: JobDigest,
+}
+
+impl SavedInput {
+    /// Returns the input `record` in a slot of `job`.
+    pub(crate) fn new(job: &JobInstance, record: &InputRecord) -> Self {
+        Self {
+            bundle: record.bundle.clone(),
+            job: record.get_source_digest(job),
+        }
+    }
+}
+
+/// A request for one input part.
 #[derive(Clone, Copy)]
 pub struct InputRequest {
-    pub plan: PlanDigest,
+    pub consumer: Consumer,
     pub input: InputId,
     pub priority: u64,
     /// The delay before this attempt, which is zero for the first.
@@ -48,9 +80,10 @@ pub struct InputRequest {
 
 /// The output of a task of an [`InputStore`].
 pub enum InputOutput {
-    /// The answer to an [`InputRequest`] of this plan, for the engine.
-    Shares(PlanDigest, InputId, InputShares),
-    Expanded(Expansion, Option<InputShares>),
+    /// The answer to an [`InputRequest`].
+    Shares(Consumer, InputId, InputShares),
+    /// The load whose input the task has applied to its sum, unless another task was first.
+    AppliedTerm(Option<u64>),
     /// An input may have been corrupted in memory, so it is loaded again.
     Unopened(InputRequest, BundleError),
     ShareRepair(RepairOutput),
@@ -64,29 +97,22 @@ pub(crate) trait InputStore: Send {
     /// Returns what this `party` verifies uploads with.
     fn get_receiver_keys(&self, party: PartyId) -> ReceiverKeys;
 
-    /// Starts to answer `request` from `record`, with [`InputOutput::Shares`].
+    /// Starts to answer `request` from `input`, with [`InputOutput::Shares`].
     fn load_input(
         &mut self,
         context: &mut Context,
         content: &mut Content,
-        job: &Job,
-        record: &InputRecord,
+        input: &SavedInput,
         request: InputRequest,
     );
 
-    /// Works ahead for a `job` that collects inputs, within a part of the memory budget.
-    fn load_early_inputs(
-        &mut self,
-        context: &mut Context,
-        content: &mut Content,
-        job: &Job,
-        budget_bytes: usize,
-    ) {
-    }
-
-    /// Returns the memory that [`Self::load_early_inputs`] has taken.
-    fn get_early_bytes(&self) -> usize {
-        0
+    /// Returns false if [`Self::load_input`] is known to need a peer for `bundle`.
+    fn is_stored(&self, content: &Content, bundle: &BundleId) -> bool {
+        let shares = self
+            .list_share_blobs(bundle.header.digest)
+            .unwrap_or_default();
+        (bundle.iter_content().map(|id| id.digest).chain(shares))
+            .all(|digest| content.is_stored(digest))
     }
 
     /// Returns the failed requests that must be loaded again.
@@ -94,8 +120,8 @@ pub(crate) trait InputStore: Send {
         Vec::new()
     }
 
-    /// Drops the requests of a `plan` that the engine no longer has.
-    fn cancel_requests(&mut self, plan: PlanDigest);
+    /// Drops the requests of `consumer`.
+    fn cancel_requests(&mut self, consumer: Consumer);
 
     fn handle_run_ended(&mut self, plan: PlanDigest) {}
 
@@ -105,7 +131,6 @@ pub(crate) trait InputStore: Send {
         &mut self,
         context: &mut Context,
         content: &mut Content,
-        directory: &Directory,
         digest: Digest,
         data: &Bytes,
     );
@@ -131,7 +156,8 @@ pub(crate) trait InputStore: Send {
 
     fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {}
 
-    fn handle_tick(&mut self, context: &mut Context, content: &mut Content, directory: &Directory);
+    fn handle_tick(&mut self, context: &mut Context, content: &mut Content, directory: &Directory) {
+    }
 
     /// Repairs the shares that the engine waits for, those of the headers in `ranks`, and then all
     /// other shares that the party retains.

@@ -2,10 +2,9 @@
 
 use quorate_api::bundle::BundleError;
 use quorate_component::peers::timeouts::INPUT_RETRY_DELAYS;
-use quorate_types::ids::PlanDigest;
 use quorate_types::time::Timestamp;
 
-use super::InputRequest;
+use super::{Consumer, InputRequest};
 
 /// The failed requests, with the time of the next attempt.
 #[derive(Default)]
@@ -19,8 +18,10 @@ impl InputRetries {
         mut request: InputRequest,
         error: &BundleError,
     ) {
-        let InputRequest { plan, input, .. } = request;
-        tracing::warn!(%plan, ?input, %error, "an input part does not open, and is loaded again");
+        let InputRequest {
+            consumer, input, ..
+        } = request;
+        tracing::warn!(?consumer, ?input, %error, "an input part does not open, and is loaded again");
         let delay = request.backoff.record_failure(INPUT_RETRY_DELAYS);
         self.0.push((now + delay, request));
     }
@@ -30,7 +31,7 @@ impl InputRetries {
         due_retries.map(|(_, request)| request).collect()
     }
 
-    pub(super) fn cancel_requests(&mut self, plan: PlanDigest) {
-        self.0.retain(|(_, request)| request.plan != plan);
+    pub(super) fn cancel_requests(&mut self, consumer: Consumer) {
+        self.0.retain(|(_, request)| request.consumer != consumer);
     }
 }

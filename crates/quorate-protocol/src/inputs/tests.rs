@@ -4,7 +4,7 @@ use quorate_api::bundle::BundleError;
 use quorate_circuit::stage::{InputId, InputSource};
 use quorate_types::ids::{Digest, PlanDigest};
 
-use super::{InputOutput, InputRequest};
+use super::{Consumer, InputOutput, InputRequest};
 use crate::action::Outbox;
 use crate::directory::fixture::{create_context, create_resources};
 use crate::runs::Resources;
@@ -16,14 +16,14 @@ fn an_unopened_masked_input_is_retried_once_after_a_delay_unless_its_plan_is_rem
     let Resources {
         inputs, content, ..
     } = &mut create_resources(context);
-    let [kept, removed] = [1, 2].map(|byte| PlanDigest(Digest([byte; 32])));
-    for plan in [kept, removed] {
+    let [kept, removed] = [1, 2].map(|byte| Consumer::Engine(PlanDigest(Digest([byte; 32]))));
+    for consumer in [kept, removed] {
         let input = InputId {
             source: InputSource::Bank(0),
             part: 0,
         };
         let request = InputRequest {
-            plan,
+            consumer,
             input,
             priority: 0,
             backoff: Default::default(),
@@ -36,7 +36,7 @@ fn an_unopened_masked_input_is_retried_once_after_a_delay_unless_its_plan_is_rem
     for (now, expected) in [(context.now, vec![]), (later, vec![kept]), (later, vec![])] {
         let retries = inputs.take_due_retries(now);
         assert_eq!(
-            Vec::from_iter(retries.iter().map(|request| request.plan)),
+            Vec::from_iter(retries.iter().map(|request| request.consumer)),
             expected
         );
     }

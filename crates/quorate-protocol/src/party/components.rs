@@ -26,7 +26,7 @@ use crate::context::Context;
 use crate::directory::{
     Announcement, Archiver, Command, Directory, Job, KeyEpochs, REMOVAL_RULES, Retention,
 };
-use crate::inputs::{DealtInputs, InputOutput, InputRequest, InputStore, MaskedInputs};
+use crate::inputs::{Consumer, DealtInputs, InputRequest, InputStore, InputSums, MaskedInputs};
 use crate::key_setup::KeySetup;
 use crate::message::{DirectoryMessage, Message};
 use crate::migration::register_index::migrate_index;
@@ -122,6 +122,7 @@ impl Components {
             directory,
             content,
             inputs: mode.inputs,
+            sums: InputSums::new(config.engine.memory_budget_bytes),
             preparations,
             engine: Engine::new(config.engine, mode.properties, roster(), identity(), stored),
             results: Results::new(pairwise_keys, config.roster.get_epoch(), stored),
@@ -212,11 +213,8 @@ impl Components {
         resources.directory.get_registers_mut().handle_tick(context);
         self.service.handle_tick(context, resources);
         resources.content.handle_tick(context);
-        for request in resources.inputs.take_due_retries(context.now) {
-            self.runs.load_input(context, resources, request);
-        }
         self.runs.advance_repair(context, resources);
-        (resources.inputs).handle_tick(context, &mut resources.content, &resources.directory);
+        self.runs.advance_inputs(context, resources);
         resources.directory.handle_tick(context);
         resources.directory.advance_skipped_queue(context);
         resources.directory.detect_lost_blobs(&resources.content);
@@ -306,12 +304,7 @@ impl Components {
             TaskOutput::Program(program) => {
                 (resources.directory).install_program(*program, engine.get_memory_budget_bytes())
             }
-            TaskOutput::Input(output) => match *output {
-                InputOutput::Shares(plan, input, shares) => {
-                    engine.provide_input(context, plan, input, Arc::new(shares))
-                }
-                output => resources.inputs.handle_computed(context, content, output),
-            },
+            TaskOutput::Input(output) => resources.handle_input_output(context, *output),
             TaskOutput::Service(output) => match *output {
                 ServiceOutput::Upload(upload) => {
                     (self.service.get_uploads_mut()).store_upload(context, resources, upload)
@@ -354,7 +347,7 @@ impl Components {
                 priority,
             } => {
                 let request = InputRequest {
-                    plan,
+                    consumer: Consumer::Engine(plan),
                     input,
                     priority,
                     backoff: Default::default(),
@@ -442,7 +435,7 @@ impl Components {
         match event {
             content::Event::Loaded(digest, data) => {
                 directory.handle_blob(context, content, digest, &data);
-                (resources.inputs).handle_blob(context, content, directory, digest, &data);
+                (resources.inputs).handle_blob(context, content, digest, &data);
                 resources.preparations.handle_blob(context, digest, &data);
                 self.service.send_content(context, digest, &data);
             }

@@ -16,7 +16,7 @@ use super::randomness::{bind_dealt_randomness, pass_decision, pass_decisions};
 use super::{FailureVote, Resources, Runs};
 use crate::context::Context;
 use crate::directory::{Directory, InputMaps, Job, JobRegister, JobRegisters};
-use crate::inputs::InputRequest;
+use crate::inputs::InputGroups;
 use crate::migration::bit_inputs::find_converting_program;
 
 impl Runs {
@@ -135,7 +135,7 @@ impl Runs {
         if let Some(plan) = self.started_plans.remove(id) {
             self.jobs_by_plan.remove(&plan.digest);
             self.recomputed_plans.remove(&plan.digest);
-            resources.inputs.cancel_requests(plan.digest);
+            resources.cancel_input_requests(plan.digest);
             self.result_check.remove_plan(plan.digest);
             match resources
                 .directory
@@ -171,22 +171,6 @@ impl Runs {
         resources.directory.mark_changed([id.clone()]);
         resources.inputs.handle_run_ended(plan);
         had_ended.then_some(id)
-    }
-
-    /// Passes the engine's `request` to the input store, with the record that its plan names.
-    pub(crate) fn load_input(
-        &self,
-        context: &mut Context,
-        resources: &mut Resources,
-        request: InputRequest,
-    ) {
-        if let Some(id) = self.get_job_id(request.plan)
-            && let Some(job) = resources.directory.get_job(id)
-            && let records = &self.started_plans[id].value.inputs
-            && let Some(Some(record)) = records.get(request.input.source.get_party())
-        {
-            (resources.inputs).load_input(context, &mut resources.content, job, record, request);
-        }
     }
 
     /// Handles the decision of the register `index` of the job `id`, which belongs to the engine.
@@ -305,6 +289,10 @@ fn assign_plan(
         due_at,
         program_context: ProgramContext {
             included_banks,
+            summed_banks: match job.has_summed_inputs() {
+                true => InputGroups::from_plan(&plan.value).list_summed_banks(),
+                false => Vec::new(),
+            },
             input_maps,
             unproven_banks: Vec::from_iter((plan.value.inputs.iter().enumerate()).filter_map(
                 |(bank, input)| input.as_ref()?.predates_range_proofs().then_some(bank),

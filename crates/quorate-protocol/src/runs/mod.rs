@@ -3,6 +3,7 @@
 mod archive;
 mod backlog;
 mod execution;
+mod inputs;
 mod lost_programs;
 mod outcomes;
 mod preparation;
@@ -180,11 +181,7 @@ impl Runs {
             if self.needs_engine(job) {
                 (self.randomness).start_dealing(context, directory, engine, job);
             }
-            if job.is_collecting() {
-                let (content, budget_bytes) =
-                    (&mut resources.content, engine.get_memory_budget_bytes());
-                (resources.inputs).load_early_inputs(context, content, job, budget_bytes);
-            }
+            resources.load_early_inputs(context, id, 0..job.get_slots().len());
             self.start_run(context, resources, id);
             self.grant_preparation(context, resources, id);
         }

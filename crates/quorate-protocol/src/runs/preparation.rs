@@ -109,7 +109,7 @@ impl Runs {
         (resources.engine).admit_preparations(
             context.now,
             &mut demands,
-            resources.inputs.get_early_bytes(),
+            resources.sums.get_size_bytes(),
         );
         let view = ClusterView {
             continuity: resources.directory.get_registers().get_continuity(),

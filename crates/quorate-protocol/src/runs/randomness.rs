@@ -67,6 +67,9 @@ impl Randomness {
                 opening_time: job.instance.get_opening_time(),
                 deadline: job.instance.get_deadline() + job.get_rank_offset(),
                 program_context: ProgramContext {
+                    summed_banks: (banks.clone().skip(1))
+                        .filter(|_| job.has_summed_inputs())
+                        .collect(),
                     included_banks: banks.collect(),
                     ..program.create_context(
                         directory.get_roster().get_parameters(),

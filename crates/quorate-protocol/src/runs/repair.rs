@@ -20,6 +20,7 @@ use super::backlog::Backlog;
 use super::lost_programs::{LostPrograms, end_stored_jobs};
 use crate::context::Context;
 use crate::directory::{Directory, Job};
+use crate::inputs::InputGroups;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// A party with an empty disk sees every retained job as unended, so a scan has a bound.
@@ -229,20 +230,21 @@ impl RepairOrder {
 
     fn detect_loss(&mut self, context: &mut Context, resources: &mut Resources, id: JobId) {
         let Some((job, plan)) =
-            (resources.directory.get_job(&id)).and_then(|job| Some((job, job.get_plan()?.digest)))
+            (resources.directory.get_job(&id)).and_then(|job| Some((job, job.get_plan()?)))
         else {
             return;
         };
-        let lost_banks = resources.find_lost_banks(job);
+        let mut lost_banks = resources.find_lost_banks(job);
 
         if !lost_banks.is_empty() {
             let message = LostInputs(id.clone(), lost_banks.clone()).into();
             (context.outbox).send_message(context.responsive_peers, message, Delivery::Control);
         }
         if self.update_loss(context.now, &id, &lost_banks) {
-            resources
-                .engine
-                .handle_lost_inputs(context, plan, lost_banks);
+            if job.has_summed_inputs() {
+                lost_banks = InputGroups::from_plan(&plan.value).add_first_banks(&lost_banks);
+            }
+            (resources.engine).handle_lost_inputs(context, plan.digest, lost_banks);
         }
     }
 }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::Outcomes;
 use crate::context::Context;
 use crate::directory::{Directory, Job, JobRegister, ProposalKind};
-use crate::inputs::InputStore;
+use crate::inputs::{InputStore, InputSums};
 use crate::results::{ResultRecord, Results};
 
 /// None of these components holds another.
@@ -20,6 +20,7 @@ pub(crate) struct Resources {
     pub(crate) directory: Directory,
     pub content: Content,
     pub(crate) inputs: Box<dyn InputStore>,
+    pub(crate) sums: InputSums,
     pub preparations: Preparations,
     pub engine: Engine,
     pub results: Results,

@@ -123,7 +123,7 @@ impl Runs {
         self.started_plans.insert(id.clone(), plan);
         self.jobs_by_plan.insert(digest, id.clone());
         self.result_check.remove_plan(digest);
-        resources.inputs.cancel_requests(digest);
+        resources.cancel_input_requests(digest);
         resources.inputs.handle_run_ended(digest);
         resources.engine.unload_job(context, digest);
         self.randomness.stop_dealing(context, resources, id);

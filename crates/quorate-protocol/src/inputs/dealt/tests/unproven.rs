@@ -20,7 +20,7 @@ use super::super::{DealtInputs, PartId, Reader};
 use crate::action::{Action, Outbox, TaskOutput};
 use crate::context::Context;
 use crate::directory::fixture::{create_context, create_resources};
-use crate::inputs::{InputOutput, InputStore};
+use crate::inputs::{Consumer, InputOutput, InputStore};
 use crate::message::{DirectoryMessage, Message};
 
 const PARTY_COUNT: usize = 7;
@@ -81,8 +81,11 @@ fn load_input(
             let store = &mut stores[index];
             if tick == 0 {
                 store.headers.add_header(context.now, id.header);
-                store.handle_blob(context, content, directory, id.header, &header);
-                let reader = Reader::Engine(PlanDigest::default(), InputId::from_bank(0, 0));
+                store.handle_blob(context, content, id.header, &header);
+                let reader = Reader::Job(
+                    Consumer::Engine(PlanDigest::default()),
+                    InputId::from_bank(0, 0),
+                );
                 store.read_share(context, content, id, reader, Default::default());
             }
             for (sender, message) in std::mem::take(&mut inboxes[index]) {
@@ -93,7 +96,7 @@ fn load_input(
                 let mut changed = correction.to_vec();
                 change_share(index, &mut changed);
                 let digest = Digest::from_bytes(correction);
-                store.handle_blob(context, content, directory, digest, &changed.into());
+                store.handle_blob(context, content, digest, &changed.into());
             }
             while let Some(action) = context.outbox.poll_action() {
                 match action {
