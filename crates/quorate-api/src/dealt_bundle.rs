@@ -213,7 +213,16 @@ impl DealtHeader {
         party: PartyId,
     ) -> Result<Vec<DealtPart>, BundleError> {
         let (signed, proofs) = decode_header(encoded)?;
-
+        let first = (roster.get_joining_version(signed.signer))
+            .and_then(|version| roster.get_ancestor(version));
+        // The bank may have been removed since.
+        if first
+            .and_then(|first| first.get_bank(signed.signer))
+            .is_none()
+            && roster.get_party(signed.signer).is_none()
+        {
+            return Err(BundleError::Malformed);
+        }
         (signed.value).list_parts(
             proofs.as_deref(),
             roster.get_parameters(),

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::encoding::EncodedTerms;
 use crate::limits::MAX_DURATION;
 use crate::list_change::{ChangedRows, InputRows, ListChange};
+use crate::names::get_member_name;
 use crate::plan::{InputRecord, Plan, is_earlier_tag};
 use crate::policy::{FloorRule, Policy, PolicyViolation, count_report_rows};
 use crate::specification::JobInstance;
@@ -134,6 +135,12 @@ impl InputRecord {
             ));
         }
         let has_groups = change.is_some_and(|change| change.has_groups);
+        let mut policy = policy.clone();
+        (policy.recipients).extend(
+            self.approved_recipients
+                .iter()
+                .map(|&member| get_member_name(roster, member)),
+        );
         policy.check_job(roster, job, program, has_groups)?;
         if change.is_some_and(|change| change.has_group_totals) && splits_groups(program) {
             return Err(PolicyViolation::GroupTotals);
@@ -233,6 +240,7 @@ mod tests {
             program: ContentId::from_bytes(b""),
             counterparties,
             recipients: Vec::new(),
+            roster_version: 0,
             suppliers: roster.get_banks(),
             deadline: Duration::ZERO,
             min_bank_count: 3,
@@ -266,6 +274,7 @@ mod tests {
             committed_at: Timestamp(0),
             occurrence: Some(1),
             has_skipped_ids: None,
+            approved_recipients: Vec::new(),
             terms: Some(Signed::new(roster, identity, MemberId(0), terms).into()),
         }
     }

@@ -18,6 +18,7 @@ pub mod plan;
 pub mod policy;
 pub mod refusal;
 pub mod request;
+pub mod roster_change;
 pub mod sealed_seeds;
 mod sharing_proof;
 pub mod specification;

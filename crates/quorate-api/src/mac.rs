@@ -1,11 +1,11 @@
 //! Message authentication between two members whose messages a third one passes on.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, MemberId};
-use quorate_types::roster::Roster;
+use quorate_types::roster::{LiveRoster, Roster};
 use quorate_types::signed::Signable;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -34,21 +34,19 @@ impl MacKey {
 
 /// One member's keys with all others. Each pairwise secret is derived at its first use.
 pub struct MacKeys {
-    roster: Arc<Roster>,
+    roster: LiveRoster,
     identity: Arc<Identity>,
     member: MemberId,
-    secrets: BTreeMap<MemberId, OnceLock<Zeroizing<[u8; 32]>>>,
+    /// By the other member's sealing key.
+    secrets: Mutex<BTreeMap<[u8; 32], Zeroizing<[u8; 32]>>>,
 }
 
 impl MacKeys {
     /// Creates the keys of `member`, which has `identity`.
-    pub fn new(roster: Arc<Roster>, identity: Arc<Identity>, member: MemberId) -> Self {
+    pub fn new(roster: impl Into<LiveRoster>, identity: Arc<Identity>, member: MemberId) -> Self {
         Self {
-            secrets: roster
-                .iter_members()
-                .map(|(id, _)| (id, OnceLock::new()))
-                .collect(),
-            roster,
+            secrets: Mutex::default(),
+            roster: roster.into(),
             identity,
             member,
         }
@@ -71,8 +69,10 @@ impl MacKeys {
 
     fn derive_key(&self, peer: MemberId, direction: (MemberId, MemberId)) -> Option<MacKey> {
         let sealing_key = self.roster.get_member(peer)?.keys.sealing_key;
-        let secret =
-            self.secrets[&peer].get_or_init(|| self.identity.derive_pairwise_secret(sealing_key));
+        let mut secrets = self.secrets.lock().ok()?;
+        let secret = secrets
+            .entry(sealing_key)
+            .or_insert_with(|| self.identity.derive_pairwise_secret(sealing_key));
         let scope = (self.roster.get_epoch(), direction);
         let label = Digest::from_value("quorate v4 MAC key", &scope);
         Some(MacKey(blake3::keyed_hash(secret, &label.0).into()))

@@ -4,13 +4,13 @@ mod encoding;
 
 use std::sync::Arc;
 
-use quorate_types::ids::{BankId, Digest, PlanDigest};
+use quorate_types::ids::{BankId, BankSet, Digest, MemberId, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use self::encoding::{EncodedClosing, EncodedRecord};
+use self::encoding::{EncodedClosing, EncodedPlan, EncodedRecord};
 use crate::content_id::ContentId;
 use crate::input_terms::InputTerms;
 use crate::names::get_bank_names;
@@ -57,6 +57,8 @@ pub struct InputRecord {
     pub terms: Option<Arc<Signed<InputTerms>>>,
     /// Whether the bank omitted IDs that the job's list lacks. Releases up to 0.3.0 did not record it.
     pub has_skipped_ids: Option<bool>,
+    /// The recipients whose joining the bank has approved since it signed `terms`.
+    pub approved_recipients: Vec<MemberId>,
 }
 
 impl InputRecord {
@@ -84,6 +86,9 @@ pub enum SlotValue {
     /// Only at position 0: the bank is absent, because this last input exceeds the maximum age. The
     /// parties keep it for a later occurrence with a higher one.
     Expired(InputRecord),
+    /// Only at position 0: the bank is no supplier. It has been removed, or has joined the series and has
+    /// not submitted to it yet.
+    Excluded,
 }
 
 impl SlotValue {
@@ -91,7 +96,7 @@ impl SlotValue {
     pub fn get_record(&self) -> Option<&InputRecord> {
         match self {
             Self::Fresh(record) | Self::Carried(record) => Some(record),
-            Self::Closed | Self::Confirmed { .. } | Self::Expired(_) => None,
+            Self::Closed | Self::Confirmed { .. } | Self::Expired(_) | Self::Excluded => None,
         }
     }
 
@@ -124,6 +129,7 @@ pub enum Closing {
 
 /// Everything that the result is a function of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedPlan", into = "EncodedPlan")]
 pub struct Plan {
     /// The job.
     pub job: JobInstance,
@@ -131,6 +137,8 @@ pub struct Plan {
     pub closing: Closing,
     /// The input of each bank, or `None` if the bank is absent.
     pub inputs: Vec<Option<InputRecord>>,
+    /// The banks that count as neither included nor absent. See [`SlotValue::Excluded`].
+    pub excluded_banks: BankSet,
 }
 
 /// How a bank takes part in a plan.
@@ -209,7 +217,26 @@ impl Plan {
 
     /// Returns whether the plan was decided for neither `roster` nor an earlier version of it.
     pub fn names_other_roster(&self, roster: &Roster) -> bool {
-        matches!(self.closing, Closing::Run { roster: Some(named), .. } if roster.find_version(named).is_none())
+        self.closing.find_roster(roster).is_none()
+    }
+
+    /// Returns the banks that are included or absent.
+    pub fn get_suppliers(&self) -> BankSet {
+        let suppliers = self
+            .job
+            .get_specification()
+            .list_suppliers(self.inputs.len());
+        (suppliers
+            .iter()
+            .filter(|&bank| !self.excluded_banks.contains(bank)))
+        .collect()
+    }
+
+    /// Returns the banks that could submit to the job.
+    pub fn get_submitters(&self) -> BankSet {
+        self.job
+            .get_specification()
+            .select_submitters(self.get_suppliers())
     }
 
     /// Returns the participation of each bank.
@@ -221,7 +248,7 @@ impl Plan {
 
     /// Returns the indices of the suppliers whose participation is one of `kinds`.
     pub fn find_banks(&self, kinds: &[Participation]) -> Vec<usize> {
-        let suppliers = &self.job.get_specification().suppliers;
+        let suppliers = self.get_suppliers();
         (self.iter_participation().enumerate())
             .filter(|&(bank, _)| suppliers.contains(BankId::from_index(bank)))
             .filter_map(|(bank, kind)| kinds.contains(&kind).then_some(bank))
@@ -248,7 +275,7 @@ impl Plan {
     }
 
     fn find_missing_submitters(&self) -> Vec<usize> {
-        let submitters = self.job.get_specification().get_submitters();
+        let submitters = self.get_submitters();
         let mut banks = self.find_banks(&[Participation::Stale, Participation::Absent]);
         banks.retain(|&bank| submitters.contains(BankId::from_index(bank)));
         banks
@@ -280,12 +307,20 @@ impl Plan {
             });
         }
         let count = self.get_included_banks().len();
-        let required_count = self.job.get_specification().min_bank_count;
+        let required_count = specification.get_required_count(self.get_suppliers().len());
         if count < required_count {
+            let mut missing_banks = self.find_banks(&[Participation::Absent]);
+            if !specification.follows_roster() {
+                missing_banks.extend(
+                    (&self.excluded_banks & &specification.suppliers)
+                        .iter()
+                        .map(BankId::to_index),
+                );
+            }
             return Err(JobFailure::TooFewBanks {
                 count,
                 required_count,
-                missing_banks: get_bank_names(roster, self.find_banks(&[Participation::Absent])),
+                missing_banks: get_bank_names(roster, missing_banks),
             });
         }
         if is_restatement
@@ -303,6 +338,17 @@ impl Closing {
     pub fn new_run(roster: &Roster, key_epoch: u64) -> Self {
         let roster = Some(roster.get_fingerprint());
         Self::Run { key_epoch, roster }
+    }
+
+    /// Returns the version of `roster` that the job runs under, or the first if the closing names none.
+    pub fn find_roster(self, roster: &Roster) -> Option<Roster> {
+        match self {
+            Self::Run {
+                roster: Some(fingerprint),
+                ..
+            } => roster.find_version(fingerprint),
+            _ => roster.get_ancestor(0),
+        }
     }
 
     /// Returns the key epoch, unless the job is cancelled.

@@ -106,6 +106,9 @@ pub enum PolicyViolation {
     /// See [`Policy::recipients`].
     #[error("its recipient {0} is not in `recipients`")]
     Recipient(String),
+    /// The recipients cannot be checked.
+    #[error("it names the unknown roster version {0}")]
+    RosterVersion(u32),
     /// See [`Policy::max_top_count`].
     #[error("it asks for the top {0}, and `max_top_count` is {1}")]
     TopCount(usize, usize),
@@ -263,12 +266,16 @@ impl Policy {
         has_groups: bool,
     ) -> Result<(), PolicyViolation> {
         let specification = job.get_specification();
+        if specification.roster_version > roster.get_version() {
+            return Err(PolicyViolation::RosterVersion(specification.roster_version));
+        }
         let creator = get_member_name(roster, job.definition.signer);
         if !self.creators.contains(&creator) {
             return Err(PolicyViolation::Creator(creator));
         }
-        let mut recipients =
-            (specification.recipients.iter()).map(|entry| get_member_name(roster, entry.member));
+        // A removed member gets no result.
+        let mut recipients = (specification.recipients.iter())
+            .filter_map(|entry| Some(roster.get_member(entry.member)?.name.clone()));
         if let Some(name) = recipients.find(|name| !self.recipients.contains(name))
             && !matches!(program, Program::Custom(_))
         {

@@ -1,5 +1,6 @@
 //! Why a party refuses a request.
 
+use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::job_id::JobId;
@@ -103,6 +104,23 @@ pub enum Refusal {
         "the input to job {0} fails the proof that it is within the program's declared ranges; submit values within them with an unaltered client"
     )]
     UnprovenRange(JobId),
+    /// The client has been removed, or the party has yet to learn that it has joined.
+    #[error("this organization is not a member of the current roster")]
+    NotMember,
+    /// The job has no slot for the bank.
+    #[error("job {0} opened before this bank joined; it can submit to later jobs and occurrences")]
+    JoinedLater(JobId),
+    /// The fingerprint names neither a version of the roster nor a pending change.
+    #[error(
+        "no version of the roster and no pending change has the fingerprint {0}; a proposal lapses when another change takes effect"
+    )]
+    UnknownRoster(Digest),
+    /// A proposal or an approval is invalid.
+    #[error("the roster change is refused: {0}")]
+    RosterChange(String),
+    /// The occurrence includes these banks, whose inputs no longer count.
+    #[error("the occurrence cannot be restated: it includes the removed {}", .0.join(", "))]
+    RemovedBanks(Vec<String>),
 }
 
 impl Refusal {
@@ -116,6 +134,8 @@ impl Refusal {
                 | Self::NotOpen(_)
                 | Self::NotRecipient(_)
                 | Self::NotReserved
+                | Self::NotMember
+                | Self::UnknownRoster(_)
                 | Self::NotRestatable(_)
                 | Self::ReportRequired(_)
                 | Self::ClockSkew

@@ -21,6 +21,7 @@ use crate::job_id::JobId;
 use crate::mac::Mac;
 use crate::plan::{InputRecord, JobFailure, Participation, Plan};
 use crate::refusal::Refusal;
+use crate::roster_change::{RosterRequest, RosterView};
 use crate::specification::{Definition, JobInstance};
 use crate::statement::Signatures;
 use crate::transfer::{TransferRange, TransferStatus};
@@ -138,6 +139,8 @@ pub enum RequestBody {
     },
     /// Checks up to [`crate::limits::MAX_LISTED_JOB_COUNT`] jobs. Answered with `DeletedJobs`, also below quorum.
     FindDeletedJobs(Vec<JobId>),
+    /// Reads or changes the roster.
+    Roster(Box<RosterRequest>),
 }
 
 impl RequestBody {
@@ -222,6 +225,8 @@ pub enum ResponseBody {
     Reservation(ReservationState),
     /// The requested jobs of which the party has a tombstone.
     DeletedJobs(Vec<JobId>),
+    /// The party's roster. It also answers a creation whose roster version has other banks.
+    Roster(Box<RosterView>),
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].
@@ -244,6 +249,8 @@ pub struct AmendmentRegister {
     pub job: JobInstance,
     /// The zero-based position in the chain.
     pub position: u32,
+    /// The party's version of the roster.
+    pub roster_version: u32,
 }
 
 /// What a creator proposes for an [`AmendmentRegister`].

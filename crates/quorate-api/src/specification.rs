@@ -2,6 +2,7 @@
 
 mod encoding;
 mod kept_options;
+mod members;
 mod origin;
 mod reports;
 mod series;
@@ -29,7 +30,7 @@ use crate::job_id::JobId;
 use crate::limits::{
     MAX_COUNTERPARTY_LIST_BYTES, MAX_DURATION, MAX_PROGRAM_BYTES, MAX_RECIPIENT_COUNT, MIN_PERIOD,
 };
-use crate::names::get_bank_names;
+use crate::names::{get_bank_names, get_member_name};
 
 /// The parameters of a job. Creating a job again with an equal specification is a success.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,11 +47,13 @@ pub struct Specification {
     pub counterparties: Option<ContentId>,
     /// The only members that get the result.
     pub recipients: Vec<Recipient>,
-    /// The banks that have an input in the program. For a report, those are all banks.
+    /// The version of the roster that the creator used.
+    pub roster_version: u32,
+    /// The banks of that version that have an input in the program. For a report, those are all banks.
     pub suppliers: BankSet,
     /// The time from the opening of the job to its deadline.
     pub deadline: Duration,
-    /// The job fails with fewer inputs, carried ones included.
+    /// The job fails with fewer inputs, carried ones included. See [`Self::get_required_count`].
     pub min_bank_count: usize,
     /// The ISO 4217 code of all amounts.
     pub currency: Option<String>,
@@ -146,6 +149,9 @@ pub enum SpecificationError {
         "an amendment cannot change the schedule, the currency, the as-of time or the kind of inputs"
     )]
     FixedField,
+    /// The roster has no such version.
+    #[error("the roster has no version {0}")]
+    RosterVersion(u32),
 }
 
 impl Specification {
@@ -190,6 +196,7 @@ impl Specification {
     /// Checks everything that does not need the program's content.
     pub fn validate_fields(&self, roster: &Roster) -> Result<(), SpecificationError> {
         let ensure = |condition: bool, error| if condition { Ok(()) } else { Err(error) };
+        let roster = &self.find_roster(roster)?;
         let has_no_occurrence = self.id == self.id.with_occurrence(None);
         ensure(has_no_occurrence, SpecificationError::OccurrenceId)?;
         check_size("program", self.program, MAX_PROGRAM_BYTES)?;
@@ -200,7 +207,7 @@ impl Specification {
         let mut members = BTreeSet::new();
         let has_valid_recipients = (1..=MAX_RECIPIENT_COUNT).contains(&self.recipients.len())
             && (self.recipients.iter()).all(|entry| {
-                roster.get_member(entry.member).is_some() && members.insert(entry.member)
+                roster.get_name(entry.member).is_some() && members.insert(entry.member)
             });
         ensure(has_valid_recipients, SpecificationError::Recipients)?;
         ensure(!self.deadline.is_zero(), SpecificationError::ZeroDeadline)?;
@@ -229,17 +236,16 @@ impl Specification {
         roster: &Roster,
         data: &[u8],
     ) -> Result<Program, SpecificationError> {
+        let (cluster, roster) = (roster.get_parameters(), &self.find_roster(roster)?);
         let mut program: Program = postcard::from_bytes(data).map_err(|error| {
             SpecificationError::Program(
                 find_validation_error(data).unwrap_or_else(|| error.to_string()),
             )
         })?;
-        program.replace_unavailable_algorithm(roster.get_parameters());
+        program.replace_unavailable_algorithm(cluster);
         program
             .validate_parameters()
-            .and_then(|()| {
-                program.validate_cluster(roster.get_parameters(), roster.get_bank_count())
-            })
+            .and_then(|()| program.validate_cluster(cluster, roster.get_bank_count()))
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         if let Program::Custom(custom) = &program {
             check_bank_names(custom, roster)?;
@@ -253,8 +259,7 @@ impl Specification {
         }
         for recipient in &self.recipients {
             if !is_view_allowed(&program, roster, recipient) {
-                let member = roster.get_member(recipient.member);
-                let name = member.map(|member| member.name.clone()).unwrap_or_default();
+                let name = get_member_name(roster, recipient.member);
                 return Err(SpecificationError::View(name));
             }
         }
@@ -288,16 +293,18 @@ pub fn find_suppliers(program: &Program, roster: &Roster) -> BankSet {
     match program {
         Program::Report(_) | Program::ReportSet(_) => roster.get_banks(),
         Program::Custom(custom) => (roster.get_banks().iter())
+            .filter(|bank| bank.to_index() < custom.get_definition().banks.len())
             .filter(|bank| custom.iter_inputs(bank.to_index()).next().is_some())
             .collect(),
     }
 }
 
-/// A program addresses inputs by index, so its banks must be the roster's, in the same order.
+/// A program addresses inputs by index, so its banks must be those of a version of the roster, in the same order.
 fn check_bank_names(program: &CustomProgram, roster: &Roster) -> Result<(), SpecificationError> {
     let expected = get_bank_names(roster, 0..roster.get_bank_count());
     let actual = &program.get_definition().banks;
-    if *actual == expected {
+    let first_count = roster.get_ancestor(0).map(|first| first.get_bank_count());
+    if expected.starts_with(actual) && first_count <= Some(actual.len()) {
         return Ok(());
     }
     Err(SpecificationError::Program(format!(
@@ -313,7 +320,7 @@ fn is_view_allowed(
     match program {
         Program::Custom(custom) => {
             let name = custom.get_recipients().get(view);
-            name.and_then(|name| roster.find_by_name(name)) == Some(member)
+            name.is_some_and(|name| roster.get_name(member) == Some(name))
         }
         // Each report is checked with its own recipients.
         Program::ReportSet(_) => true,

@@ -10,6 +10,7 @@ use quorate_circuit::ProgramError;
 use quorate_files::FileError;
 use quorate_transport::TransportError;
 use quorate_transport::membership::ConfigError;
+use quorate_types::roster::RosterError;
 
 /// Why an operation did not succeed.
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +54,18 @@ pub enum ClientError {
     /// A recipient's name is not in the roster. Nothing was sent.
     #[error("recipient {0:?} is not in the roster")]
     UnknownRecipient(String),
+    /// The banks have changed since the job was built. The operations build it again.
+    #[error("the roster has changed during the request")]
+    OutdatedRoster,
+    /// A change does not apply to the current roster. Nothing was proposed.
+    #[error(transparent)]
+    Roster(#[from] RosterError),
+    /// A change of the roster has not taken effect. It needs this many approvals by these members.
+    #[error(
+        "the change is not in effect yet{}",
+        if *.0 > 0 { format!(": it waits for {} of {}", .0, .1.join(", ")) } else { String::new() }
+    )]
+    PendingChange(usize, Vec<String>),
     /// An input file is invalid. Nothing was sent.
     #[error(transparent)]
     File(#[from] FileError),
@@ -91,10 +104,14 @@ impl ClientError {
             | Self::Specification(_)
             | Self::InvalidOption(..)
             | Self::UnknownRecipient(_)
+            | Self::Roster(_)
             | Self::File(_)
             | Self::NotCustomProgram(_)
             | Self::InvalidInput(_) => 2,
-            Self::Unfinished(_) | Self::LocalTimeout(_) | Self::Timeout { .. } => 3,
+            Self::Unfinished(_)
+            | Self::PendingChange(..)
+            | Self::LocalTimeout(_)
+            | Self::Timeout { .. } => 3,
             _ => 1,
         }
     }

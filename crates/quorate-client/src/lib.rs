@@ -9,7 +9,7 @@
 //! | public operations, and the state that they share | `client`, `network` |
 //! | reports, sets and users' programs | `programs` |
 //! | the steps of any job | `definition`, `input`, `output` |
-//! | reads of jobs and the cluster | `state` |
+//! | reads of jobs and the cluster, and changes of its members | `state`, `roster` |
 //! | one request to many parties | `requests` |
 //! | the local host | `host`, `error` |
 
@@ -22,6 +22,7 @@ mod network;
 mod output;
 mod programs;
 mod requests;
+mod roster;
 mod state;
 
 pub use client::Client;
@@ -30,12 +31,13 @@ pub use definition::creation::JobParameters;
 pub use definition::options::JobOptions;
 pub use definition::restatement::RestatementOptions;
 pub use error::ClientError;
+pub use host::config_files::ClientConfig;
 pub use host::environment::{Channel, ChannelEvent, Environment};
 pub use host::local_steps::run_blocking;
 pub use input::parsing_turn::ParsingTurn;
 pub use input::submission::{InputValues, StoredInput};
 pub use input::submission_turn::{SubmissionQueue, SubmissionTurn};
-pub use network::{ClientConfig, NetworkChannel, NetworkClient, NetworkEnvironment};
+pub use network::{NetworkChannel, NetworkClient, NetworkEnvironment};
 pub use output::audit::{
     AuditDocument, AuditError, AuditFormat, InputSummary, InputUsage, MAX_AUDIT_DOCUMENT_BYTES,
     PlanSummary,
@@ -51,6 +53,7 @@ pub use quorate_api::policy::{FloorRule, Policy, PolicyViolation};
 pub use quorate_api::request::JobState;
 pub use quorate_api::specification::Series;
 pub use quorate_api::statement::{InputReceipt, ResultCertificate};
+pub use roster::status::{ChangeSummary, MemberSummary, PendingChange, RosterStatus};
 pub use state::cluster::{ClusterStatus, PartyHealth};
 pub use state::job::Job;
 pub use state::listing::ListOptions;

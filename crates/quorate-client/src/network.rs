@@ -1,25 +1,27 @@
 //! The production environment: TLS connections, the system clock and tokio.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use quorate_api::policy::Policy;
+
 use quorate_api::request::{Request, RequestBody, Response};
-use quorate_transport::membership::{MembershipConfig, read_toml_file};
+use quorate_transport::membership::{ConfigError, read_toml_file};
 use quorate_transport::{ClientEndpoint, ClientEvent, Dialing};
 use quorate_types::entropy::Entropy;
 use quorate_types::ids::PartySet;
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use rand::RngCore;
-use serde::{Deserialize, Serialize};
+
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::client::Client;
 use crate::error::ClientError;
+use crate::host::config_files::{ClientConfig, ConfigFiles};
 use crate::host::disk_cache::find_cache_directory;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
 
@@ -27,17 +29,6 @@ use crate::host::environment::{Channel, ChannelEvent, Environment};
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same with dealt randomness, where a missing share costs t+1 times its size to repair.
 const DEALT_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The content of `client.toml`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ClientConfig {
-    /// The organization's key and the roster.
-    pub membership: MembershipConfig,
-    /// The jobs that a bank submits to.
-    #[serde(default)]
-    pub policy: Policy,
-}
 
 /// A client with one persistent connection to each party. Clones share the connections.
 pub type NetworkClient = Client<NetworkEnvironment>;
@@ -50,13 +41,19 @@ pub(crate) fn connect_client(path: &Path, dialing: Dialing) -> Result<NetworkCli
     let (endpoint, events) = ClientEndpoint::start_dialing(membership.transport, dialing)?;
     let (endpoint, channels) = (Arc::new(endpoint), Arc::new(ChannelTable::default()));
     tokio::spawn(route_events(events, channels.clone()));
-    let environment = NetworkEnvironment { endpoint, channels };
-    let client = NetworkClient::new(
-        environment,
-        membership.roster,
-        membership.identity,
-        config.policy,
-    )?;
+    let files = Arc::new(ConfigFiles::new(
+        path,
+        &config,
+        &membership.roster,
+        membership.member,
+    )?);
+    let policy = files.generalize_policy(config.policy);
+    let environment = NetworkEnvironment {
+        endpoint,
+        channels,
+        files,
+    };
+    let client = NetworkClient::new(environment, membership.roster, membership.identity, policy)?;
     Ok(match find_cache_directory() {
         Some(directory) => client.with_cache_directory(&directory),
         None => client,
@@ -84,6 +81,7 @@ pub(crate) async fn drain_uploads(client: &NetworkClient) {
 pub struct NetworkEnvironment {
     endpoint: Arc<ClientEndpoint>,
     channels: Arc<ChannelTable>,
+    pub(crate) files: Arc<ConfigFiles>,
 }
 
 #[derive(Default)]
@@ -158,6 +156,20 @@ impl Environment for NetworkEnvironment {
 
     fn dial_all_parties(&self) {
         self.endpoint.dial_all_parties();
+    }
+
+    fn store_chain(&self, chain: &Roster) {
+        if let Err(error) = self.files.store_chain(chain) {
+            tracing::warn!(%error, "cannot store the new roster, so every process fetches it again");
+        }
+    }
+
+    fn update_policy(&self, recipients: &BTreeSet<String>) -> Result<(), ConfigError> {
+        self.files.update_policy(recipients)
+    }
+
+    fn read_recipients(&self) -> Option<Vec<String>> {
+        Some(self.files.read_policy().ok()?.recipients)
     }
 
     fn get_time(&self) -> Timestamp {

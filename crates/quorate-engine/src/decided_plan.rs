@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use quorate_api::plan::{Closing, Plan};
 use quorate_api::specification::JobInstance;
-use quorate_types::ids::PlanDigest;
+use quorate_types::ids::{BankId, BankSet, PlanDigest};
+use quorate_types::roster::Roster;
 
 pub use self::slot::{Candidate, Certainty, ProposalState, Slot};
 
@@ -55,8 +56,10 @@ impl HashedPlan {
         }
     }
 
-    /// Returns the plan if `closing` and every slot end with a value of this `certainty`.
+    /// Returns the plan if `closing` and every slot end with a value of this `certainty`, and `roster` has
+    /// the version that `closing` names. The plan omits the inputs of the banks that this version has removed.
     pub fn from_registers(
+        roster: &Roster,
         job: &JobInstance,
         closing: &Candidate<Closing>,
         slots: &[Slot],
@@ -67,10 +70,20 @@ impl HashedPlan {
         if (is_decided && !closing.is_decided) || !ends.clone().all(|end| end.is_closed) {
             return None;
         }
+        let roster = closing.value.find_roster(roster)?;
+        let excluded_banks = BankSet::from_indices((0..slots.len()).filter(|&bank| {
+            slots[bank].is_excluded(certainty) || roster.is_bank_removed(BankId::from_index(bank))
+        }));
+        let inputs = (ends.zip((0..).map(BankId))).map(|(end, bank)| {
+            end.record
+                .filter(|_| !excluded_banks.contains(bank))
+                .cloned()
+        });
         let value = Arc::new(Plan {
             job: job.clone(),
             closing: closing.value,
-            inputs: ends.map(|end| end.record.cloned()).collect(),
+            inputs: inputs.collect(),
+            excluded_banks,
         });
         let digest = value.compute_digest();
         Some(Self {

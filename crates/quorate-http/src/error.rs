@@ -60,6 +60,7 @@ impl ErrorCode {
             Refusal::BankAsCreator
             | Refusal::NotCreator(_)
             | Refusal::NotBank
+            | Refusal::NotMember
             | Refusal::NotCorrectingBank(_)
             | Refusal::NotRecipient(_) => Self::Forbidden,
             Refusal::ConflictingJob(_)

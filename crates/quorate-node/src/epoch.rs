@@ -7,7 +7,9 @@ use std::time::Instant;
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::party::PartyEvent;
 use quorate_transport::PartyEndpoint;
+use quorate_transport::membership::collect_member_keys;
 use quorate_types::ids::{Digest, DisplayNames};
+use quorate_types::roster::Roster;
 
 use crate::event::{Event, EventSender};
 use crate::pool::ComputePool;
@@ -18,9 +20,19 @@ pub(crate) struct EpochIo {
     pub epoch: Digest,
     pub endpoint: PartyEndpoint,
     pub storage: Storage,
+    /// The version of the roster whose keys `endpoint` accepts.
+    pub roster_version: u32,
 }
 
 impl EpochIo {
+    /// Accepts only the keys of `roster`, also on open connections.
+    pub(crate) fn follow_roster(&mut self, roster: &Roster) {
+        if std::mem::replace(&mut self.roster_version, roster.get_version()) != roster.get_version()
+        {
+            self.endpoint.set_member_keys(collect_member_keys(roster));
+        }
+    }
+
     pub(crate) fn perform_action(&mut self, action: Action, tasks: &TaskRunner) {
         match action {
             Action::Send {

@@ -1,14 +1,14 @@
 //! The task that owns the [`Party`]: it feeds events in and performs the actions that come out.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
+
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use quorate_math::allocator::Allocator;
 use quorate_protocol::party::Party;
 use quorate_transport::create_ticker;
-use quorate_types::roster::Roster;
+
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -23,7 +23,6 @@ const LINK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The party and everything that performs its actions.
 pub(crate) struct EventLoop {
-    pub roster: Arc<Roster>,
     pub party: Party,
     pub clock: Clock,
     pub epoch: EpochIo,
@@ -117,6 +116,7 @@ impl EventLoop {
     }
 
     fn perform_actions(&mut self) {
+        self.epoch.follow_roster(self.party.get_roster());
         while let Some(action) = self.party.poll_action() {
             self.epoch.perform_action(action, &self.tasks);
         }
@@ -125,9 +125,9 @@ impl EventLoop {
     fn take_snapshot(&self) -> Snapshot {
         Snapshot {
             party: self.party.get_statistics(),
-            quorum_size: self.roster.get_parameters().get_quorum_size(),
+            quorum_size: self.party.get_roster().get_parameters().get_quorum_size(),
             outcomes: self.party.summarize_outcomes(),
-            roster: Roster::clone(&self.roster),
+            roster: self.party.get_roster().clone(),
             is_fenced: self.epoch.endpoint.is_fenced(),
             is_bbr_enabled: self.epoch.endpoint.get_congestion_control_error().is_none(),
             traffic: self.epoch.endpoint.get_traffic(),

@@ -51,6 +51,7 @@ fn run_process(
     owner: Digest,
 ) -> Result<(), NodeError> {
     let roster = membership.roster;
+    let roster_version = roster.get_version();
     let epoch = roster.get_epoch();
     process::configure_process()?;
     let pid_lock = config
@@ -119,10 +120,10 @@ fn run_process(
         directory: config.directory,
     };
     let mut event_loop = EventLoop {
-        roster: party_config.roster.clone(),
         party: Party::new(party_config, stored, clock.read_time(), Entropy::System),
         clock,
         epoch: EpochIo {
+            roster_version,
             epoch,
             endpoint,
             storage,

@@ -70,6 +70,8 @@ pub struct PartyStatistics {
     pub faulty_parties: PartySet,
     /// How far this host's clock is ahead of the other parties', or 0 if it agrees with them.
     pub clock_error_seconds: i64,
+    /// Number of proposals to change the roster.
+    pub roster_proposal_count: usize,
     /// The statistics of job execution.
     pub engine: EngineStatistics,
 }
@@ -362,6 +364,11 @@ impl Party {
         (parties - reserving_peers - own_party).len() >= roster.get_parameters().get_quorum_size()
     }
 
+    /// Returns the version of the roster under which this party acts. Only its keys may connect.
+    pub fn get_roster(&self) -> &Roster {
+        self.components.resources.directory.get_roster()
+    }
+
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         let directory = &self.components.resources.directory;
@@ -371,6 +378,7 @@ impl Party {
             archived_job_count: (self.components.resources.directory.get_archive()).get_job_count(),
             program_bytes: self.components.resources.directory.get_program_bytes(),
             forwarded_bytes: self.forwarded_bytes,
+            roster_proposal_count: directory.get_members().iter_proposals().count(),
             received_upload_bytes: self.components.service.get_uploads().get_received_bytes(),
             clock_error_seconds: self.clocks.get_host_error_seconds(),
             faulty_parties: (self.components.resources.engine).get_faulty_parties(),

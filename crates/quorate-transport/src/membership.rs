@@ -154,10 +154,7 @@ impl MembershipConfig {
 
         let transport = TransportConfig {
             signing_key: identity.get_signing_key().clone(),
-            member_keys: roster
-                .iter_members()
-                .map(|(id, member)| (id, member.keys.signing_key))
-                .collect(),
+            member_keys: collect_member_keys(&roster),
             party_members: roster.get_roles().parties.clone(),
             party_addresses,
             roster_fingerprint: roster.get_epoch(),
@@ -173,6 +170,13 @@ impl MembershipConfig {
             transport,
         })
     }
+}
+
+/// Returns [`TransportConfig::member_keys`] for `roster`.
+pub fn collect_member_keys(roster: &Roster) -> BTreeMap<MemberId, [u8; 32]> {
+    (roster.iter_members())
+        .map(|(id, member)| (id, member.keys.signing_key))
+        .collect()
 }
 
 impl RosterFile {

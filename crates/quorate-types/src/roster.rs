@@ -304,6 +304,11 @@ impl Roster {
         self.get_current().banks.clone()
     }
 
+    /// Returns whether this version or an earlier one has removed `bank`.
+    pub fn is_bank_removed(&self, bank: BankId) -> bool {
+        bank.to_index() < self.get_bank_count() && !self.get_current().banks.contains(bank)
+    }
+
     /// Returns the ID under which `member` supplies inputs, if it is a bank.
     pub fn get_bank(&self, member: MemberId) -> Option<BankId> {
         let entry = self.history.entries.get(&member)?;

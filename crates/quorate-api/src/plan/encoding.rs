@@ -1,14 +1,15 @@
-//! The signed and stored forms of an input record and of a closing.
+//! The signed and stored forms of an input record, a closing and a plan.
 
 use std::sync::Arc;
 
-use quorate_types::ids::Digest;
+use quorate_types::ids::{BankSet, Digest, MemberId};
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{BundleId, Closing, InputRecord};
+use super::{BundleId, Closing, InputRecord, Plan};
 use crate::input_terms::InputTerms;
+use crate::specification::JobInstance;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct EncodedRecord(BundleId, Digest, Timestamp, VersionedFields);
@@ -20,11 +21,20 @@ enum VersionedFields {
     Occurrence(u32),
     Terms(Option<u32>, Arc<Signed<InputTerms>>),
     SkipFlag(Option<u32>, Option<Arc<Signed<InputTerms>>>, bool),
+    Recipients(
+        Option<u32>,
+        Option<Arc<Signed<InputTerms>>>,
+        Option<bool>,
+        Vec<MemberId>,
+    ),
 }
 
 impl From<InputRecord> for EncodedRecord {
     fn from(record: InputRecord) -> Self {
         let fields = match (record.occurrence, record.terms, record.has_skipped_ids) {
+            (occurrence, terms, flag) if !record.approved_recipients.is_empty() => {
+                VersionedFields::Recipients(occurrence, terms, flag, record.approved_recipients)
+            }
             (None, None, None) => VersionedFields::None,
             (Some(occurrence), None, None) => VersionedFields::Occurrence(occurrence),
             (occurrence, Some(terms), None) => VersionedFields::Terms(occurrence, terms),
@@ -41,11 +51,16 @@ impl From<InputRecord> for EncodedRecord {
 
 impl From<EncodedRecord> for InputRecord {
     fn from(EncodedRecord(bundle, amounts_tag, committed_at, fields): EncodedRecord) -> Self {
+        let mut approved_recipients = Vec::new();
         let (occurrence, terms, has_skipped_ids) = match fields {
             VersionedFields::None => (None, None, None),
             VersionedFields::Occurrence(occurrence) => (Some(occurrence), None, None),
             VersionedFields::Terms(occurrence, terms) => (occurrence, Some(terms), None),
             VersionedFields::SkipFlag(occurrence, terms, flag) => (occurrence, terms, Some(flag)),
+            VersionedFields::Recipients(occurrence, terms, flag, recipients) => {
+                approved_recipients = recipients;
+                (occurrence, terms, flag)
+            }
         };
         Self {
             bundle,
@@ -54,6 +69,7 @@ impl From<EncodedRecord> for InputRecord {
             occurrence,
             terms,
             has_skipped_ids,
+            approved_recipients,
         }
     }
 }
@@ -85,5 +101,47 @@ impl From<EncodedClosing> for Closing {
             EncodedClosing::Cancelled(ends_series) => return Self::Cancelled { ends_series },
         };
         Self::Run { key_epoch, roster }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct EncodedPlan(JobInstance, Closing, Vec<EncodedInput>);
+
+/// The first two variants have the encoding of release 0.1.0.
+#[derive(Serialize, Deserialize)]
+enum EncodedInput {
+    Absent,
+    Included(InputRecord),
+    Excluded,
+}
+
+impl From<Plan> for EncodedPlan {
+    fn from(plan: Plan) -> Self {
+        let encode_input =
+            |input: Option<_>| input.map_or(EncodedInput::Absent, EncodedInput::Included);
+        let mut inputs = Vec::from_iter(plan.inputs.into_iter().map(encode_input));
+        for bank in plan.excluded_banks.iter() {
+            if let Some(input) = inputs.get_mut(bank.to_index()) {
+                *input = EncodedInput::Excluded;
+            }
+        }
+        Self(plan.job, plan.closing, inputs)
+    }
+}
+
+impl From<EncodedPlan> for Plan {
+    fn from(EncodedPlan(job, closing, inputs): EncodedPlan) -> Self {
+        let is_excluded = |&bank: &usize| matches!(inputs[bank], EncodedInput::Excluded);
+        let excluded_banks = BankSet::from_indices((0..inputs.len()).filter(is_excluded));
+        let inputs = inputs.into_iter().map(|input| match input {
+            EncodedInput::Included(record) => Some(record),
+            EncodedInput::Absent | EncodedInput::Excluded => None,
+        });
+        Self {
+            job,
+            closing,
+            inputs: inputs.collect(),
+            excluded_banks,
+        }
     }
 }

@@ -44,6 +44,15 @@ enum VersionedFields {
         bool,
         KeptOptions,
     ),
+    /// The same fields, followed by [`Specification::roster_version`].
+    RosterVersion(
+        Option<(Duration, Duration, Alignment)>,
+        bool,
+        Origin,
+        bool,
+        KeptOptions,
+        u32,
+    ),
 }
 
 impl From<Specification> for EncodedSpecification {
@@ -61,6 +70,14 @@ impl From<Specification> for EncodedSpecification {
             currency: value.currency,
             as_of: value.as_of,
             series: match series {
+                _ if value.roster_version > 0 => VersionedFields::RosterVersion(
+                    series,
+                    value.waits_for_deadline,
+                    value.origin,
+                    value.is_filtered_first,
+                    value.kept_options,
+                    value.roster_version,
+                ),
                 _ if value.kept_options != KeptOptions::default() => VersionedFields::KeptOptions(
                     series,
                     value.waits_for_deadline,
@@ -87,8 +104,13 @@ impl From<Specification> for EncodedSpecification {
 
 impl From<EncodedSpecification> for Specification {
     fn from(value: EncodedSpecification) -> Self {
+        let roster_version = match value.series {
+            VersionedFields::RosterVersion(.., version) => version,
+            _ => 0,
+        };
         let (is_filtered_first, kept_options) = match &value.series {
-            VersionedFields::KeptOptions(.., is_filtered_first, options) => {
+            VersionedFields::KeptOptions(.., is_filtered_first, options)
+            | VersionedFields::RosterVersion(.., is_filtered_first, options, _) => {
                 (*is_filtered_first, options.clone())
             }
             fields => (
@@ -110,7 +132,8 @@ impl From<EncodedSpecification> for Specification {
             }
             VersionedFields::Extended(series, waits_for_deadline, origin)
             | VersionedFields::FilteredFirst(series, waits_for_deadline, origin)
-            | VersionedFields::KeptOptions(series, waits_for_deadline, origin, ..) => {
+            | VersionedFields::KeptOptions(series, waits_for_deadline, origin, ..)
+            | VersionedFields::RosterVersion(series, waits_for_deadline, origin, ..) => {
                 (series, waits_for_deadline, origin)
             }
         };
@@ -119,6 +142,7 @@ impl From<EncodedSpecification> for Specification {
             program: value.program,
             counterparties: value.counterparties,
             recipients: value.recipients,
+            roster_version,
             suppliers: value.suppliers,
             deadline: value.deadline,
             min_bank_count: value.min_bank_count,
@@ -154,6 +178,7 @@ mod tests {
             is_filtered_first: false,
             counterparties: None,
             recipients: Vec::new(),
+            roster_version: 0,
             suppliers: BankSet::with_all(1),
             deadline: Duration::from_secs(1),
             min_bank_count: 1,

@@ -64,14 +64,6 @@ impl Specification {
         }
     }
 
-    /// Returns the banks that submit to the job.
-    pub fn get_submitters(&self) -> BankSet {
-        (self.get_restatement()).map_or_else(
-            || self.suppliers.clone(),
-            |restatement| BankSet::from_iter([restatement.bank]),
-        )
-    }
-
     /// Returns the origin of the specification that replaces this one from `first_occurrence` on.
     pub fn build_next_origin(&self, first_occurrence: u32) -> Origin {
         let previous =
@@ -92,11 +84,13 @@ impl Definition {
         amended: &Self,
     ) -> Result<(), SpecificationError> {
         let (old, new) = (&self.specification, &amended.specification);
+        let members = new.find_roster(roster)?;
         let get_schedule = |series: Series| (series.period, series.alignment);
         if self.created_at != amended.created_at
             || old.series.map(get_schedule) != new.series.map(get_schedule)
-            || (&old.id, &old.suppliers, &old.currency, old.as_of)
-                != (&new.id, &new.suppliers, &new.currency, new.as_of)
+            || (&old.id, &old.currency, old.as_of) != (&new.id, &new.currency, new.as_of)
+            || new.roster_version < old.roster_version
+            || new.suppliers != &old.list_suppliers(members.get_bank_count()) & &members.get_banks()
             || old.counterparties.is_some() != new.counterparties.is_some()
         {
             return Err(SpecificationError::FixedField);
@@ -127,6 +121,7 @@ impl JobInstance {
     /// That job needs all `included_banks` of the occurrence, so the two results differ only by `bank`.
     pub fn build_restatement(
         &self,
+        roster: &Roster,
         id: JobId,
         bank: BankId,
         included_banks: BankSet,
@@ -136,6 +131,8 @@ impl JobInstance {
         Specification {
             id,
             deadline,
+            roster_version: roster.get_version(),
+            suppliers: roster.get_banks(),
             min_bank_count: included_banks.without_bank(bank).len() + 1,
             as_of: self.get_as_of_time(),
             series: None,

@@ -17,18 +17,21 @@ pub fn get_table_id(report: &SetReport) -> ContentId {
 }
 
 /// Returns the validated program of `report`, and the rest of its `table`, which parties do not read.
+/// The job has `bank_count` slots, which are more than the table states if banks have joined its series.
 pub fn decode_table<'a>(
     roster: &Roster,
+    bank_count: usize,
     report: &SetReport,
     table: &'a [u8],
 ) -> Result<(Program, &'a [u8]), SpecificationError> {
-    let (mapping, rest) = postcard::take_from_bytes::<ReportMapping>(table)
+    let (mut mapping, rest) = postcard::take_from_bytes::<ReportMapping>(table)
         .map_err(|error| SpecificationError::Program(error.to_string()))?;
+    mapping.bank_count = mapping.bank_count.max(bank_count);
     (report.attach_mapping(mapping).map(Program::Report))
         .and_then(|mut program| {
             program.replace_unavailable_algorithm(roster.get_parameters());
             program
-                .validate_cluster(roster.get_parameters(), roster.get_bank_count())
+                .validate_cluster(roster.get_parameters(), bank_count)
                 .map(|()| (program, rest))
         })
         .map_err(|error| SpecificationError::Program(error.to_string()))

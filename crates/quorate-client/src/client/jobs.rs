@@ -7,8 +7,9 @@ use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::RequestBody;
-use quorate_api::specification::JobInstance;
+use quorate_api::specification::{JobInstance, SpecificationError};
 use quorate_api::statement::JobCancelled;
+use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
@@ -30,7 +31,9 @@ use crate::state::job::{
     read_schedule,
 };
 use crate::state::listing::ListOptions;
-use crate::state::status::{JobStatus, find_last_result, list_filtered_jobs, read_status};
+use crate::state::status::{
+    GRACE_PERIOD, JobStatus, find_last_result, list_filtered_jobs, read_status,
+};
 
 impl<E: Environment> Client<E> {
     /// Changes the series `id` from its next occurrence on, and returns that occurrence.
@@ -51,13 +54,47 @@ impl<E: Environment> Client<E> {
         parameters: &JobParameters,
         deadline: Timestamp,
     ) -> Result<Job, ClientError> {
+        let mut roster = self.get_roster().clone();
+        loop {
+            let outcome = self
+                .create_under_roster(parameters, roster.clone(), deadline)
+                .await;
+            let may_name_new_member = match &outcome {
+                Err(ClientError::UnknownRecipient(_)) => true,
+                Err(ClientError::Specification(SpecificationError::Program(_))) => {
+                    parameters.counterparties.is_none()
+                }
+                Err(ClientError::OutdatedRoster) => false,
+                _ => return outcome,
+            };
+            if may_name_new_member {
+                // Without an answer, the error stands.
+                let _ = self
+                    .get_roster_status(deadline.min(self.compute_scaled_deadline(GRACE_PERIOD)))
+                    .await;
+            }
+            if self.roster.get_version() == roster.get_version() {
+                return outcome;
+            }
+            roster = self.get_roster().clone();
+        }
+    }
+
+    async fn create_under_roster(
+        &self,
+        parameters: &JobParameters,
+        roster: Arc<Roster>,
+        deadline: Timestamp,
+    ) -> Result<Job, ClientError> {
         if self.roster.get_bank(self.member).is_some() {
             return Err(Refusal::BankAsCreator.into());
         }
-        let (owned, roster, creator) = (parameters.clone(), self.roster.clone(), self.member);
-        let policy = self.policy.clone();
-        let build = move || owned.build_specification(&roster, creator, &policy);
-        let (specification, program, blobs) = self.environment.run_blocking(build).await?;
+        let build_job = |roster: Arc<Roster>| {
+            let (owned, creator, policy) = (parameters.clone(), self.member, self.policy.clone());
+            (self.environment)
+                .run_blocking(move || owned.build_specification(&roster, creator, &policy))
+        };
+        let (mut specification, mut program, blobs) = build_job(roster).await?;
         let create = || async {
             let upload = store_content(self, &specification, blobs.clone(), deadline);
             reserve_and_propose(self, &specification, &program, upload, deadline).await
@@ -67,6 +104,13 @@ impl<E: Environment> Client<E> {
             outcome = (create().await).map_err(|error| weaken_refusal("creating the job", error));
         }
         let decided = outcome?;
+        // A repeated creation is compared under the roster of the first one.
+        if let Some(first) = decided.as_ref().map(|decided| &decided.value.specification)
+            && first.roster_version != specification.roster_version
+            && let Ok(rebuilt) = build_job(first.find_roster(&self.roster)?.into()).await
+        {
+            (specification, program, _) = rebuilt;
+        }
         let created = decided.and_then(|decided| {
             let program =
                 find_repeated_program(&decided.value.specification, &specification, program)?;
@@ -86,7 +130,7 @@ impl<E: Environment> Client<E> {
             instance: Arc::new(instance),
             program: Arc::new(program),
             counterparties: parameters.counterparties.clone(),
-            bank_count: self.roster.get_banks().len(),
+            bank_count: self.roster.get_bank_count(),
             approved_program: None,
             has_restatement_consent: false,
         })
@@ -201,7 +245,12 @@ impl<E: Environment> Client<E> {
         options: RestatementOptions,
         deadline: Timestamp,
     ) -> Result<Job, ClientError> {
-        restatement::restate_occurrence(self, source, options, deadline).await
+        loop {
+            match restatement::restate_occurrence(self, source, options.clone(), deadline).await {
+                Err(ClientError::OutdatedRoster) => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Returns the status of a job. Below quorum it comes from the parties that answer.

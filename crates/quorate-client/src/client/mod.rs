@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quorate_api::bundle::BundleError;
 use quorate_api::input_upload::{InputFormat, InputUpload};
 use quorate_api::mac::MacKeys;
@@ -22,7 +23,7 @@ use quorate_api::refusal::Refusal;
 use quorate_transport::Dialing;
 use quorate_types::identity::Identity;
 use quorate_types::ids::MemberId;
-use quorate_types::roster::Roster;
+use quorate_types::roster::{LiveRoster, Roster, RosterLink};
 use quorate_types::time::{Timestamp, scale_timeout};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
@@ -41,7 +42,9 @@ use crate::state::job::Job;
 #[derive(Clone)]
 pub struct Client<E> {
     pub(crate) environment: E,
-    pub(crate) roster: Arc<Roster>,
+    pub(crate) roster: LiveRoster,
+    /// The last certified version, which may belong to a later epoch than `roster`.
+    chain: Arc<Mutex<Roster>>,
     pub(crate) identity: Arc<Identity>,
     pub(crate) member: MemberId,
     pub(crate) mac_keys: Arc<MacKeys>,
@@ -65,8 +68,13 @@ impl<E: Environment> Client<E> {
     ) -> Result<Self, ClientError> {
         let member = roster.find_by_keys(&identity.get_public_keys());
         let member = member.ok_or(ClientError::NotMember)?;
+        let (chain, roster) = (
+            Arc::new(Mutex::new(Roster::clone(&roster))),
+            LiveRoster::new(roster),
+        );
         Ok(Self {
             member,
+            chain,
             mac_keys: Arc::new(MacKeys::new(roster.clone(), identity.clone(), member)),
             environment,
             roster,
@@ -132,9 +140,38 @@ impl<E: Environment> Client<E> {
         self.environment.get_time() + timeout
     }
 
-    /// Returns all organizations.
+    /// Returns all organizations, in the last version that the client has needed.
     pub fn get_roster(&self) -> &Arc<Roster> {
-        &self.roster
+        self.roster.get_snapshot()
+    }
+
+    /// Returns the last certified version of the roster that the client knows.
+    pub fn get_chain(&self) -> Roster {
+        self.chain.lock().clone()
+    }
+
+    /// Follows the `links` from `known_version` on, if they are certified and lead to a later version.
+    pub(crate) fn adopt_links(&self, known_version: u32, links: &[RosterLink]) {
+        let mut chain = self.chain.lock();
+        let known_count = chain.get_version().saturating_sub(known_version) as usize;
+        if let Some(links @ [_, ..]) = links.get(known_count..)
+            && let Ok(extended) = chain.extend_chain(links.to_vec())
+        {
+            self.roster.advance_to(&extended);
+            self.environment.store_chain(&extended);
+            *chain = extended;
+        }
+    }
+
+    /// Returns the policy, with the recipients that approvals have added since the client was created.
+    pub(crate) fn get_policy(&self) -> Policy {
+        let mut policy = Policy::clone(&self.policy);
+        if self.roster.get_version() > 0
+            && let Some(recipients) = self.environment.read_recipients()
+        {
+            policy.recipients = recipients;
+        }
+        policy
     }
 
     /// Returns the organization that the client acts for.
@@ -147,7 +184,7 @@ impl<E: Environment> Client<E> {
         (self.roster.get_member(self.member)).map_or("", |member| &member.name)
     }
 
-    /// Returns the names of all banks, in roster order.
+    /// Returns the names of all banks, removed ones included, in roster order.
     pub fn get_bank_names(&self) -> Vec<String> {
         get_bank_names(&self.roster, 0..self.roster.get_bank_count())
     }
@@ -165,7 +202,7 @@ impl<E: Environment> Client<E> {
                 ));
             }
         }
-        let mut policy = Policy::clone(&self.policy);
+        let mut policy = self.get_policy();
         policy
             .programs
             .extend(job.approved_program.map(|digest| digest.to_string()));

@@ -16,6 +16,7 @@ use quorate_api::specification::{Definition, JobInstance, Specification, get_tab
 use quorate_circuit::Program;
 use quorate_files::{CounterpartyList, MemoryColumn};
 use quorate_types::ids::PartyId;
+use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use rand::{Rng, SeedableRng};
@@ -31,6 +32,7 @@ use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::programs::report::find_amount_limit;
 use crate::requests::exchange::Exchange;
+use crate::roster::chain::follow_chain;
 use crate::state::job::{Job, download_job, read_instance, read_schedule};
 
 /// The options of `quorate job amend`. The series keeps what they omit.
@@ -92,6 +94,7 @@ pub(crate) async fn amend_series<E: Environment>(
         let AmendmentRegister {
             job: mut instance,
             position,
+            ..
         } = register;
         // Without a new definition the work is not repeated, so that a short period leaves time to propose.
         let (current, amended) = match prepared.take() {
@@ -164,20 +167,21 @@ async fn read_register<E: Environment>(
 ) -> Result<(PartyId, AmendmentRegister), ClientError> {
     let request = RequestBody::GetAmendmentRegister(id.clone());
     let mut exchange = Exchange::start_request(client, "reading the series", request, deadline);
-    let is_valid = |job: &JobInstance| {
-        job.definition.signer == client.member
-            && job.get_specification().id == *id
-            && job
-                .definition
-                .verify_stored_signature(&client.roster)
-                .is_ok()
-    };
-    let answers = exchange
-        .collect_quorum(|_, answer| match answer {
-            ResponseBody::AmendmentRegister(register) if is_valid(&register.job) => Some(*register),
-            _ => None,
-        })
-        .await?;
+    let mut answers = Vec::new();
+    while answers.len() < client.get_quorum_size() {
+        if let (party, ResponseBody::AmendmentRegister(register)) =
+            exchange.receive_answer().await?
+        {
+            let (version, definition) = (register.roster_version, &register.job.definition);
+            follow_chain(client, |roster| roster.get_version() >= version, deadline).await?;
+            if definition.signer == client.member
+                && definition.value.specification.id == *id
+                && definition.verify_stored_signature(&client.roster).is_ok()
+            {
+                answers.push((party, *register));
+            }
+        }
+    }
     (answers.into_iter().rev())
         .max_by_key(|(_, register)| (register.job.occurrence, register.position))
         .ok_or_else(|| exchange.build_timeout_error())
@@ -190,7 +194,7 @@ async fn prepare_amendment<E: Environment>(
     current: &Job,
     deadline: Timestamp,
 ) -> Result<AmendedJob, ClientError> {
-    let amended = apply_changes(client, changes, current).await?;
+    let amended = apply_changes(client, Roster::clone(&client.roster), changes, current).await?;
     if find_amount_limit(&amended.program, current.bank_count) != current.get_amount_limit() {
         let cause = format!(
             "with {} banks, `group_by` lowers the limit of an amount, which carried inputs rely on; \
@@ -230,6 +234,7 @@ async fn restore_content<E: Environment>(
             let (party, base) = base?;
             apply_changes(
                 client,
+                lost.find_roster(&client.roster)?,
                 changes,
                 &download_job(client, party, base, deadline).await?,
             )
@@ -254,10 +259,11 @@ async fn restore_content<E: Environment>(
 
 async fn apply_changes<E: Environment>(
     client: &Client<E>,
+    roster: Roster,
     changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
     current: &Job,
 ) -> Result<AmendedJob, ClientError> {
-    let (roster, policy) = (client.roster.clone(), client.policy.clone());
+    let policy = client.policy.clone();
     let (changes, job) = (changes.clone(), current.clone());
     let build = move || (changes.0).apply_to(&roster, &policy, &job, changes.1.as_ref());
     client.environment.run_blocking(build).await

@@ -25,6 +25,7 @@ use crate::host::environment::Environment;
 use crate::programs::report;
 use crate::programs::report_set::build_set;
 use crate::requests::exchange::Exchange;
+use crate::roster::chain::collect_definitions;
 
 pub(crate) const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
 const DEFAULT_INPUT_AGE: Duration = Duration::from_secs(24 * 3600);
@@ -172,6 +173,7 @@ impl JobParameters {
             is_filtered_first: false,
             counterparties: list.as_deref().map(ContentId::from_bytes),
             recipients,
+            roster_version: roster.get_version(),
             suppliers,
             deadline: self.deadline,
             min_bank_count: self.min_bank_count.unwrap_or(default_bank_count),
@@ -303,16 +305,9 @@ pub(crate) async fn propose_definition<E: Environment>(
         definition,
     )));
     // After a quorum has learned the decision, every later quorum contains a party that knows it.
-    let mut answers = Exchange::start_request(client, "creating the job", request, deadline)
-        .collect_quorum(|_, answer| match answer {
-            ResponseBody::Definition(decided)
-                if decided.verify_stored_signature(&client.roster).is_ok() =>
-            {
-                Some(*decided)
-            }
-            _ => None,
-        })
-        .await?;
+    let mut exchange = Exchange::start_request(client, "creating the job", request, deadline);
+    let mut answers =
+        collect_definitions(client, &mut exchange, client.get_quorum_size(), |_| true).await?;
     Ok(answers
         .pop()
         .map(|(_, decided)| decided)

@@ -7,11 +7,13 @@ use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::JobState;
 use quorate_api::specification::JobInstance;
+use quorate_types::ids::{BankId, BankSet};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde::Deserialize;
 
-use crate::client::Client;
 use crate::client::reservation::reserve_and_propose;
+use crate::client::{Client, get_bank_names};
 use crate::definition::creation::DEFAULT_DEADLINE;
 use crate::definition::options::build_error;
 use crate::error::ClientError;
@@ -40,13 +42,22 @@ pub(crate) async fn restate_occurrence<E: Environment>(
     options: RestatementOptions,
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
-    let find_bank = |name: &String| client.roster.get_bank(client.roster.find_by_name(name)?);
-    let bank = find_bank(&options.bank).ok_or_else(|| {
-        build_error(
-            "bank",
-            format!("{:?} is not a bank of the roster", options.bank),
-        )
-    })?;
+    client.get_roster_status(deadline).await?;
+    let names = client.get_bank_names();
+    let find_bank = |name: &String| {
+        names
+            .iter()
+            .position(|other| other == name)
+            .map(BankId::from_index)
+    };
+    let bank = find_bank(&options.bank)
+        .filter(|&bank| !client.roster.is_bank_removed(bank))
+        .ok_or_else(|| {
+            build_error(
+                "bank",
+                format!("{:?} is not a bank of the roster", options.bank),
+            )
+        })?;
     let (job, status) = tokio::try_join!(
         client.get_job(source, deadline),
         client.get_status(source, deadline)
@@ -60,13 +71,33 @@ pub(crate) async fn restate_occurrence<E: Environment>(
     let included_banks =
         (status.submitted_banks.iter().chain(&status.stale_banks)).filter_map(find_bank);
     let duration = options.deadline.unwrap_or(DEFAULT_DEADLINE);
-    let specification =
-        job.instance
-            .build_restatement(options.new_id, bank, included_banks.collect(), duration);
+    let included_banks: BankSet = included_banks.collect();
+    let build_specification = |roster: &Roster| {
+        (job.instance).build_restatement(
+            roster,
+            options.new_id.clone(),
+            bank,
+            included_banks.clone(),
+            duration,
+        )
+    };
+    let removed_banks = included_banks
+        .iter()
+        .filter(|&bank| client.roster.is_bank_removed(bank));
+    if let removed_names @ [_, ..] =
+        &get_bank_names(&client.roster, removed_banks.map(BankId::to_index))[..]
+    {
+        return Err(Refusal::RemovedBanks(removed_names.to_vec()).into());
+    }
+    let specification = build_specification(&client.roster);
     let upload = std::future::ready(Ok(()));
     let proposal = reserve_and_propose(client, &specification, &job.program, upload, deadline);
     let definition = (proposal.await?)
-        .filter(|decided| decided.value.specification == specification)
+        .filter(|decided| {
+            let decided = &decided.value.specification;
+            (decided.find_roster(&client.roster))
+                .is_ok_and(|roster| *decided == build_specification(&roster))
+        })
         .ok_or(Refusal::ConflictingJob(specification.id))?;
     let instance = Arc::new(JobInstance {
         definition,

@@ -1,7 +1,11 @@
 //! What a client needs from its surroundings: connections, a clock, randomness and threads.
 
+use std::collections::BTreeSet;
+
 use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_transport::membership::ConfigError;
 use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 /// The surroundings of a [`crate::Client`]. A deterministic environment gives a deterministic client.
@@ -22,6 +26,19 @@ pub trait Environment: Send + Sync {
 
     /// Dials the parties whose dial was deferred.
     fn dial_all_parties(&self) {}
+
+    /// Keeps a later `chain` of rosters for the next client.
+    fn store_chain(&self, _chain: &Roster) {}
+
+    /// Adds `recipients` to the stored policy.
+    fn update_policy(&self, _recipients: &BTreeSet<String>) -> Result<(), ConfigError> {
+        Ok(())
+    }
+
+    /// Returns the recipients of the stored policy, to which another process may have added some.
+    fn read_recipients(&self) -> Option<Vec<String>> {
+        None
+    }
 
     /// Returns the monotonic time, which all deadlines use.
     fn get_time(&self) -> Timestamp;

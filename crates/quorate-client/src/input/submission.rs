@@ -32,6 +32,7 @@ use crate::input::group_floor::mark_salt;
 use crate::input::upload::Upload;
 use crate::input::upload_seeds::Seed;
 use crate::requests::exchange::Exchange;
+use crate::roster::chain::follow_chain;
 use crate::state::job::Job;
 
 /// How long the parties that lack an input have to get it, while a quorum of signatures needs them.
@@ -174,6 +175,8 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         .roster
         .get_bank(client.member)
         .ok_or(Refusal::NotBank)?;
+    let version = job.instance.get_specification().roster_version;
+    follow_chain(client, |roster| roster.get_version() >= version, deadline).await?;
     client.check_policy(job)?;
     if client.upload_builder.is_none() {
         job.check_amounts(&values)?;
@@ -217,7 +220,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
             &job.instance,
             &job.program,
             bundle.header.digest,
-            &client.policy,
+            &client.get_policy(),
         );
         Arc::new(Signed::new(
             &client.roster,
@@ -322,6 +325,7 @@ fn build_proposal<E: Environment>(
     };
     let keeps_skip_flag = !input.is_replacement && input.status.has_skipped_ids == Some(true);
     let record = InputRecord {
+        approved_recipients: Vec::new(),
         bundle: input.bundle.clone(),
         amounts_tag: input.amounts_tag,
         committed_at: client.get_wall_time(),

@@ -104,6 +104,8 @@ pub enum InputUsage<'a> {
     Replaced(&'a InputSummary),
     /// The result has this fresh input of the bank, and no receipt shows its revision.
     OtherInput(&'a InputSummary),
+    /// The bank was removed from the roster before the job closed.
+    Removed,
     /// The documents contradict each other for this reason, so the cluster broke a promise.
     Contradiction(&'static str),
 }
@@ -231,6 +233,13 @@ impl AuditDocument {
         Some(get_bank_names(roster, banks))
     }
 
+    /// Returns whether the plan of `certificate` excludes the bank of this receipt.
+    fn is_excluded_by(&self, certificate: &Self) -> Option<bool> {
+        let InputReceipt { bank, .. } = postcard::from_bytes(&self.proof).ok()?;
+        let ResultCertificate { plan, .. } = postcard::from_bytes(&certificate.proof).ok()?;
+        Some(plan.excluded_banks.contains(bank))
+    }
+
     /// Compares this receipt with the certificate of its job among the verified `documents`.
     /// Returns `None` if there is none, or if this document is no receipt.
     pub fn find_input_usage<'a>(&self, documents: &'a [Self]) -> Option<InputUsage<'a>> {
@@ -254,9 +263,10 @@ impl AuditDocument {
             .iter()
             .find(|used| used.bank == input.bank)
         else {
-            return Some(InputUsage::Contradiction(
-                "the certified result names this bank as absent",
-            ));
+            return Some(match self.is_excluded_by(certificate) {
+                Some(true) => InputUsage::Removed,
+                _ => InputUsage::Contradiction("the certified result names this bank as absent"),
+            });
         };
         let used_revision = related()
             .filter(|other| other.inputs.contains(used))

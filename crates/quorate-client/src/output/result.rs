@@ -26,6 +26,7 @@ use crate::output::reconstruction::reconstruct_robustly;
 use crate::output::stale_inputs::describe_stale_input;
 use crate::programs::report_set::LoadedReport;
 use crate::requests::exchange::Exchange;
+use crate::roster::chain::follow_chain;
 use crate::state::job::Job;
 
 /// How long a request that does not wait listens for a share after the first `Unfinished`.
@@ -181,6 +182,9 @@ pub(crate) async fn reconstruct_view<E: Environment>(
                 shares.retain(|other| (other.party, other.key.snapshot) != (party, key.snapshot));
                 shares.push(opened);
                 if let Some(result) = combine_shares(client, view, share.plan, key, &shares) {
+                    let plan = &result.certificate.plan;
+                    follow_chain(client, |roster| !plan.names_other_roster(roster), deadline)
+                        .await?;
                     return Ok(result);
                 }
             }

@@ -92,6 +92,10 @@ fn describe_document(
     let input = &document.inputs[0];
     let usage = match usage {
         Some(InputUsage::Included) => "; the certified result includes this input".to_owned(),
+        Some(InputUsage::Removed) => {
+            "; the bank was removed before the job closed, so the certified result omits this input"
+                .to_owned()
+        }
         Some(InputUsage::Replaced(used)) => format!(
             "; this input is not in the certified result, which has its replacement, submitted at {}",
             used.submitted_at

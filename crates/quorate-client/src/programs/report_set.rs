@@ -167,27 +167,25 @@ pub(crate) async fn get_named_result<E: Environment>(
     let (party, instance) = read_instance(client, id, should_wait, deadline).await?;
     let job = download_job(client, party, instance, deadline).await?;
     let (index, report) = find_own_report(&job, client.member, name)?;
-    let load_report = async {
-        let id = job.get_id().with_report(Some(index));
-        let table = download_content(client, &id, get_table_id(&report), party, deadline).await?;
-        let roster = client.roster.clone();
-        let decode_report = move || match decode_table(&roster, &report, &table) {
-            Ok((Program::Report(parameters), labels)) => Some(LoadedReport {
-                name: report.name.clone(),
-                parameters,
-                group_labels: postcard::from_bytes(labels).ok()?,
-            }),
-            _ => None,
-        };
-        (client.environment.run_blocking(decode_report).await)
-            .ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))
-    };
-    let (view, report) = tokio::try_join!(
+    let id = job.get_id().with_report(Some(index));
+    let (view, table) = tokio::try_join!(
         reconstruct_view(client, &job.instance, Some(index), should_wait, deadline),
-        load_report
+        download_content(client, &id, get_table_id(&report), party, deadline)
     )?;
+    let result = build_result(client, job, view);
+    let (roster, bank_count) = (client.roster.clone(), result.certificate.plan.inputs.len());
+    let decode_report = move || match decode_table(&roster, bank_count, &report, &table) {
+        Ok((Program::Report(parameters), labels)) => Some(LoadedReport {
+            name: report.name.clone(),
+            parameters,
+            group_labels: postcard::from_bytes(labels).ok()?,
+        }),
+        _ => None,
+    };
+    let report = (client.environment.run_blocking(decode_report).await)
+        .ok_or_else(|| ClientError::InvalidCounterparties(result.job.get_id()))?;
     Ok(JobResult {
         set_report: Some(Arc::new(report)),
-        ..add_list_changes(client, build_result(client, job, view), deadline).await?
+        ..add_list_changes(client, result, deadline).await?
     })
 }

@@ -13,7 +13,7 @@ use crate::error::ClientError;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
 use crate::requests::relay::Relay;
 
-const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A transient refusal is followed by another request after this delay plus [`estimate_upload_time`].
 /// It exceeds a round trip, so that no request is under way when a quorum's refusal ends the exchange.
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -284,6 +284,23 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 let delay = BUSY_RETRY_DELAY
                     + estimate_transfer_time(self.body.get_upload_size_bytes() as u64) / 10;
                 self.repeat_request(party, delay);
+            }
+            ChannelEvent::Response(party, ResponseBody::Roster(view))
+                if !matches!(self.body, RequestBody::Roster(_)) =>
+            {
+                if let RequestBody::CreateJob(definition)
+                | RequestBody::ReserveJobs {
+                    definition: Some(definition),
+                    ..
+                } = &self.body
+                {
+                    let version = definition.value.specification.roster_version;
+                    self.client.adopt_links(version, &view.links);
+                    if self.client.roster.get_version() > version {
+                        return Err(ClientError::OutdatedRoster);
+                    }
+                }
+                self.repeat_request(party, BUSY_RETRY_DELAY);
             }
             ChannelEvent::Response(party, ResponseBody::ListNeeded) => {
                 if let Some((_, receivers)) = &mut self.offer

@@ -13,6 +13,7 @@ use crate::client::{Client, get_party_names};
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::requests::exchange::Exchange;
+use crate::roster::status::RosterStatus;
 use crate::state::status::GRACE_PERIOD;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,6 +30,8 @@ pub struct ClusterStatus {
     pub slack: isize,
     /// All parties, in roster order.
     pub parties: Vec<PartyHealth>,
+    /// The current members, and the pending changes.
+    pub roster: RosterStatus,
 }
 
 /// The health of one party.
@@ -94,9 +97,11 @@ pub(crate) async fn get_cluster_status<E: Environment>(
         },
         deadline,
     );
-    let answers = exchange
-        .collect_available(parties.len(), accept, |_| GRACE_PERIOD)
-        .await?;
+    let (answers, roster) = tokio::try_join!(
+    biased;
+            exchange.collect_available(parties.len(), accept, |_| GRACE_PERIOD),
+            client.get_roster_status(deadline)
+        )?;
     let quorum_size = client.get_quorum_size();
     let is_below_quorum = |status: &PartyStatus| status.responsive_peers.len() + 1 < quorum_size;
     // Without a quorum, a party cannot finish its recovery, which is then no fault of its own.
@@ -176,6 +181,7 @@ pub(crate) async fn get_cluster_status<E: Environment>(
         ready_count: ready_parties.len(),
         slack: available_count as isize - quorum_size as isize,
         parties: parties.iter().map(build_health).collect(),
+        roster,
     })
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_api::request::RequestBody;
 use quorate_api::specification::{Definition, JobInstance};
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
@@ -25,6 +25,7 @@ use crate::error::ClientError;
 use crate::host::disk_cache::DiskCache;
 use crate::host::environment::Environment;
 use crate::requests::exchange::Exchange;
+use crate::roster::chain::collect_definitions;
 use crate::state::status::format_time;
 
 /// Another process's download is awaited until it makes no progress for this long.
@@ -155,7 +156,7 @@ pub(crate) async fn download_job<E: Environment>(
         instance: Arc::new(instance),
         program: Arc::new(program),
         counterparties,
-        bank_count: client.roster.get_banks().len(),
+        bank_count: client.roster.get_bank_count(),
         approved_program: None,
         has_restatement_consent: false,
     })
@@ -221,12 +222,9 @@ pub(crate) async fn read_amendments<E: Environment>(
     };
     let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
     let read_final_definition = async {
-        loop {
-            let (party, answer) = exchange.receive_answer().await?;
-            if let Some(instance) = accept_occurrence(client, &instance, answer) {
-                return Ok((party, instance));
-            }
-        }
+        Ok(collect_occurrences(client, &mut exchange, &instance, 1)
+            .await?
+            .remove(0))
     };
     // The amendment deadline may have passed only by a fast clock of this host.
     let detect_fast_clock = async {
@@ -259,30 +257,37 @@ pub(crate) async fn read_latest_definition<E: Environment>(
         requires_final: false,
     };
     let mut exchange = Exchange::start_request(client, "reading the series", request, deadline);
-    let answers = exchange
-        .collect_quorum(|_, answer| accept_occurrence(client, instance, answer))
-        .await?;
+    let answers =
+        collect_occurrences(client, &mut exchange, instance, client.get_quorum_size()).await?;
     (answers.into_iter().rev())
         .max_by_key(|(_, instance)| instance.get_specification().get_amendment_number())
         .ok_or_else(|| exchange.build_timeout_error())
 }
 
-/// Returns `instance` with the definition in `answer`, if the creator has signed that for the series.
-pub(crate) fn accept_occurrence<E: Environment>(
+/// Returns `instance` with each of the first `count` definitions that the creator has signed for the series.
+async fn collect_occurrences<E: Environment>(
     client: &Client<E>,
+    exchange: &mut Exchange<'_, E>,
     instance: &JobInstance,
-    answer: ResponseBody,
-) -> Option<JobInstance> {
-    let ResponseBody::Definition(definition) = answer else {
-        return None;
+    count: usize,
+) -> Result<Vec<(PartyId, JobInstance)>, ClientError> {
+    let is_expected = |definition: &Signed<Definition>| {
+        definition.signer == instance.definition.signer
+            && definition.value.specification.id == instance.get_specification().id
     };
-    let is_valid = definition.signer == instance.definition.signer
-        && definition.value.specification.id == instance.get_specification().id
-        && definition.verify_stored_signature(&client.roster).is_ok();
-    is_valid.then_some(JobInstance {
-        definition: *definition,
-        occurrence: instance.occurrence,
-    })
+    let definitions = collect_definitions(client, exchange, count, is_expected).await?;
+    let occurrence = instance.occurrence;
+    Ok((definitions.into_iter())
+        .map(|(party, definition)| {
+            (
+                party,
+                JobInstance {
+                    definition,
+                    occurrence,
+                },
+            )
+        })
+        .collect())
 }
 
 /// Returns the job `id` with the definition that it was created with.
@@ -325,14 +330,12 @@ pub(crate) async fn read_definition<E: Environment>(
 ) -> Result<(PartyId, Signed<Definition>), ClientError> {
     let request = RequestBody::GetDefinition(id.clone());
     let mut exchange = Exchange::start_request(client, "reading the job", request, deadline);
-    loop {
-        if let (party, ResponseBody::Definition(definition)) = exchange.receive_answer().await?
-            && definition.value.specification.id == id.with_occurrence(None)
-            && definition.verify_stored_signature(&client.roster).is_ok()
-        {
-            return Ok((party, *definition));
-        }
-    }
+    let is_expected = |definition: &Signed<Definition>| {
+        definition.value.specification.id == id.with_occurrence(None)
+    };
+    Ok(collect_definitions(client, &mut exchange, 1, is_expected)
+        .await?
+        .remove(0))
 }
 
 /// Reads `content` from the disk cache. If it is missing, one of the processes that need it downloads it.

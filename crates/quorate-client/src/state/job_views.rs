@@ -15,6 +15,7 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::requests::exchange::Exchange;
+use crate::roster::chain::follow_chain;
 use crate::state::status::{GRACE_PERIOD, RUNNING_GRACE_PERIOD};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,6 +37,26 @@ impl JobViews {
     /// Collects answers until 2t+1 are conclusive, or until a grace period has passed since the first.
     /// While a quorum is connected, that period includes the time that its answers need on a slow link.
     pub(crate) async fn collect_answers<E: Environment>(
+        client: &Client<E>,
+        exchange: &mut Exchange<'_, E>,
+    ) -> Result<Self, ClientError> {
+        let views = Self::receive_views(client, exchange).await?;
+        let counts = views
+            .list_ids()
+            .into_iter()
+            .flat_map(|id| views.list_views(id))
+            .map(|view| view.participation.len());
+        let bank_count = counts.max().unwrap_or_default();
+        follow_chain(
+            client,
+            |roster| roster.get_bank_count() >= bank_count,
+            exchange.get_deadline(),
+        )
+        .await?;
+        Ok(views)
+    }
+
+    async fn receive_views<E: Environment>(
         client: &Client<E>,
         exchange: &mut Exchange<'_, E>,
     ) -> Result<Self, ClientError> {

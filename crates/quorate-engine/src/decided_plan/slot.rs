@@ -115,6 +115,11 @@ impl Slot {
         self.get_value(0, Certainty::Decided)?.get_expired_record()
     }
 
+    /// Returns whether the slot says, with this `certainty`, that its bank is no supplier.
+    pub fn is_excluded(&self, certainty: Certainty) -> bool {
+        self.get_value(0, certainty) == Some(&SlotValue::Excluded)
+    }
+
     /// Follows the values of at least this `certainty` to the end of the chain.
     pub fn find_end(&self, certainty: Certainty) -> ChainEnd<'_> {
         self.find_end_before(u32::MAX, certainty)
@@ -135,7 +140,10 @@ impl Slot {
             end.record = value.get_record().or(end.record);
             if matches!(
                 value,
-                SlotValue::Carried(_) | SlotValue::Expired(_) | SlotValue::Closed
+                SlotValue::Carried(_)
+                    | SlotValue::Expired(_)
+                    | SlotValue::Closed
+                    | SlotValue::Excluded
             ) {
                 end.is_closed = true;
             } else {

@@ -19,6 +19,7 @@ use quorate_api::request::{AmendmentProposal, AmendmentRegister, AmendmentReques
 use quorate_api::specification::JobInstance;
 use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cancellation::Cancellation;
@@ -27,6 +28,7 @@ pub(super) use self::skipped_queue::SkippedQueue;
 use super::{Directory, Job, JobRegister, JobRegisters, ProposalKind};
 
 /// What one register of a chain decides. The first two variants have the encoding of release 0.2.0.
+/// The proposer's version of the roster follows, as [`append_version`] adds it.
 #[derive(Serialize, Deserialize)]
 enum ChainValue {
     End,
@@ -46,12 +48,28 @@ pub(super) struct AmendmentChain {
     pub has_ended: bool,
     /// The occurrences that the end declares missed.
     pub missed_range: Option<MissedRange>,
+    /// The latest version of the roster that a register names. The occurrence has a slot for each of its banks.
+    pub roster_version: u32,
 }
 
-/// Returns the value of the closing register of `job`. Only an occurrence that is missed or has amendments
-/// of its own has a suffix, so a closing of release 0.1.0 stands for an empty chain.
+/// Appends `roster_version` to `encoded`. Version 0 is omitted, as by the releases up to 0.3.0.
+fn append_version(mut encoded: Vec<u8>, roster_version: u32) -> Vec<u8> {
+    if roster_version > 0 {
+        encoded.extend(encode_value(&roster_version));
+    }
+    encoded
+}
+
+/// Decodes a result of [`append_version`].
+fn split_version<T: DeserializeOwned>(data: &[u8]) -> Option<(T, u32)> {
+    let (value, suffix) = postcard::take_from_bytes(data).ok()?;
+    Some((value, postcard::from_bytes(suffix).unwrap_or_default()))
+}
+
+/// Returns the value of the closing register of `job`. Only an occurrence that is missed, or has amendments
+/// of its own or added banks, has a suffix, so a closing of release 0.1.0 stands for an empty chain.
 pub(super) fn encode_closing(job: &Job, mut closing: Vec<u8>) -> Vec<u8> {
-    let has_chain = job.instance.count_own_amendments() > 0 || job.missed_range.is_some();
+    let has_chain = job.get_revision() > 0 || job.missed_range.is_some();
     closing.extend(has_chain.then_some(1));
     closing
 }
@@ -61,7 +79,11 @@ pub(super) fn encode_tombstone(job: &Job, closing: Closing) -> Vec<u8> {
     let instance = &job.instance;
     let range = (job.missed_range).filter(|range| instance.occurrence < Some(range.last));
     match (range, instance.get_specification().get_amendment()) {
-        (Some(range), _) => encode_value(&(closing, &instance.definition, range)),
+        (Some(range), _) => [
+            encode_value(&(closing, &instance.definition)),
+            range.encode_bytes(),
+        ]
+        .concat(),
         (None, Some(_)) => encode_value(&(closing, &instance.definition)),
         (None, None) => encode_value(&closing),
     }
@@ -79,25 +101,27 @@ pub(super) fn read_amendments(registers: &Registers, instance: &JobInstance) -> 
         has_ended: instance.get_amendment_deadline().is_none()
             || get_decision(JobRegister::Closing).is_some_and(has_no_suffix),
         missed_range: None,
+        roster_version: 0,
     };
     let mut amendment_count = 0;
     while !chain.has_ended
         && let position = chain.position
         && let Some(value) = get_decision(JobRegister::Amendment { position })
-        && let Ok(value) = postcard::from_bytes(value)
+        && let Some((value, roster_version)) = split_version(value)
     {
+        chain.roster_version = chain.roster_version.max(roster_version);
         let (is_end, amendment) = match value {
             ChainValue::End => (true, None),
             ChainValue::Missed => {
                 chain.missed_range = id
                     .get_occurrence()
-                    .map(|first| MissedRange::new(first, first));
+                    .map(|first| MissedRange::new(first, first, chain.roster_version));
                 (true, None)
             }
             ChainValue::MissedUntil(last) => {
                 chain.missed_range = id
                     .get_occurrence()
-                    .map(|first| MissedRange::new(first, last));
+                    .map(|first| MissedRange::new(first, last, chain.roster_version));
                 (true, None)
             }
             ChainValue::Amendment(amendment) => (false, Some(*amendment)),
@@ -147,9 +171,33 @@ impl Directory {
             .is_some_and(Closing::is_end_of_series)
     }
 
-    /// Returns the value that a register of a chain has if `request` wins it.
-    pub(crate) fn build_chain_value(request: &AmendmentRequest) -> impl Serialize + use<> {
-        ChainValue::Request(Box::new(request.clone()))
+    /// Returns whether `request` has won the register at `position` in the chain of `id`, once that is decided.
+    pub(crate) fn has_request_won(
+        &self,
+        id: &JobId,
+        position: u32,
+        request: &AmendmentRequest,
+    ) -> Option<bool> {
+        let key = id.to_register_key(JobRegister::Amendment { position });
+        Some(
+            self.registers
+                .get_decision(&key)?
+                .starts_with(&encode_request(request)),
+        )
+    }
+
+    /// Proposes `request` for the register at `position` in the chain of `id`.
+    pub(crate) fn propose_request(
+        &mut self,
+        id: &JobId,
+        position: u32,
+        request: &AmendmentRequest,
+    ) {
+        let key = id.to_register_key(JobRegister::Amendment { position });
+        let value = append_version(encode_request(request), self.roster.get_version());
+        if let Err(error) = self.registers.propose_value(key, value.into()) {
+            tracing::warn!(job = %id, %error, "an amendment was refused");
+        }
     }
 
     /// Returns the most reports that an amendment gives to the last opened occurrence of `series` or a later one.
@@ -169,8 +217,16 @@ impl Directory {
         }
         let (job, chain) = self.iter_chains(last).find(|(_, chain)| !chain.has_ended)?;
         let position = chain.position;
-        Some(AmendmentRegister { job, position })
+        Some(AmendmentRegister {
+            job,
+            position,
+            roster_version: self.roster.get_version(),
+        })
     }
+}
+
+fn encode_request(request: &AmendmentRequest) -> Vec<u8> {
+    encode_value(&ChainValue::Request(Box::new(request.clone())))
 }
 
 /// Returns the last occurrence from `instance` on whose period has elapsed at the wall time `now`.
@@ -185,9 +241,18 @@ pub(super) struct ChainEnds {
     proposed_keys: BTreeSet<RegisterKey>,
     /// The confirmed wall time of the last tick.
     ticked_at: Timestamp,
+    /// The version of the roster that the ends name.
+    pub roster_version: u32,
 }
 
 impl ChainEnds {
+    pub(super) fn new(roster_version: u32) -> Self {
+        Self {
+            roster_version,
+            ..Self::default()
+        }
+    }
+
     /// Proposes to end the chains of the open occurrences and their successors whose time has come.
     pub(super) fn propose_due_ends<'a>(
         &mut self,
@@ -255,8 +320,8 @@ impl ChainEnds {
             return;
         }
         let last_missed = find_last_missed(instance, self.ticked_at);
-        let value =
-            encode_value(&last_missed.map_or(ChainValue::End, ChainValue::MissedUntil)).into();
+        let end = encode_value(&last_missed.map_or(ChainValue::End, ChainValue::MissedUntil));
+        let value = append_version(end, self.roster_version).into();
         let result = match kind {
             ProposalKind::Requested => registers.propose_value(key.clone(), value),
             ProposalKind::Default => registers.propose_default(key.clone(), value),

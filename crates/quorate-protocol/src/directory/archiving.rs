@@ -142,9 +142,16 @@ impl Directory {
         content: &mut Content,
         id: &JobId,
     ) -> Result<bool, Refusal> {
-        let Some(ArchiveEntry { record, .. }) = self.archive.get_entry(id) else {
+        let Some(ArchiveEntry {
+            record, closing, ..
+        }) = self.archive.get_entry(id)
+        else {
             return Ok(true);
         };
+        if closing.find_roster(&self.roster).is_none() {
+            self.early_jobs.insert(id.clone());
+            return Ok(false);
+        }
         let id = id.with_report(None);
         if !self.loads.renew_job(context.now, &id) {
             (self.loads).add_job(context.now, id.clone(), record.digest, false);
@@ -166,7 +173,7 @@ impl Directory {
         (digest, data): (Digest, &Bytes),
     ) -> Option<()> {
         let id = self.loads.finish_load(digest)?;
-        let job = Job::from_record(context.now, content, decode_versioned(data)?);
+        let job = Job::from_record(context.now, content, &self.roster, decode_versioned(data)?);
         self.insert_job(context, content, &id, job);
         self.changed_jobs.insert(id);
         Some(())

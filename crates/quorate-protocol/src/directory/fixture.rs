@@ -14,7 +14,7 @@ use quorate_math::SharingParameters;
 use quorate_transfer::content::Content;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{PartyId, encode_value};
-use quorate_types::roster::Roster;
+use quorate_types::roster::{Member, Roster};
 use rand::SeedableRng;
 use serde::Serialize;
 
@@ -38,7 +38,15 @@ pub(crate) fn create_context(outbox: &mut Outbox) -> Context<'_> {
 
 pub(crate) fn generate_roster() -> (Roster, Vec<Identity>) {
     let parameters = SharingParameters::new(3, 1).unwrap();
-    Roster::generate_local(parameters, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1))
+    let (roster, identities) =
+        Roster::generate_local(parameters, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    let mut members = roster.list_members();
+    let (name, keys) = (
+        "recipient".to_owned(),
+        Identity::from_secret_bytes(&[2; 32]).get_public_keys(),
+    );
+    members.push(Member { name, keys });
+    (Roster::new(parameters, members).unwrap(), identities)
 }
 
 pub(crate) fn create_resources(context: &mut Context) -> Resources {
@@ -62,20 +70,26 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
     delete_group(&mut registers, predecessor.into(), tombstone.into());
     let mut directory = Directory::new(
         context.now,
-        roster.clone(),
+        super::Members::new(context.party, roster.clone().into(), identity.clone()),
         registers,
         KeyEpochs::new(None, None),
         &MaskedBundles,
         quorate_circuit::COMPILER_VERSION,
     );
-    let job = Job::new(context.now, &mut content, build_plan().job, 3);
+    let job = Job::new(
+        context.now,
+        &mut content,
+        &directory.roster,
+        build_plan().job,
+        3,
+    );
     directory.jobs.insert(get_job_id(), job);
     directory.open_jobs.insert(get_job_id());
     Resources {
         directory,
         content,
         outcomes: Outcomes::new(context.party, identity.clone()),
-        inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone())),
+        inputs: Box::new(MaskedInputs::new(roster.clone().into(), identity.clone())),
         sums: InputSums::new(EngineConfig::default().memory_budget_bytes),
         preparations: Preparations::new(
             &MaskedBundles,

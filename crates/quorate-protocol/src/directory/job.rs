@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_AMENDMENT_COUNT;
 use quorate_api::plan::{Closing, JobFailure, SlotValue};
+use quorate_api::refusal::Refusal;
 use quorate_api::specification::{JobInstance, get_table_id};
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportSet, SetReport};
@@ -14,8 +16,8 @@ use quorate_component::peers::timeouts::REPAIR_DELAY;
 use quorate_engine::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
 use quorate_engine::preparation::{Claim, PreparedProgram};
 use quorate_transfer::content::Content;
-use quorate_types::ids::{BankId, Digest, JobDigest, MemberId};
-use quorate_types::roster::Roster;
+use quorate_types::ids::{BankId, BankSet, Digest, JobDigest, MemberId};
+use quorate_types::roster::{LiveRoster, Roster};
 use quorate_types::time::Timestamp;
 
 use super::amendments::MissedRange;
@@ -59,7 +61,15 @@ struct ProgramState {
 
 pub(crate) struct Job {
     pub instance: JobInstance,
+    /// Names the job in the engine. It covers `bank_count`, on which the circuit depends.
     pub digest: JobDigest,
+    /// [`JobInstance::compute_digest`], which inputs are bound to.
+    pub input_digest: JobDigest,
+    roster: LiveRoster,
+    /// The number of slots of the job or of its set.
+    bank_count: usize,
+    /// How many of them are for banks that have joined since the definition.
+    added_bank_count: usize,
     /// Whether an amendment may still replace the job. Until then, it takes no input and does not close.
     pub(super) is_amendable: bool,
     /// The missed occurrences that include this one. It then takes no input, and closes at once.
@@ -84,12 +94,28 @@ impl Job {
     pub(super) fn new(
         now: Timestamp,
         content: &mut Content,
+        roster: &LiveRoster,
         instance: JobInstance,
         bank_count: usize,
     ) -> Self {
         let blobs = Vec::from_iter(instance.get_specification().iter_content());
+        let input_digest = instance.compute_digest();
+        let added_bank_count = (instance.get_specification().find_roster(roster))
+            .map_or(0, |defined| {
+                bank_count.saturating_sub(defined.get_bank_count())
+            });
         let mut job = Self {
-            digest: instance.compute_digest(),
+            digest: match added_bank_count {
+                0 => input_digest,
+                count => JobDigest(Digest::from_value(
+                    "quorate v4 added banks",
+                    &(input_digest, count),
+                )),
+            },
+            input_digest,
+            roster: roster.clone(),
+            bank_count,
+            added_bank_count,
             instance,
             is_amendable: false,
             missed_range: None,
@@ -110,14 +136,20 @@ impl Job {
     }
 
     /// Returns an archived job. It references no input.
-    pub(super) fn from_record(now: Timestamp, content: &mut Content, record: JobRecord) -> Self {
+    pub(super) fn from_record(
+        now: Timestamp,
+        content: &mut Content,
+        roster: &LiveRoster,
+        record: JobRecord,
+    ) -> Self {
+        let bank_count = record.slots.len();
         Self {
             slots: record.slots.into_iter().map(Slot::from_chain).collect(),
             closing: Some(Candidate {
                 value: record.closing,
                 is_decided: true,
             }),
-            ..Self::new(now, content, record.instance, 0)
+            ..Self::new(now, content, roster, record.instance, bank_count)
         }
     }
 
@@ -147,7 +179,9 @@ impl Job {
             report: Some((index, report.clone())),
             program: previous.and_then(|job| job.program.clone()),
             input_layouts: previous.and_then(|job| job.input_layouts.clone()),
-            ..Self::new(now, content, self.instance.clone(), 0)
+            bank_count: self.bank_count,
+            added_bank_count: self.added_bank_count,
+            ..Self::new(now, content, &self.roster, self.instance.clone(), 0)
         };
         job.reference_blobs(now, content, std::iter::once(get_table_id(report)));
         Some(job)
@@ -250,6 +284,39 @@ impl Job {
         &self.slots
     }
 
+    /// Returns the slot of `bank`, which a bank lacks if it has joined after the job's opening.
+    pub(crate) fn get_slot(&self, bank: BankId) -> Result<&Slot, Refusal> {
+        (self.slots.get(bank.to_index())).ok_or_else(|| Refusal::JoinedLater(self.get_id()))
+    }
+
+    pub(crate) fn get_bank_count(&self) -> usize {
+        self.bank_count
+    }
+
+    /// Returns the suppliers of the plan. Until that is decided, they are those that the roster still has.
+    pub(crate) fn get_suppliers(&self) -> BankSet {
+        match self.get_plan() {
+            Some(plan) => plan.value.get_suppliers(),
+            None => {
+                &self
+                    .instance
+                    .get_specification()
+                    .list_suppliers(self.bank_count)
+                    & &self.roster.get_banks()
+            }
+        }
+    }
+
+    pub(crate) fn get_submitters(&self) -> BankSet {
+        (self.instance.get_specification()).select_submitters(self.get_suppliers())
+    }
+
+    /// Distinguishes the jobs that supersede each other under one ID, so that each has its own claims.
+    pub(crate) fn get_revision(&self) -> u32 {
+        self.instance.count_own_amendments()
+            + (MAX_AMENDMENT_COUNT + 1) * self.added_bank_count as u32
+    }
+
     /// Returns the decided claim of the latest attempt that has one.
     pub(crate) fn get_claim(&self) -> Option<&Claim> {
         self.claim.as_ref()
@@ -347,14 +414,19 @@ impl Job {
         now >= self.instance.get_deadline()
             || self.missed_range.is_some()
             || self.get_decided_closing().is_some()
-            || (!specification.waits_for_deadline
-                && specification.get_submitters().iter().all(has_input))
+            || (!specification.waits_for_deadline && self.get_submitters().iter().all(has_input))
     }
 
     /// Returns the plan if every register that it depends on has a value of this `certainty`.
     pub(crate) fn build_plan(&self, certainty: Certainty) -> Option<HashedPlan> {
         let closing = self.closing.as_ref()?;
-        HashedPlan::from_registers(&self.instance, closing, &self.slots, certainty)
+        HashedPlan::from_registers(
+            &self.roster,
+            &self.instance,
+            closing,
+            &self.slots,
+            certainty,
+        )
     }
 
     /// Returns the referenced blobs of input bundles.
@@ -380,7 +452,7 @@ impl Job {
                 attempt,
                 ..
             } if is_decided
-                && amendment_count == self.instance.count_own_amendments()
+                && amendment_count == self.get_revision()
                 && self.claim.as_ref().map(Claim::get_attempt) < Some(attempt) =>
             {
                 self.claim = Some(postcard::from_bytes(value)?);

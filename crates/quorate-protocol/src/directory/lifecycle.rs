@@ -8,7 +8,7 @@ use quorate_agreement::register::{RegisterKey, Registers};
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, Plan, SlotValue};
 use quorate_api::request::AmendmentProposal;
-use quorate_api::specification::{JobInstance, Origin};
+use quorate_api::specification::{JobInstance, Origin, get_table_id};
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_engine::decided_plan::Certainty;
 use quorate_transfer::content::Content;
@@ -197,8 +197,10 @@ impl Directory {
         let Some((instance, chain)) = self.build_instance(id) else {
             return;
         };
-        let bank_count = self.roster.get_bank_count();
-        let mut job = Job::new(context.now, content, instance, bank_count);
+        let Some(bank_count) = self.count_slots(&instance, &chain) else {
+            return;
+        };
+        let mut job = Job::new(context.now, content, &self.roster, instance, bank_count);
         (job.is_amendable, job.missed_range) = (!chain.has_ended, chain.missed_range);
         self.insert_job(context, content, id, job);
     }
@@ -268,7 +270,7 @@ impl Directory {
             let closing = Closing::new_run(&self.roster, key_epoch);
             self.propose_value(context, content, (id, JobRegister::Closing), &closing, kind);
         }
-        for bank in 0..self.roster.get_bank_count() {
+        for bank in 0..self.jobs.get(id).map_or(0, Job::get_bank_count) {
             // The search for a carried input can pass many missed occurrences.
             let first = JobRegister::Slot { bank, position: 0 };
             let is_proposed = self.jobs.get_mut(id).is_some_and(|job| {
@@ -365,7 +367,8 @@ impl Directory {
         Some((instance, chain))
     }
 
-    /// Keeps the blobs of the last amendment of `id`. A job that it supersedes is removed, and opens again.
+    /// Keeps the blobs of the last amendment of `id`. A job that it or an added bank supersedes is removed,
+    /// and opens again.
     fn apply_amendments(
         &mut self,
         now: Timestamp,
@@ -384,7 +387,7 @@ impl Directory {
                 occurrence,
             },
         );
-        if let Some(AmendmentProposal { definition, tables }) = chain.last {
+        if let Some(AmendmentProposal { definition, tables }) = chain.last.clone() {
             let blobs = definition.value.specification.iter_content().chain(tables);
             self.retained_blobs.add_blobs(now, content, id, blobs);
             let replaced = &self.jobs.get(id)?.instance;
@@ -395,6 +398,22 @@ impl Directory {
                 self.superseded_jobs.insert(id.clone());
                 return None;
             }
+        }
+        let instance = self.jobs.get(id)?.instance.clone();
+        if self.count_slots(&instance, &chain)? != self.jobs[id].get_bank_count() {
+            let blobs = instance.get_specification().iter_content();
+            let tables = self.jobs[id]
+                .get_report_set()
+                .into_iter()
+                .flat_map(|set| &set.reports);
+            (self.retained_blobs).add_blobs(
+                now,
+                content,
+                id,
+                blobs.chain(tables.map(|report| get_table_id(report))),
+            );
+            self.superseded_jobs.insert(id.clone());
+            return None;
         }
         let job = self.jobs.get_mut(id)?;
         (job.is_amendable, job.missed_range) = (!chain.has_ended, chain.missed_range);
@@ -443,8 +462,11 @@ impl Directory {
         };
         self.retained_blobs
             .add_blobs(context.now, content, id, iter_carried_lists(plan));
+        let Some(roster) = plan.closing.find_roster(&self.roster) else {
+            return Ok(None);
+        };
         self.list_changes
-            .map_inputs(context, content, &self.roster, id, plan, &program)
+            .map_inputs(context, content, &roster, id, plan, &program)
     }
 }
 

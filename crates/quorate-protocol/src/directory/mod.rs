@@ -20,11 +20,13 @@ mod key_retirement;
 mod keys;
 mod lifecycle;
 mod list_changes;
+mod members;
 mod programs;
 mod queries;
 mod removal_rules;
 mod retained_blobs;
 mod retention;
+mod roster_changes;
 #[cfg(test)]
 mod tests;
 
@@ -39,8 +41,8 @@ use quorate_circuit::Program;
 use quorate_engine::lazy_program::LazyProgram;
 use quorate_engine::preparation::{BundleScheme, PreparedProgram};
 use quorate_transfer::content::Content;
-use quorate_types::ids::{Digest, PartyId, PlanDigest};
-use quorate_types::roster::Roster;
+use quorate_types::ids::{Digest, MemberId, PartyId, PlanDigest};
+use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +67,8 @@ pub(crate) use self::keys::KeyEpochs;
 pub(crate) use self::lifecycle::ProposalKind;
 use self::list_changes::ListChanges;
 pub(crate) use self::list_changes::{ComparedLists, InputMaps};
+pub(crate) use self::members::Members;
+use self::members::is_roster_key;
 pub(crate) use self::programs::{DecodedProgram, InputLayouts};
 use self::programs::{ProgramLoads, ProgramNeed, SharedPrograms};
 pub(crate) use self::removal_rules::REMOVAL_RULES;
@@ -107,6 +111,8 @@ impl Default for DirectoryConfig {
 pub(crate) enum Command {
     /// The party has synchronized or has new keys, so every active job may take a step.
     AdvanceAllJobs,
+    /// The roster has changed, and has removed these members or replaced their keys.
+    RevokeMembers(BTreeSet<MemberId>),
     /// The continuity value has changed.
     UpdateContinuity,
     /// A register of this job that belongs to the engine, with this index, is decided.
@@ -121,7 +127,10 @@ pub(crate) enum Command {
 
 /// The jobs and keys of one party.
 pub(crate) struct Directory {
-    roster: Arc<Roster>,
+    roster: LiveRoster,
+    members: Members,
+    /// The jobs that name a version of the roster which this party has yet to learn.
+    early_jobs: BTreeSet<JobId>,
     registers: Registers,
     keys: KeyEpochs,
     /// The jobs that are not archived, and the archived ones that are loaded.
@@ -150,7 +159,7 @@ impl Directory {
     /// Restores the keys in `registers`, and marks every job that they may imply as changed.
     pub(crate) fn new(
         now: Timestamp,
-        roster: Arc<Roster>,
+        mut members: Members,
         mut registers: Registers,
         mut keys: KeyEpochs,
         bundles: &'static dyn BundleScheme,
@@ -158,6 +167,7 @@ impl Directory {
     ) -> Self {
         registers.set_epoch_replacer(key_retirement::replace_key_epoch);
         keys.restore_epochs(now, &registers);
+        members.advance_chain(&mut registers);
         let decisions = registers.iter_decisions(GROUP_PREFIX);
         let groups = BTreeSet::from_iter(decisions.map(|(key, _)| &key.group[..]));
         Self {
@@ -174,8 +184,10 @@ impl Directory {
             list_changes: ListChanges::default(),
             retained_blobs: RetainedBlobs::default(),
             superseded_jobs: BTreeSet::new(),
-            chain_ends: ChainEnds::default(),
-            roster,
+            chain_ends: ChainEnds::new(members.get_roster().get_version()),
+            early_jobs: BTreeSet::new(),
+            roster: members.get_roster().clone(),
+            members,
             registers,
             keys,
             bundles,
@@ -196,6 +208,7 @@ impl Directory {
     pub(crate) fn handle_tick(&mut self, context: &Context) {
         if self.registers.is_synced() {
             self.keys.handle_tick(context);
+            self.members.handle_tick(&mut self.registers);
         }
         let now = context.get_confirmed_time();
         let open_jobs = self.open_jobs.iter().map(|id| (id, &self.jobs[id]));
@@ -231,7 +244,13 @@ impl Directory {
             return content.load_blob(context, digest, quorate_component::action::CLIENT_PRIORITY);
         }
 
-        (self.programs).decode_programs(context, &self.roster, &self.jobs, digest, data);
+        (self.programs).decode_programs(
+            context,
+            self.roster.get_snapshot(),
+            &self.jobs,
+            digest,
+            data,
+        );
         self.list_changes.handle_blob(context, digest, data);
         self.open_archived_job(context, content, (digest, data));
     }
@@ -416,6 +435,11 @@ impl Directory {
             match self.registers.poll_event(context)? {
                 RegisterEvent::Synced => return Some(Command::AdvanceAllJobs),
                 RegisterEvent::ContinuityChanged => return Some(Command::UpdateContinuity),
+                RegisterEvent::Decided { key, .. } if is_roster_key(&key) => {
+                    if let Some(members) = self.advance_roster() {
+                        return Some(Command::RevokeMembers(members));
+                    }
+                }
                 RegisterEvent::Probable { key, .. } if key.index >= FIRST_ENGINE_INDEX => {}
                 RegisterEvent::StoredValuesChanged { .. } => {}
                 RegisterEvent::Bound { group } => self.mark_changed(JobId::from_group(&group)),

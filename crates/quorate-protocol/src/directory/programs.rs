@@ -108,18 +108,19 @@ impl ProgramLoads {
                 let (.., ids) = groups.entry(compute_program_key(job)).or_insert((
                     specification,
                     report,
+                    job.get_bank_count(),
                     Vec::new(),
                 ));
                 ids.push((id, job.digest));
             }
         }
-        for (specification, report, ids) in groups.into_values() {
+        for (specification, report, bank_count, ids) in groups.into_values() {
             let (specification, roster, data) =
                 (specification.clone(), roster.clone(), data.clone());
             context.outbox.spawn_task(CLIENT_PRIORITY, move || {
                 let decode = move || match &report {
                     Some(report) => {
-                        decode_table(&roster, report, &data).map(|(program, _)| program)
+                        decode_table(&roster, bank_count, report, &data).map(|(program, _)| program)
                     }
                     None => specification.decode_program(&roster, &data),
                 };
@@ -276,6 +277,7 @@ fn compute_program_key(job: &Job) -> Digest {
         job.get_program_blob().digest,
         &specification.recipients,
         &specification.suppliers,
+        (specification.roster_version, job.get_bank_count()),
         specification.is_filtered_first,
         job.get_report(),
     );

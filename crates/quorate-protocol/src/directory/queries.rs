@@ -13,7 +13,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::specification::{Definition, JobInstance};
 use quorate_engine::preparation::Claim;
 use quorate_math::PrssKeys;
-use quorate_types::ids::{Digest, PartySet};
+use quorate_types::ids::{BankId, Digest, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
@@ -249,8 +249,13 @@ impl Directory {
                 .get_plan()?
                 .value
                 .inputs
-                .get(bank)?;
-            return Some(input.clone().map_or(SlotValue::Closed, SlotValue::Carried));
+                .get(bank);
+            return Some(
+                input
+                    .cloned()
+                    .flatten()
+                    .map_or(SlotValue::Closed, SlotValue::Carried),
+            );
         }
         let id = instance.get_id();
         let (mut current, mut is_plan_missing) = (id.clone(), false);
@@ -262,6 +267,9 @@ impl Directory {
                 continue;
             }
             let plan = &predecessor.get_plan()?.value;
+            if bank >= plan.inputs.len() || plan.excluded_banks.contains(BankId::from_index(bank)) {
+                return Some(SlotValue::Excluded);
+            }
             let record = (plan.inputs.get(bank)?.as_ref())
                 .or(predecessor.get_slots().get(bank)?.get_expired_record());
             // Release 0.1.0 carried the inputs of cancelled occurrences. Once used, such an input stays.
@@ -275,7 +283,7 @@ impl Directory {
             }
             return Some(match record.cloned() {
                 Some(record) if instance.can_carry_from(record.occurrence) => {
-                    SlotValue::Carried(record)
+                    SlotValue::Carried(self.add_approved_recipients(instance, bank, record))
                 }
                 Some(record) if record.allows_higher_age(instance) => SlotValue::Expired(record),
                 _ => SlotValue::Closed,
@@ -283,7 +291,8 @@ impl Directory {
         }
         // Other parties know the plan of a job whose source is gone, and a skipped one has yet to open.
         let is_final = |source| !is_plan_missing && self.find_closing(&source).is_some();
-        (current.get_predecessor().is_none_or(is_final)).then_some(SlotValue::Closed)
+        (current.get_predecessor().is_none_or(is_final))
+            .then(|| self.find_initial_value(&id, bank))?
     }
 
     /// Returns whether an undecided job may still take carried inputs from the plan of `id`.
@@ -376,7 +385,7 @@ impl Directory {
                 (_, suffix) => match postcard::take_from_bytes(suffix).ok()? {
                     (definition, []) => Some((definition, None)),
                     (definition, range) => {
-                        Some((definition, Some(postcard::from_bytes(range).ok()?)))
+                        Some((definition, Some(MissedRange::decode_bytes(range)?)))
                     }
                 },
             };

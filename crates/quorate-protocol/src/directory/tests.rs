@@ -18,6 +18,7 @@ use rand::SeedableRng;
 use super::job_id::{JobRegister, JobRegisters};
 use super::retention::Tombstone;
 use super::*;
+use quorate_types::roster::Roster;
 
 fn build_series() -> Series {
     Series::new(Duration::from_secs(3600), Duration::from_secs(7200))
@@ -37,6 +38,7 @@ pub(super) fn build_plan() -> Plan {
             member: MemberId(4),
             view: 1,
         }],
+        roster_version: 0,
         suppliers: (0..2).map(BankId).collect(),
         deadline: Duration::from_secs(600),
         min_bank_count: 3,
@@ -49,6 +51,7 @@ pub(super) fn build_plan() -> Plan {
         created_at: Timestamp(7),
     };
     let record = InputRecord {
+        approved_recipients: Vec::new(),
         terms: None,
         bundle: BundleId {
             header: content,
@@ -64,6 +67,7 @@ pub(super) fn build_plan() -> Plan {
     let message = Digest::from_value(Definition::CONTEXT, &(signer, &definition));
     let signature = identity.get_signing_key().sign(&message.0);
     Plan {
+        excluded_banks: Default::default(),
         job: JobInstance {
             definition: Signed {
                 signer,
@@ -345,7 +349,7 @@ fn a_lagging_party_proposes_no_absence_behind_a_missed_occurrence_whose_source_i
         },
         &mut resources.directory,
     );
-    let range = amendments::MissedRange { first: 2, last: 2 };
+    let range = amendments::MissedRange::new(2, 2, 0);
     directory.jobs.get_mut(&id).unwrap().missed_range = Some(range);
     let source = id.get_predecessor().unwrap().to_group().into();
     let tombstone = encode_value(&Tombstone(closing)).into();

@@ -21,6 +21,7 @@ use quorate_transfer::content::{
     BlobCache, CHUNK_BYTES, Content, EXPEDITED_ITEM_COUNT, Urgency, cancel_chunks,
 };
 use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,7 @@ enum Reader {
 }
 
 pub(crate) struct DealtInputs {
+    roster: LiveRoster,
     keys: Arc<PairwiseKeys>,
     headers: DealtHeaders,
     /// The readers of each part, with their priorities and backoffs.
@@ -171,7 +173,7 @@ impl InputStore for DealtInputs {
         data: &Bytes,
     ) {
         let is_header =
-            (self.headers).decode_header(context, content, &self.keys.roster, (digest, data));
+            (self.headers).decode_header(context, content, &self.roster, (digest, data));
         for id in Vec::from_iter(self.readers.keys().copied()) {
             if is_header && id.header == digest {
                 self.start_read(context, content, id);
@@ -344,8 +346,9 @@ impl InputStore for DealtInputs {
 }
 
 impl DealtInputs {
-    pub(crate) fn new(keys: Arc<PairwiseKeys>) -> Self {
+    pub(crate) fn new(roster: LiveRoster, keys: Arc<PairwiseKeys>) -> Self {
         Self {
+            roster,
             repair: ShareRepair::new(keys.clone()),
             checks: SharingChecks::new(keys.clone()),
             keys,
@@ -527,7 +530,7 @@ mod tests {
         let identity = Identity::from_secret_bytes(&[1; 32]);
         let keys = PairwiseKeys::new(resources.directory.get_roster(), &identity, context.party);
         test(
-            &mut DealtInputs::new(keys.into()),
+            &mut DealtInputs::new(keys.roster.clone().into(), keys.into()),
             context,
             &mut resources.content,
         );

@@ -9,7 +9,7 @@ use quorate_circuit::stage::InputId;
 use quorate_transfer::content::Content;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{BankId, Digest, PartyId, PlanDigest};
-use quorate_types::roster::Roster;
+use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 
 use super::opener::BundleOpener;
@@ -25,7 +25,7 @@ struct InputLoad {
 }
 
 pub(crate) struct MaskedInputs {
-    roster: Arc<Roster>,
+    roster: LiveRoster,
     identity: Arc<Identity>,
     /// The requested input parts.
     loads: BTreeMap<(Consumer, InputId), InputLoad>,
@@ -33,7 +33,7 @@ pub(crate) struct MaskedInputs {
 }
 
 impl MaskedInputs {
-    pub(crate) fn new(roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+    pub(crate) fn new(roster: LiveRoster, identity: Arc<Identity>) -> Self {
         Self {
             roster,
             identity,
@@ -59,7 +59,7 @@ impl InputStore for MaskedInputs {
             return;
         };
         let opener = BundleOpener {
-            roster: self.roster.clone(),
+            roster: self.roster.get_snapshot().clone(),
             identity: self.identity.clone(),
             party: context.party,
             bank: BankId::from_index(request.input.source.get_party()),

@@ -19,12 +19,13 @@ use quorate_transfer::content::{
 };
 use quorate_types::entropy::Entropy;
 use quorate_types::ids::PartyId;
+use quorate_types::roster::LiveRoster;
 
 use super::{InvariantViolation, PartyConfig};
 use crate::action::TaskOutput;
 use crate::context::Context;
 use crate::directory::{
-    Announcement, Archiver, Command, Directory, Job, KeyEpochs, REMOVAL_RULES, Retention,
+    Announcement, Archiver, Command, Directory, Job, KeyEpochs, Members, REMOVAL_RULES, Retention,
 };
 use crate::inputs::{Consumer, DealtInputs, InputRequest, InputStore, InputSums, MaskedInputs};
 use crate::key_setup::KeySetup;
@@ -54,8 +55,13 @@ struct Mode {
 
 impl Mode {
     /// Chooses the mode from the roster of `config`. Only PRSS uses `key_setup`.
-    fn from_config(config: &PartyConfig, key_setup: KeySetup, keys: Arc<PairwiseKeys>) -> Self {
-        let (roster, identity) = (&config.roster, &config.identity);
+    fn from_config(
+        config: &PartyConfig,
+        roster: &LiveRoster,
+        key_setup: KeySetup,
+        keys: Arc<PairwiseKeys>,
+    ) -> Self {
+        let identity = &config.identity;
         if roster.get_parameters().is_dealt {
             let dealing_keys = PairwiseKeys::new(roster, identity, config.party)
                 .derive_compiler_keys(config.directory.compiler_version);
@@ -63,7 +69,7 @@ impl Mode {
                 key_setup: None,
                 randomness: Randomness::Dealt(dealing_keys.into(), BTreeMap::new()),
                 properties: &DEALT_PROPERTIES,
-                inputs: Box::new(DealtInputs::new(keys)),
+                inputs: Box::new(DealtInputs::new(roster.clone(), keys)),
                 bundles: &DealtBundles,
                 upload_strategy: Strategy::Direct,
             };
@@ -99,11 +105,12 @@ impl Components {
         );
         let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
         let pairwise_keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
-        let mode = Mode::from_config(&config, setup, pairwise_keys.clone());
+        let live_roster = LiveRoster::new(roster());
+        let mode = Mode::from_config(&config, &live_roster, setup, pairwise_keys.clone());
         let keys = KeyEpochs::new(mode.key_setup, config.directory.key_rotation_period);
         let mut directory = Directory::new(
             context.now,
-            roster(),
+            Members::new(party, live_roster.clone(), identity()),
             registers,
             keys,
             mode.bundles,
@@ -135,7 +142,7 @@ impl Components {
             archiver: Archiver::new(config.directory.archive_delay),
             service: Service::new(
                 party,
-                roster(),
+                live_roster,
                 identity(),
                 mode.upload_strategy,
                 random.fork_source(),
@@ -454,6 +461,10 @@ impl Components {
             Command::AdvanceAllJobs => {
                 let ids = (self.runs.iter_active_jobs()).chain(self.service.iter_awaited_jobs());
                 resources.directory.mark_changed(ids.cloned());
+            }
+            Command::RevokeMembers(members) => {
+                self.service.drop_requests(&members);
+                self.execute_command(context, Command::AdvanceAllJobs);
             }
             Command::UpdateContinuity => {
                 self.runs.update_continuity(resources);

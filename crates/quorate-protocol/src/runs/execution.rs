@@ -219,7 +219,7 @@ impl Runs {
         {
             let key = id.to_register_key(JobRegister::Dealing {
                 compiler_version: directory.get_compiler_version(),
-                amendment_count: job.instance.count_own_amendments(),
+                amendment_count: job.get_revision(),
                 index,
             });
             if let Err(error) = directory.get_registers_mut().propose_value(key, value) {

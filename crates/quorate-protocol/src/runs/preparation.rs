@@ -119,10 +119,9 @@ impl Runs {
         while let Some(event) = resources.preparations.poll_event() {
             match event {
                 Event::Proposal(job, claim) => {
-                    let instance = &resources.directory.get_jobs()[&ids[&job]].instance;
                     let register = JobRegister::Preparation {
                         compiler_version: resources.directory.get_compiler_version(),
-                        amendment_count: instance.count_own_amendments(),
+                        amendment_count: resources.directory.get_jobs()[&ids[&job]].get_revision(),
                         attempt: claim.get_attempt(),
                     };
                     resources.propose_value(context, (&ids[&job], register), &claim);
@@ -174,7 +173,7 @@ impl Runs {
                 program: prepared.program.into(),
                 program_context: ProgramContext {
                     phase: Phase::Preparation,
-                    bank_count: directory.get_roster().get_bank_count(),
+                    bank_count: job.get_bank_count(),
                     ..ProgramContext::from_cluster(directory.get_roster().get_parameters())
                 },
                 randomness,

@@ -59,7 +59,7 @@ impl Randomness {
             && let Some(program) = job.get_program()
             && jobs.insert(job.digest, job.get_id()).is_none()
         {
-            let suppliers = job.instance.get_specification().suppliers.iter();
+            let suppliers = job.get_suppliers().iter();
             let banks = suppliers.map(|bank| bank.to_index());
 
             engine.open_jobs.create_pool(OpenJob {
@@ -73,7 +73,7 @@ impl Randomness {
                     included_banks: banks.collect(),
                     ..program.create_context(
                         directory.get_roster().get_parameters(),
-                        directory.get_roster().get_bank_count(),
+                        job.get_bank_count(),
                     )
                 },
                 program: directory.borrow_program(job, program),
@@ -140,7 +140,7 @@ pub(super) fn pass_decision(
     if let JobRegister::Dealing {
         amendment_count, ..
     } = register
-        && amendment_count == job.instance.count_own_amendments()
+        && amendment_count == job.get_revision()
     {
         engine.handle_decision(context, job.digest, value);
     }

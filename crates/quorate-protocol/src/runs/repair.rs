@@ -178,7 +178,8 @@ impl RepairOrder {
 
     /// Returns the cause of the failure of the job `id`, if inputs of it were reported as lost.
     pub(crate) fn describe_lost_inputs(&self, roster: &Roster, id: &JobId) -> Option<String> {
-        let banks = &self.jobs.get(id)?.reported_banks & &roster.get_banks();
+        let banks =
+            &self.jobs.get(id)?.reported_banks & &BankSet::with_all(roster.get_bank_count());
         let names = get_bank_names(roster, banks.iter().map(BankId::to_index));
         (!names.is_empty()).then(|| {
             format!(

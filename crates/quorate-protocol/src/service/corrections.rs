@@ -7,7 +7,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{AmendmentProposal, AmendmentRegister, AmendmentRequest, ResponseBody};
 use quorate_api::specification::{Definition, Restatement, Specification};
 use quorate_circuit::report::MAX_REPORT_COUNT;
-use quorate_types::ids::{BankId, MemberId, encode_value};
+use quorate_types::ids::{BankId, BankSet, MemberId, encode_value};
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
@@ -82,16 +82,9 @@ pub(super) fn amend_series(
     let occurrence = (id.get_occurrence())
         .filter(|_| position < MAX_AMENDMENT_REQUEST_COUNT)
         .ok_or_else(build_refusal)?;
-    let (register, value) = (
-        JobRegister::Amendment { position },
-        Directory::build_chain_value(request),
-    );
-    match directory
-        .get_registers()
-        .get_decision(&id.to_register_key(register))
-    {
-        Some(decided) if *decided == encode_value(&value) => return Ok(Some(ResponseBody::Done)),
-        Some(_) => return Ok(Some(ResponseBody::Superseded)),
+    match directory.has_request_won(id, position, request) {
+        Some(true) => return Ok(Some(ResponseBody::Done)),
+        Some(false) => return Ok(Some(ResponseBody::Superseded)),
         None if directory.has_series_ended(id) => return Ok(Some(ResponseBody::Superseded)),
         None => {}
     }
@@ -111,6 +104,9 @@ pub(super) fn amend_series(
     }
     if let Some(AmendmentProposal { definition, tables }) = &request.amendment {
         let roster = directory.get_roster();
+        if definition.value.specification.roster_version > roster.get_version() {
+            return Ok(Some(ResponseBody::Busy));
+        }
         if definition.signer != member
             || definition.verify_signature(roster).is_err()
             || definition.value.specification.origin
@@ -121,7 +117,7 @@ pub(super) fn amend_series(
         }
         first.value.validate_amendment(roster, &definition.value)?;
     }
-    resources.propose_value(context, (id, register), &value);
+    resources.directory.propose_request(id, position, request);
     Ok(None)
 }
 
@@ -144,19 +140,22 @@ pub(super) fn check_restatement(
     if job.instance.definition.signer != member {
         return Err(Refusal::NotCreator(source.clone()));
     }
-    let roster = directory.get_roster();
-    let included_banks = plan
+    let roster = &specification.find_roster(directory.get_roster())?;
+    let included_banks: BankSet = plan
         .get_included_banks()
         .into_iter()
         .map(BankId::from_index)
         .collect();
+    let is_removed = |bank| !roster.get_banks().contains(bank);
+    let has_removed_bank = included_banks.iter().chain([*bank]).any(is_removed);
     let expected = job.instance.build_restatement(
+        roster,
         specification.id.clone(),
         *bank,
         included_banks,
         specification.deadline,
     );
-    if *specification != expected || !roster.get_banks().contains(*bank) {
+    if *specification != expected || has_removed_bank {
         return Err(Refusal::InvalidRequest(format!(
             "the job differs from {source}"
         )));

@@ -15,6 +15,7 @@ mod tests;
 mod upload;
 mod upload_quota;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -26,8 +27,8 @@ use quorate_api::transfer::Strategy;
 use quorate_transfer::content::BlobCache;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{ClientId, Digest, PartyId};
-use quorate_types::roster::Roster;
+use quorate_types::ids::{ClientId, Digest, MemberId, PartyId};
+use quorate_types::roster::LiveRoster;
 
 use self::capacity::Reservations;
 use self::corrections::{amend_series, read_amendment_register};
@@ -74,7 +75,7 @@ pub(crate) struct Service {
 impl Service {
     pub(crate) fn new(
         party: PartyId,
-        roster: Arc<Roster>,
+        roster: LiveRoster,
         identity: Arc<Identity>,
         upload_strategy: Strategy,
         random: Entropy,
@@ -109,6 +110,19 @@ impl Service {
         self.uploads.handle_client_closed(client);
         let relay = None;
         self.requests.remove_origin(Origin { client, relay });
+    }
+
+    /// Drops the unanswered requests of `members`, whose keys are no longer valid.
+    pub(crate) fn drop_requests(&mut self, members: &BTreeSet<MemberId>) {
+        let origins = self
+            .requests
+            .iter_requests()
+            .map(|(requester, _)| requester.origin);
+        for origin in
+            BTreeSet::from_iter(origins.filter(|origin| members.contains(&origin.client.member)))
+        {
+            self.requests.remove_origin(origin);
+        }
     }
 
     pub(crate) fn handle_relay_message(
@@ -164,8 +178,22 @@ impl Service {
         let previous_time = (!matches!(body, RequestBody::Relay(..)))
             .then(|| self.requests.remove_request(requester))
             .and_then(|request| Some(request?.received_at));
+        let member = requester.origin.client.member;
         let job = match &body {
             RequestBody::Withdraw => return,
+            _ if resources
+                .directory
+                .get_roster()
+                .get_member(member)
+                .is_none() =>
+            {
+                return requester.send_response(context, ResponseBody::Refused(Refusal::NotMember));
+            }
+            RequestBody::Roster(request) => {
+                let outcome = resources.directory.serve_roster_request(member, request);
+                send_outcome(context, requester, outcome.map(Some));
+                return;
+            }
             RequestBody::Relay(targets, request) => {
                 return forward_request(context, requester, *targets, request.clone());
             }

@@ -48,6 +48,7 @@ pub(super) fn reserve_jobs(
             Some(ResponseBody::Definition(_)) => {
                 return Ok(Some(ResponseBody::Reservation(ReservationState::Granted)));
             }
+            Some(roster @ ResponseBody::Roster(_)) => return Ok(Some(roster)),
             None if !resources.directory.is_synced() => return Ok(None),
             None if check_creation(context, &resources.directory, member, definition)? => {}
             _ => return Ok(Some(ResponseBody::Busy)),
@@ -93,7 +94,8 @@ pub(super) fn create_job(
     Ok(None)
 }
 
-/// Returns the answer to a creation whose ID is decided, or whose source is still being loaded.
+/// Returns the answer to a creation whose ID is decided, whose source is still being loaded, or whose
+/// version of the roster has other banks than this party's.
 fn read_creation(
     context: &mut Context,
     resources: &mut Resources,
@@ -114,7 +116,21 @@ fn read_creation(
     if directory.has_series_ended(id) {
         return Err(Refusal::SeriesEnded(id.clone()));
     }
-    Ok((directory.get_definition(id)).map(|decided| ResponseBody::Definition(Box::new(decided))))
+    if let Some(decided) = directory.get_definition(id) {
+        return Ok(Some(ResponseBody::Definition(Box::new(decided))));
+    }
+    // A job under an earlier version would omit an added bank, and so disclose it to any creator.
+    Ok(match specification.find_roster(directory.get_roster()) {
+        Ok(roster) if roster.get_banks() == directory.get_roster().get_banks() => None,
+        Ok(roster) => Some(ResponseBody::Roster(Box::new(
+            (directory.get_members()).build_view(
+                directory.get_registers(),
+                member,
+                roster.get_version(),
+            ),
+        ))),
+        Err(_) => Some(ResponseBody::Busy),
+    })
 }
 
 /// Checks a new `definition`. Returns false while the occurrence that it restates is running.
@@ -175,10 +191,10 @@ pub(super) fn commit_input(
         InputProposal::Input(record, _) => SlotValue::Fresh(record.clone()),
         &InputProposal::Confirmation { nonce } => SlotValue::Confirmed { nonce },
     };
-    let slot = &job.get_slots()[bank.to_index()];
+    let slot = job.get_slot(bank)?;
     match slot.get_proposal_state(position, &value) {
         ProposalState::Accepted { revision, record } => {
-            let (digest, record) = (job.digest, Box::new(record.clone()));
+            let (digest, record) = (job.input_digest, Box::new(record.clone()));
             // Only the client that made the bundle can upload it to a closed slot.
             let is_final = slot.find_end(Certainty::Decided).is_closed
                 && matches!(proposal, InputProposal::Confirmation { .. });
@@ -279,7 +295,7 @@ fn check_proposal(
         }
         InputProposal::Input(record, receipts) => {
             let statement = BundleStored {
-                job: job.digest,
+                job: job.input_digest,
                 bank,
                 bundle: &record.bundle,
             };
@@ -300,7 +316,12 @@ pub(super) fn cancel_job(
     let Some(ResponseBody::Definition(definition)) = read_definition(directory, id)? else {
         return Ok(None);
     };
-    if definition.signer != member {
+    // The jobs of a removed creator continue, so any other creator can cancel them.
+    let roster = directory.get_roster();
+    let is_successor = roster.get_member(definition.signer).is_none()
+        && roster.get_name(definition.signer).is_some()
+        && roster.get_bank(member).is_none();
+    if definition.signer != member && !is_successor {
         return Err(Refusal::NotCreator(id.clone()));
     }
     let is_series = definition.value.specification.series.is_some();

@@ -114,7 +114,8 @@ pub(super) fn read_slot(
     let directory = &resources.directory;
     let bank = get_bank(directory.get_roster(), member)?;
     let job = directory.find_opened_job(now, id)?;
-    let status = job.and_then(|job| job.get_slots().get(bank.to_index())?.get_settled_status());
+    let slot = job.map(|job| job.get_slot(bank)).transpose()?;
+    let status = slot.and_then(|slot| slot.get_settled_status());
     resources.directory.request_final_definition(id);
     Ok(status.map(ResponseBody::Slot))
 }

@@ -16,7 +16,7 @@ use quorate_component::peers::timeouts::RELAYED_REQUEST_LIFETIME;
 use quorate_types::delivery::{Delivery, TrafficClass};
 use quorate_types::identity::Identity;
 use quorate_types::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
-use quorate_types::roster::Roster;
+use quorate_types::roster::LiveRoster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,7 @@ pub(super) struct ReturnPath {
 }
 
 pub(super) struct Relay {
-    roster: Arc<Roster>,
+    roster: LiveRoster,
     keys: Arc<MacKeys>,
     /// When each origin with a relay expires.
     relayed_origins: BTreeMap<Origin, Timestamp>,
@@ -124,7 +124,7 @@ fn send_payload(
 }
 
 impl Relay {
-    pub(crate) fn new(party: PartyId, roster: Arc<Roster>, identity: Arc<Identity>) -> Self {
+    pub(crate) fn new(party: PartyId, roster: LiveRoster, identity: Arc<Identity>) -> Self {
         Self {
             keys: Arc::new(MacKeys::new(
                 roster.clone(),

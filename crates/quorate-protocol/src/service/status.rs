@@ -195,7 +195,7 @@ fn build_queued_view(context: &Context, directory: &Directory, job: &JobInstance
         stored_progress: StoredProgress::Layer(0),
         amendment_number: Some(job.get_specification().get_amendment_number()),
         is_due_by_clock: false,
-        submitters: job.get_specification().get_submitters(),
+        submitters: &job.get_specification().suppliers & &directory.get_roster().get_banks(),
         committee: PartySet::default(),
         handoff_counts: Vec::new(),
         participation: vec![Participation::Absent; bank_count],
@@ -393,7 +393,7 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         stored_progress,
         amendment_number: Some(job.instance.get_specification().get_amendment_number()),
         is_due_by_clock: state != JobState::Collecting && is_open_at(Timestamp::default()),
-        submitters: job.instance.get_specification().get_submitters(),
+        submitters: job.get_submitters(),
         committee: run
             .as_ref()
             .map_or(PartySet::default(), |run| run.committee),

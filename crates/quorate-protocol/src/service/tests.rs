@@ -36,7 +36,7 @@ fn a_result_request_of_a_recipient_waits_until_the_job_ends_or_its_connection_cl
     let identity = Arc::new(Identity::from_secret_bytes(&[1; 32]));
     let mut service = Service::new(
         context.party,
-        roster,
+        roster.into(),
         identity,
         quorate_api::transfer::Strategy::Adaptive,
         [0; 32].into(),

@@ -31,7 +31,7 @@ use quorate_transfer::transfer::{Receiver, TransferLimits, Upstream};
 use quorate_types::delivery::Delivery;
 use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{BankId, ClientId, Digest, PartyId};
-use quorate_types::roster::Roster;
+use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 
 use self::link_reservation::LinkReservation;
@@ -77,7 +77,7 @@ struct UnwrittenUpload {
 }
 
 pub(crate) struct Uploads {
-    roster: Arc<Roster>,
+    roster: LiveRoster,
     identity: Arc<Identity>,
     transfers: Receiver,
     /// Per open job and bank, the bundles that were stored.
@@ -92,12 +92,12 @@ pub(crate) struct Uploads {
 impl Uploads {
     pub(super) fn new(
         party: PartyId,
-        roster: Arc<Roster>,
+        roster: LiveRoster,
         identity: Arc<Identity>,
         strategy: Strategy,
     ) -> Self {
         Self {
-            transfers: Receiver::new(party, Arc::clone(&roster), identity.clone(), strategy),
+            transfers: Receiver::new(party, roster.clone(), identity.clone(), strategy),
             roster,
             identity,
             quotas: BTreeMap::new(),
@@ -405,6 +405,7 @@ impl Uploads {
         {
             return Err(Refusal::TooManyUploads);
         }
+        job.get_slot(bank)?;
         let cost = VerificationCost::new(upload_bytes, &layouts.ranges[bank.to_index()]);
         if !self.unverified.admits_task(cost) {
             return Ok(false);
@@ -412,7 +413,7 @@ impl Uploads {
         let member = (self.roster.get_bank_member(bank)).ok_or(Refusal::NotBank)?;
         let keys = resources.inputs.get_receiver_keys(context.party);
         let (roster, identity) = (self.roster.clone(), self.identity.clone());
-        let (id, job_digest) = (id.clone(), job.digest);
+        let (id, job_digest) = (id.clone(), job.input_digest);
         let pinned_until = job.instance.get_deadline().max(context.get_wall_time());
         self.spawn_verification(
             context,

@@ -16,7 +16,7 @@ use quorate_api::transfer::{
 use quorate_types::delivery::{Delivery, RANGE_PRIORITY, SendTag, TrafficClass};
 use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{BankId, ClientId, PartyId, PartySet};
-use quorate_types::roster::Roster;
+use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 
 use super::admission::{BankTransfers, COPY_COUNT, TransferLimits};
@@ -49,7 +49,7 @@ pub struct Receiver {
     party: PartyId,
     /// The bank that runs this party.
     own_bank: Option<BankId>,
-    roster: Arc<Roster>,
+    roster: LiveRoster,
     identity: Arc<Identity>,
     quorum_size: usize,
     banks: Vec<BankTransfers>,
@@ -70,7 +70,7 @@ impl Receiver {
     /// Creates the receiver of `party`, which forwards its own bank's bundles with `strategy`.
     pub fn new(
         party: PartyId,
-        roster: Arc<Roster>,
+        roster: LiveRoster,
         identity: Arc<Identity>,
         strategy: Strategy,
     ) -> Self {
@@ -79,9 +79,7 @@ impl Receiver {
             party,
             own_bank: roster.get_party_bank(party),
             quorum_size: roster.get_parameters().get_quorum_size(),
-            banks: roster
-                .get_banks()
-                .iter()
+            banks: (0..roster.get_bank_count())
                 .map(|_| BankTransfers::default())
                 .collect(),
             identity,
@@ -310,7 +308,7 @@ impl Receiver {
                     peer,
                 )
             });
-            for bank in self.roster.get_banks().iter() {
+            for bank in (0..self.banks.len()).map(BankId::from_index) {
                 self.sweep_transfers(context, bank);
             }
         }
@@ -341,6 +339,10 @@ impl Receiver {
 
     /// Returns the transfer of `range`, or `None` if its bank is not in the roster.
     fn open_transfer(&mut self, now: Timestamp, range: &TransferRange) -> Option<&mut Incoming> {
+        if self.roster.is_bank_removed(range.id.bank) {
+            return None;
+        }
+        (self.banks).resize_with(self.roster.get_bank_count(), BankTransfers::default);
         let transfers = &self.banks.get(range.id.bank.to_index())?.transfers;
         let obsolete = match transfers.get_key_value(&range.id) {
             None if transfers.len() >= MAX_TRANSFER_COUNT_PER_BANK => {

@@ -47,6 +47,12 @@ impl From<Arc<Roster>> for LiveRoster {
     }
 }
 
+impl From<Roster> for LiveRoster {
+    fn from(roster: Roster) -> Self {
+        Self::new(roster.into())
+    }
+}
+
 impl Deref for LiveRoster {
     type Target = Roster;
 

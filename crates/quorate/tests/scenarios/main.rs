@@ -14,6 +14,7 @@ mod forgery;
 mod held_inputs;
 mod key_epochs;
 mod limits;
+mod members;
 mod packet_filter;
 mod recovery;
 mod repair;

@@ -16,7 +16,7 @@ use quorate_types::time::Timestamp;
 
 use crate::cluster::{Cluster, build_parameters, get_refusal, get_total, sleep_seconds};
 
-const PERIOD: Duration = Duration::from_secs(10);
+pub const PERIOD: Duration = Duration::from_secs(10);
 
 async fn create_series(cluster: &Cluster, max_input_age: Duration) -> Job {
     let mut parameters = build_parameters("hourly");
@@ -27,7 +27,7 @@ async fn create_series(cluster: &Cluster, max_input_age: Duration) -> Job {
 }
 
 /// Waits until `occurrence` opens, and returns it as a bank finds it by the name of the series.
-async fn wait_for_occurrence(cluster: &Cluster, series: &Job, occurrence: u32) -> Job {
+pub async fn wait_for_occurrence(cluster: &Cluster, series: &Job, occurrence: u32) -> Job {
     let expected = series.with_occurrence(occurrence).unwrap();
     let now = cluster.lock_world().now;
     tokio::time::sleep(expected.instance.get_opening_time() - now).await;

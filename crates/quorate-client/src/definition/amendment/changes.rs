@@ -13,7 +13,7 @@ use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
 
 use super::{AmendmentOptions, ListSource};
-use crate::client::get_member_name;
+
 use crate::definition::creation::JobParameters;
 use crate::definition::options::{build_error, parse_rounding_unit};
 use crate::error::ClientError;
@@ -59,6 +59,11 @@ impl AmendmentOptions {
             sheet: built.sheet.or(kept.sheet),
             column: built.column.filter(|_| has_headings).or(kept.column),
         };
+        let roster_version =
+            std::mem::replace(&mut specification.roster_version, old.roster_version);
+        if specification != *old {
+            specification.roster_version = roster_version;
+        }
         Ok(AmendedJob {
             specification,
             program,
@@ -123,14 +128,15 @@ impl AmendmentOptions {
         let keeps_recipients = self.recipients.is_empty() && job.get_custom_program().is_none();
         Ok(JobParameters {
             recipients: match keeps_recipients {
-                true => (recipients.into_iter())
-                    .map(|member| get_member_name(roster, member))
-                    .collect(),
+                true => list_current_names(roster, recipients),
                 false => self.recipients.clone(),
             },
             deadline: self.deadline.unwrap_or(old.deadline),
             waits_for_deadline: self.wait_for_deadline.unwrap_or(old.waits_for_deadline),
-            min_bank_count: Some(self.min_banks.unwrap_or(old.min_bank_count)),
+            min_bank_count: Some(
+                self.min_banks
+                    .unwrap_or(old.get_required_count(roster.get_banks().len())),
+            ),
             currency: old.currency.clone(),
             as_of: old.as_of,
             series: Some(series),
@@ -234,8 +240,18 @@ fn restore_definition(roster: &Roster, report: &SetReport) -> ReportDefinition {
         filter: report.filter.iter().cloned().collect(),
         group_by: report.group_column.clone(),
         above: report.limit_column.clone(),
-        recipients: (report.recipients.iter())
-            .map(|&index| get_member_name(roster, MemberId(index as u16)))
-            .collect(),
+        recipients: list_current_names(
+            roster,
+            report
+                .recipients
+                .iter()
+                .map(|&index| MemberId(index as u16)),
+        ),
     }
+}
+
+/// Returns the names of those `members` that have not been removed.
+fn list_current_names(roster: &Roster, members: impl IntoIterator<Item = MemberId>) -> Vec<String> {
+    let get_name = |member| Some(roster.get_member(member)?.name.clone());
+    members.into_iter().filter_map(get_name).collect()
 }

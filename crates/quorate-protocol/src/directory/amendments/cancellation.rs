@@ -53,7 +53,7 @@ impl Directory {
             value: JobCancelled { job: &id },
             signature,
         };
-        request.verify_signature(&self.roster).is_ok()
+        request.verify_stored_signature(&self.roster).is_ok()
     }
 
     /// Returns the probable or decided closing in the register of `id`, and whether it is decided.

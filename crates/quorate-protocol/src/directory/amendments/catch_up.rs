@@ -10,11 +10,10 @@
 
 use quorate_api::job_id::JobId;
 use quorate_api::specification::JobInstance;
+use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
-use serde::{Deserialize, Serialize};
 
-use super::AmendmentChain;
-use super::Cancellation;
+use super::{AmendmentChain, Cancellation, append_version, split_version};
 use crate::directory::{Directory, Job};
 
 /// The most skipped occurrences of one range that are decided at once.
@@ -24,16 +23,32 @@ const MAX_WINDOW_COUNT: usize = 32;
 const MAX_WINDOW_SLOT_COUNT: usize = 1024;
 
 /// Consecutive occurrences whose periods had elapsed when the chain of the first one ended.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(in crate::directory) struct MissedRange {
     pub first: u32,
     pub last: u32,
+    /// See [`AmendmentChain::roster_version`].
+    roster_version: u32,
 }
 
 impl MissedRange {
-    pub(super) fn new(first: u32, last: u32) -> Self {
+    pub(in crate::directory) fn new(first: u32, last: u32, roster_version: u32) -> Self {
         let last = last.max(first);
-        Self { first, last }
+        Self {
+            first,
+            last,
+            roster_version,
+        }
+    }
+
+    /// Returns the form in a tombstone.
+    pub(super) fn encode_bytes(self) -> Vec<u8> {
+        append_version(encode_value(&(self.first, self.last)), self.roster_version)
+    }
+
+    pub(in crate::directory) fn decode_bytes(data: &[u8]) -> Option<Self> {
+        let ((first, last), roster_version) = split_version(data)?;
+        Some(Self::new(first, last, roster_version))
     }
 
     /// Returns the chain of a skipped occurrence.
@@ -42,6 +57,7 @@ impl MissedRange {
             last: None,
             position: 0,
             has_ended: true,
+            roster_version: self.roster_version,
             missed_range: Some(self),
         }
     }

@@ -65,8 +65,7 @@ impl PlanSummary {
                 .map(|input| Some(input.as_ref()?.committed_at))
                 .collect(),
             stale_banks: find_banks(Participation::Stale),
-            absent_banks: &find_banks(Participation::Absent)
-                & &plan.job.get_specification().get_submitters(),
+            absent_banks: &find_banks(Participation::Absent) & &plan.get_submitters(),
         }
     }
 

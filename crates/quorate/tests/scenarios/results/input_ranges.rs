@@ -249,6 +249,7 @@ async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
     let receipts = Signatures(roster.get_parties().iter().map(store_bundle).collect());
     sleep_seconds(1).await;
     let record = InputRecord {
+        approved_recipients: Vec::new(),
         bundle: upload.bundle,
         amounts_tag: Digest::default(),
         committed_at: cluster.lock_world().now,

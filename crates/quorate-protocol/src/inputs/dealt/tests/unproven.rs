@@ -65,7 +65,12 @@ fn load_input(
     let mut resources = create_resources(&mut create_context(&mut outbox));
     let (content, directory) = (&mut resources.content, &resources.directory);
     let mut stores = Vec::from_iter(roster.get_parties().iter().zip(&identities).map(
-        |(party, identity)| DealtInputs::new(Arc::new(PairwiseKeys::new(&roster, identity, party))),
+        |(party, identity)| {
+            DealtInputs::new(
+                roster.clone().into(),
+                Arc::new(PairwiseKeys::new(&roster, identity, party)),
+            )
+        },
     ));
     let (mut inboxes, mut served) = (vec![Vec::new(); PARTY_COUNT], PartySet::default());
     for tick in 0..Duration::from_secs(120).div_duration_f32(TICK_INTERVAL) as u32 {

@@ -1,0 +1,48 @@
+//! How a job follows the changes of the roster after its creation.
+
+use quorate_types::ids::{BankId, BankSet};
+use quorate_types::roster::Roster;
+
+use super::{Specification, SpecificationError};
+
+impl Specification {
+    /// Returns the version of `roster` that the creator used.
+    pub fn find_roster(&self, roster: &Roster) -> Result<Roster, SpecificationError> {
+        (roster.get_ancestor(self.roster_version))
+            .ok_or(SpecificationError::RosterVersion(self.roster_version))
+    }
+
+    /// Returns whether the job is over whichever banks the roster has. A user's program names its banks,
+    /// and a restatement has those of its source.
+    pub fn follows_roster(&self) -> bool {
+        self.counterparties.is_some() && self.get_restatement().is_none()
+    }
+
+    /// Returns the suppliers of a job with `bank_count` slots, removed banks included.
+    pub fn list_suppliers(&self, bank_count: usize) -> BankSet {
+        let mut suppliers = self.suppliers.clone();
+        let added_banks = ((0..bank_count).rev().map(BankId::from_index))
+            .take_while(|&bank| self.follows_roster() && !self.suppliers.contains(bank));
+        for bank in added_banks {
+            suppliers.insert(bank);
+        }
+        suppliers
+    }
+
+    /// Returns those of the job's `suppliers` that submit to it.
+    pub fn select_submitters(&self, suppliers: BankSet) -> BankSet {
+        (self.get_restatement()).map_or(suppliers, |restatement| {
+            BankSet::from_iter([restatement.bank])
+        })
+    }
+
+    /// Returns the fewest inputs of a job that has `supplier_count` suppliers. A minimum of all banks
+    /// stays one of all banks, so a change of the roster never permits a report that omits one.
+    pub fn get_required_count(&self, supplier_count: usize) -> usize {
+        match self.min_bank_count {
+            count if !self.follows_roster() => count,
+            count if count == self.suppliers.len() => supplier_count,
+            count => count.min(supplier_count),
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! The operations that read, propose and approve changes of the roster.
+
+use std::collections::BTreeSet;
+
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_api::roster_change::{RosterApproval, RosterProposal, RosterRequest, RosterView};
+use quorate_types::ids::Digest;
+use quorate_types::roster::{Roster, RosterChange};
+use quorate_types::signed::Signed;
+use quorate_types::time::Timestamp;
+
+use super::chain::read_views;
+use super::status::{
+    ChangeSummary, RosterStatus, find_last_position, iter_proposed_rosters,
+    iter_unapproved_versions,
+};
+use crate::client::Client;
+use crate::error::ClientError;
+use crate::host::environment::Environment;
+use crate::requests::exchange::{BUSY_RETRY_DELAY, Exchange};
+use crate::state::status::GRACE_PERIOD;
+
+impl<E: Environment> Client<E> {
+    /// Returns the current members and the pending changes. Below quorum they come from the parties that answer.
+    pub async fn get_roster_status(
+        &self,
+        deadline: Timestamp,
+    ) -> Result<RosterStatus, ClientError> {
+        let views = read_views(self, |_| false, Some(GRACE_PERIOD), deadline).await?;
+        Ok(RosterStatus::from_views(
+            &self.get_chain(),
+            &views,
+            self.get_quorum_size(),
+        ))
+    }
+
+    /// Proposes `change` in place of this member's pending proposal, and returns the roster that it leads to.
+    /// Repeating the call is a success, also after the change has taken effect.
+    pub async fn propose_roster_change(
+        &self,
+        change: &RosterChange,
+        deadline: Timestamp,
+    ) -> Result<Roster, ClientError> {
+        loop {
+            let (chain, views) = self.read_quorum_views(deadline).await?;
+            let proposed = match chain.apply_change(change.clone()) {
+                Ok(roster) => roster,
+                Err(error) => {
+                    let mut versions = std::iter::successors(Some(chain), Roster::get_parent);
+                    return (versions.find(|roster| roster.get_change() == Some(change)))
+                        .ok_or(error.into());
+                }
+            };
+            let is_pending = iter_proposed_rosters(&chain, &views)
+                .any(|(roster, proposers)| roster == proposed && proposers.contains(&self.member));
+            // A quorum must know the proposal before it can be approved, so a pending one is repeated.
+            let position = find_last_position(&chain, &views, self.member)
+                .map_or(0, |last| last.saturating_add(u32::from(!is_pending)));
+            if self
+                .send_proposal(&chain, position, Some(change), deadline)
+                .await?
+            {
+                return Ok(proposed);
+            }
+        }
+    }
+
+    /// Withdraws this member's pending proposal, if it has one. It fails if that has taken effect meanwhile.
+    pub async fn withdraw_roster_change(&self, deadline: Timestamp) -> Result<(), ClientError> {
+        let mut withdrawn = None;
+        loop {
+            let (chain, views) = self.read_quorum_views(deadline).await?;
+            if withdrawn
+                .and_then(|fingerprint| chain.find_version(fingerprint))
+                .is_some()
+            {
+                return Err(Refusal::RosterChange(
+                    "it has taken effect, and cannot be withdrawn".to_owned(),
+                )
+                .into());
+            }
+            let own = iter_proposed_rosters(&chain, &views)
+                .find(|(_, proposers)| proposers.contains(&self.member));
+            let Some(((roster, _), last)) =
+                own.zip(find_last_position(&chain, &views, self.member))
+            else {
+                return Ok(());
+            };
+            withdrawn = Some(roster.get_fingerprint());
+            self.send_proposal(&chain, last.saturating_add(1), None, deadline)
+                .await?;
+        }
+    }
+
+    /// Approves the pending or effective version with `fingerprint`, and all earlier ones. The member's policy
+    /// then accepts the clients that they add as recipients. Returns those that it had not approved yet.
+    pub async fn approve_roster_change(
+        &self,
+        fingerprint: Digest,
+        deadline: Timestamp,
+    ) -> Result<Vec<ChangeSummary>, ClientError> {
+        let (chain, views) = self
+            .read_with_clock(self.read_quorum_views(deadline), deadline)
+            .await?;
+        let roster = find_roster(&chain, &views, fingerprint)?;
+        let versions = Vec::from_iter(iter_unapproved_versions(&roster, &views));
+        let changes = versions.iter().filter_map(Roster::get_change);
+        let names = changes.flat_map(|change| change.added_clients.keys());
+        let recipients = BTreeSet::from_iter(
+            names
+                .filter(|name| roster.find_by_name(name).is_some())
+                .cloned(),
+        );
+        // A repeated call would skip this step once the parties have the approval.
+        self.environment.update_policy(&recipients)?;
+        let approval = RosterApproval {
+            fingerprint,
+            approved_at: self.get_wall_time(),
+        };
+        let request = RosterRequest::Approve(Signed::new(
+            &self.roster,
+            &self.identity,
+            self.member,
+            approval,
+        ));
+        self.send_roster_request("approving the change", request, deadline)
+            .await?;
+        Ok(versions.iter().map(ChangeSummary::new).collect())
+    }
+
+    /// Waits until 2t+1 parties act under one of the versions with `fingerprints`. It fails once all have lapsed.
+    pub async fn wait_for_roster(
+        &self,
+        fingerprints: &[Digest],
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        let mut waiting_error = None;
+        loop {
+            let (chain, views) = match self.read_quorum_views(deadline).await {
+                Err(error @ ClientError::Timeout { .. }) => {
+                    return Err(waiting_error.unwrap_or(error));
+                }
+                outcome => outcome?,
+            };
+            if fingerprints
+                .iter()
+                .any(|&fingerprint| chain.find_version(fingerprint).is_some())
+            {
+                return Ok(());
+            }
+            let status = RosterStatus::from_views(&chain, &views, self.get_quorum_size());
+            let is_awaited = |text: &str| {
+                text.parse()
+                    .is_ok_and(|fingerprint| fingerprints.contains(&fingerprint))
+            };
+            let pending = (status.pending_changes.into_iter())
+                .find(|change| is_awaited(&change.summary.fingerprint));
+            let Some(pending) = pending else {
+                return fingerprints
+                    .first()
+                    .map_or(Ok(()), |&first| Err(Refusal::UnknownRoster(first).into()));
+            };
+            waiting_error = Some(ClientError::PendingChange(
+                pending.missing_approval_count,
+                pending.waiting_for,
+            ));
+            self.sleep_until(self.compute_deadline(BUSY_RETRY_DELAY).min(deadline))
+                .await;
+        }
+    }
+
+    /// Returns the chain of a quorum, and its views.
+    async fn read_quorum_views(
+        &self,
+        deadline: Timestamp,
+    ) -> Result<(Roster, Vec<RosterView>), ClientError> {
+        let views = read_views(self, |_| false, None, deadline).await?;
+        Ok((self.get_chain(), views))
+    }
+
+    async fn send_proposal(
+        &self,
+        chain: &Roster,
+        position: u32,
+        change: Option<&RosterChange>,
+        deadline: Timestamp,
+    ) -> Result<bool, ClientError> {
+        let proposal = RosterProposal {
+            parent: chain.get_fingerprint(),
+            position,
+            change: change.cloned(),
+        };
+        let request =
+            RosterRequest::Propose(Signed::new(chain, &self.identity, self.member, proposal));
+        self.send_roster_request("proposing the change", request, deadline)
+            .await
+    }
+
+    /// Returns true once a quorum knows that `request` is decided, and false if it is superseded.
+    async fn send_roster_request(
+        &self,
+        activity: &'static str,
+        request: RosterRequest,
+        deadline: Timestamp,
+    ) -> Result<bool, ClientError> {
+        let mut exchange = Exchange::start_request(
+            self,
+            activity,
+            RequestBody::Roster(Box::new(request)),
+            deadline,
+        );
+        let mut done_count = 0;
+        while done_count < self.get_quorum_size() {
+            match exchange.receive_answer().await?.1 {
+                ResponseBody::Done => done_count += 1,
+                ResponseBody::Superseded => return Ok(false),
+                _ => {}
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Returns the version of `chain` or the pending one that has `fingerprint`.
+fn find_roster(
+    chain: &Roster,
+    views: &[RosterView],
+    fingerprint: Digest,
+) -> Result<Roster, Refusal> {
+    let mut candidates = iter_proposed_rosters(chain, views)
+        .map(|(roster, _)| roster)
+        .chain([chain.clone()]);
+    (candidates.find_map(|roster| roster.find_version(fingerprint)))
+        .ok_or(Refusal::UnknownRoster(fingerprint))
+}

@@ -1,0 +1,5 @@
+//! Following the chain of rosters, and proposing and approving its next version.
+
+pub(crate) mod chain;
+pub(crate) mod changes;
+pub(crate) mod status;

@@ -1,0 +1,116 @@
+//! What a change of the roster means for the jobs.
+//!
+//! A job gets one slot per bank of the version that it opens with, which fixes its circuit. For an
+//! occurrence, the amendment chain decides that version. The closing names a version too, and the plan
+//! omits the banks that this one has removed.
+
+use std::collections::BTreeSet;
+
+use quorate_api::job_id::JobId;
+use quorate_api::plan::{InputRecord, SlotValue};
+use quorate_api::refusal::Refusal;
+use quorate_api::request::ResponseBody;
+use quorate_api::roster_change::RosterRequest;
+use quorate_api::specification::JobInstance;
+use quorate_types::ids::{BankId, MemberId};
+
+use super::amendments::AmendmentChain;
+use super::{Directory, Members};
+
+impl Directory {
+    pub(crate) fn get_members(&self) -> &Members {
+        &self.members
+    }
+
+    pub(crate) fn serve_roster_request(
+        &mut self,
+        member: MemberId,
+        request: &RosterRequest,
+    ) -> Result<ResponseBody, Refusal> {
+        (self.members).serve_request(&mut self.registers, member, request)
+    }
+
+    /// Follows the chain of rosters. After a change, returns the members whose keys are no longer valid.
+    pub(super) fn advance_roster(&mut self) -> Option<BTreeSet<MemberId>> {
+        let previous = self.roster.get_snapshot().clone();
+        self.members.advance_chain(&mut self.registers).then(|| {
+            self.chain_ends.roster_version = self.roster.get_version();
+            self.changed_jobs.append(&mut self.early_jobs);
+            self.changed_jobs.extend(self.open_jobs.iter().cloned());
+            (previous.iter_members())
+                .filter_map(|(id, member)| {
+                    (self.roster.get_member(id) != Some(member)).then_some(id)
+                })
+                .collect()
+        })
+    }
+
+    /// Returns the number of slots of `instance`, which is a guess until its `chain` has ended. After
+    /// `None`, the job is advanced when the roster changes.
+    pub(super) fn count_slots(
+        &mut self,
+        instance: &JobInstance,
+        chain: &AmendmentChain,
+    ) -> Option<usize> {
+        let specification = instance.get_specification();
+        let version = match chain.has_ended {
+            _ if !specification.follows_roster() => 0,
+            true => chain.roster_version,
+            false => chain.roster_version.max(self.roster.get_version()),
+        };
+        let roster = self
+            .roster
+            .get_ancestor(version.max(specification.roster_version));
+        self.early_jobs
+            .extend(roster.is_none().then(|| instance.get_id()));
+        Some(roster?.get_bank_count())
+    }
+
+    /// Returns the slot value of a `bank` that has no input in any earlier occurrence of `id`.
+    pub(super) fn find_initial_value(&self, id: &JobId, bank: usize) -> Option<SlotValue> {
+        let member = self.roster.get_bank_member(BankId::from_index(bank))?;
+        let version = self.roster.get_joining_version(member)?;
+        Some(
+            match version == 0
+                || version <= self.get_definition(id)?.value.specification.roster_version
+            {
+                true => SlotValue::Closed,
+                false => SlotValue::Excluded,
+            },
+        )
+    }
+
+    /// Returns the `record` of `bank` with those recipients of `instance` whose joining the bank has approved
+    /// after its submission. The slot decides them, so all parties check the input against the same policy.
+    pub(super) fn add_approved_recipients(
+        &self,
+        instance: &JobInstance,
+        bank: usize,
+        mut record: InputRecord,
+    ) -> InputRecord {
+        let find_approval = |recipient| {
+            let version =
+                (self.roster.get_joining_version(recipient)).filter(|&version| version > 0)?;
+            let member = self.roster.get_bank_member(BankId::from_index(bank))?;
+            let names = &record.get_terms()?.policy.recipients;
+            (self.roster.get_member(recipient)).filter(|member| !names.contains(&member.name))?;
+            self.members
+                .iter_approvals(&self.registers, member, version)
+                .next()
+        };
+        let recipients = Vec::from_iter(
+            (instance
+                .get_specification()
+                .recipients
+                .iter()
+                .map(|entry| entry.member))
+            .filter(|member| !record.approved_recipients.contains(member))
+            .filter(|&member| {
+                find_approval(member)
+                    .is_some_and(|(_, approval)| approval.approved_at >= record.committed_at)
+            }),
+        );
+        record.approved_recipients.extend(recipients);
+        record
+    }
+}

@@ -1,0 +1,252 @@
+//! A series continues while its banks and recipients change.
+
+use std::time::Duration;
+
+use quorate_api::plan::JobFailure;
+use quorate_api::refusal::Refusal;
+use quorate_client::{
+    AmendmentOptions, AuditDocument, ClientError, InputUsage, Job, RestatementOptions, Series,
+};
+
+use super::*;
+use crate::cluster::{build_parameters, get_refusal, get_total, sleep_seconds};
+use crate::series::{PERIOD, wait_for_occurrence};
+
+/// Creates a series that requires all banks, each of which submits 100 to its first occurrence.
+async fn start_series(cluster: &Cluster, max_input_age: Duration) -> Job {
+    let mut parameters = build_parameters("hourly");
+    parameters.deadline = PERIOD / 2;
+    parameters.series = Some(Series::new(PERIOD, max_input_age).with_start_at_creation());
+    let series = cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(&series, 0..5, 100).await;
+    assert_eq!(cluster.wait_for_total(&series).await, 500);
+    series
+}
+
+async fn amend_series(cluster: &Cluster, options: AmendmentOptions) {
+    let id = "hourly".parse().unwrap();
+    cluster
+        .desk
+        .amend_series(&id, options, None, cluster.get_deadline())
+        .await
+        .unwrap();
+}
+
+async fn raise_input_age(cluster: &Cluster) {
+    amend_series(
+        cluster,
+        AmendmentOptions {
+            max_input_age: Some(100 * PERIOD),
+            ..AmendmentOptions::default()
+        },
+    )
+    .await;
+}
+
+/// Waits for `occurrence`, to which each bank with a party submits 1.
+async fn run_occurrence(cluster: &Cluster, series: &Job, occurrence: u32) -> Job {
+    let job = wait_for_occurrence(cluster, series, occurrence).await;
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    job
+}
+
+async fn add_sixth_bank(cluster: &mut Cluster) {
+    let roster = change_roster(cluster, build_addition("bank-06", 1)).await;
+    cluster
+        .banks
+        .push(connect_client(cluster, &roster, derive_identity(1), &[]));
+}
+
+async fn restate_occurrence(cluster: &Cluster, source: &Job) -> Result<Job, ClientError> {
+    let options = RestatementOptions {
+        new_id: "corrected".parse().unwrap(),
+        bank: "bank-01".to_owned(),
+        deadline: None,
+    };
+    cluster
+        .desk
+        .restate_occurrence(&source.get_id(), options, cluster.get_deadline())
+        .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_added_bank_is_required_from_its_first_input() {
+    for is_dealt in [false, true] {
+        let mut cluster = start_cluster(is_dealt, DirectoryConfig::default()).await;
+        let series = start_series(&cluster, PERIOD).await;
+        add_sixth_bank(&mut cluster).await;
+        let cluster = &cluster;
+        assert_eq!(
+            get_refusal(cluster.submit_input(&series, 5, 1).await),
+            Refusal::JoinedLater(series.get_id())
+        );
+        for (occurrence, expected_total) in [
+            (2, Some(5)),
+            (3, Some(5)),
+            (4, Some(1005)),
+            (5, Some(1005)),
+            (6, None),
+            (7, Some(1005)),
+        ] {
+            let job = run_occurrence(cluster, &series, occurrence).await;
+            cluster.submit_inputs(&job, [4], 1).await;
+            cluster
+                .submit_inputs(&job, (occurrence == 4).then_some(5), 1000)
+                .await;
+            match cluster.wait_for_result(&job).await {
+                Err(ClientError::JobFailed(_, JobFailure::TooFewBanks { missing_banks, .. }))
+                    if expected_total.is_none() =>
+                {
+                    assert_eq!(missing_banks, ["bank-06"]);
+                    raise_input_age(cluster).await;
+                }
+                outcome => {
+                    let result = outcome.unwrap();
+                    assert_eq!(
+                        (Some(get_total(&result)), result.absent_banks.len()),
+                        (expected_total, 0),
+                        "{occurrence}"
+                    );
+                }
+            }
+        }
+        let corrected = restate_occurrence(cluster, &series.with_occurrence(4).unwrap())
+            .await
+            .unwrap();
+        cluster
+            .submit_inputs(&corrected.clone().with_restatement_consent(true), [0], 2)
+            .await;
+        assert_eq!(cluster.wait_for_total(&corrected).await, 1006);
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_input_of_an_absorbed_bank_never_counts_again() {
+    for (is_dealt, is_fresh) in [(false, false), (false, true), (true, false), (true, true)] {
+        let cluster = &start_cluster(is_dealt, DirectoryConfig::default()).await;
+        let series = start_series(cluster, PERIOD).await;
+        let job = wait_for_occurrence(cluster, &series, 2).await;
+        let mut receipts = Vec::new();
+        if is_fresh {
+            receipts.push(cluster.submit_input(&job, 4, 100).await.unwrap());
+        }
+        let roster = change_roster(cluster, build_removal("bank-05")).await;
+        cluster.submit_inputs(&job, 0..4, 1).await;
+        let result = cluster.wait_for_result(&job).await.unwrap();
+        assert_eq!((get_total(&result), result.absent_banks.len()), (4, 0));
+        assert!(cluster.lock_world().now < job.instance.get_deadline());
+        let certificates = [AuditDocument::from_certificate(
+            &roster,
+            &result.certificate,
+        )];
+        certificates[0].verify_proof(&roster).unwrap();
+        for receipt in receipts {
+            let document = AuditDocument::from_receipt(&cluster.roster, &receipt);
+            assert_eq!(
+                document.find_input_usage(&certificates),
+                Some(InputUsage::Removed)
+            );
+        }
+        raise_input_age(cluster).await;
+        for occurrence in [3, 4] {
+            assert_eq!(
+                cluster
+                    .wait_for_total(&run_occurrence(cluster, &series, occurrence).await)
+                    .await,
+                4
+            );
+        }
+        let refusal = get_refusal(restate_occurrence(cluster, &series).await);
+        assert_eq!(refusal, Refusal::RemovedBanks(vec!["bank-05".to_owned()]));
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_input_of_an_added_and_rekeyed_bank_outlasts_lost_disks_and_an_outage() {
+    for is_dealt in [false, true] {
+        let config = DirectoryConfig {
+            retention: Duration::from_secs(5),
+            ..DirectoryConfig::default()
+        };
+        let mut cluster = start_cluster(is_dealt, config).await;
+        let series = start_series(&cluster, 100 * PERIOD).await;
+        add_sixth_bank(&mut cluster).await;
+        let cluster = &cluster;
+        let job = run_occurrence(cluster, &series, 2).await;
+        cluster.submit_inputs(&job, [5], 1000).await;
+        change_roster(cluster, build_rekeying("bank-06", 2)).await;
+        assert_eq!(cluster.wait_for_total(&job).await, 1104);
+        cluster.stop_parties(0..4);
+        cluster.lock_world().wipe_disk(1);
+        sleep_seconds(10 * PERIOD.as_secs()).await;
+        cluster.start_parties(0..4);
+        sleep_seconds(PERIOD.as_secs()).await;
+        cluster.stop_parties([0]);
+        assert_eq!(
+            cluster
+                .wait_for_total(&run_occurrence(cluster, &series, 14).await)
+                .await,
+            1104
+        );
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_carried_input_accepts_a_supervisor_only_after_its_bank_has_approved() {
+    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let series = start_series(&cluster, 100 * PERIOD).await;
+    let roster = change_roster(&cluster, build_addition("supervisor", 1)).await;
+    let supervisor = connect_client(&cluster, &roster, derive_identity(1), &[]);
+    for bank in 0..4 {
+        cluster.banks[bank] = connect_client(
+            &cluster,
+            &roster,
+            cluster.identities[bank].clone(),
+            &["supervisor"],
+        );
+    }
+    let cluster = &cluster;
+    let recipients = ["risk-desk", "supervisor"].map(str::to_owned).into();
+    amend_series(
+        cluster,
+        AmendmentOptions {
+            recipients,
+            ..AmendmentOptions::default()
+        },
+    )
+    .await;
+
+    let outcome = cluster
+        .wait_for_result(&run_occurrence(cluster, &series, 2).await)
+        .await;
+    assert!(
+        matches!(&outcome, Err(ClientError::JobFailed(_, JobFailure::RefusedInput { bank, .. })) if bank == "bank-05"),
+        "{outcome:?}"
+    );
+    approve_roster(cluster, &roster, [4]).await;
+    let job = run_occurrence(cluster, &series, 3).await;
+    let result = supervisor
+        .get_result(&job, true, cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(get_total(&result), 104);
+
+    change_roster(cluster, build_removal("risk-desk")).await;
+    let job = run_occurrence(cluster, &series, 4).await;
+    assert_eq!(
+        get_refusal(cluster.wait_for_result(&job).await),
+        Refusal::NotMember
+    );
+    let result = supervisor
+        .get_result(&job, true, cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(get_total(&result), 104);
+    supervisor
+        .cancel_job(&"hourly".parse().unwrap(), cluster.get_deadline())
+        .await
+        .unwrap();
+}
