@@ -9,6 +9,7 @@
 mod arithmetic;
 mod avx2;
 mod avx512;
+mod gfni;
 pub(super) mod ifma;
 mod karatsuba;
 mod keystream;
@@ -24,7 +25,7 @@ pub(crate) use keystream::KeySchedule;
 ///
 /// Calling one requires a CPU with `$features`, and the operand sizes that `Kernels` checks.
 macro_rules! define_kernels {
-    ($module:ident, $simd:ty, $features:literal) => {
+    ($module:ident, $simd:ty, $features:literal, $nibbles:ident) => {
         pub(super) mod $module {
             use super::arithmetic::{
                 BinaryArithmetic, PrimeArithmetic, RotationArithmetic, XorArithmetic,
@@ -135,11 +136,10 @@ macro_rules! define_kernels {
             }
 
             pub(crate) use super::layout::transpose_bytes;
-            pub(crate) use super::nibbles::{
-                add_nibble_products, add_packed_nibbles, add_row_sums, interleave_planes,
-                spread_bits,
+            pub(crate) use super::nibbles::{add_row_sums, interleave_planes};
+            pub(crate) use super::$nibbles::{
+                add_nibble_products, add_packed_nibbles, pack_nibbles, spread_bits, unpack_nibbles,
             };
-            pub(crate) use super::subfield::{pack_nibbles, unpack_nibbles};
 
             #[target_feature(enable = $features)]
             pub(crate) fn add_keystreams(
@@ -164,10 +164,16 @@ macro_rules! define_kernels {
     };
 }
 
-define_kernels!(avx2_kernels, avx2::Avx2<false>, "avx2,aes");
-define_kernels!(avx2_vaes_kernels, avx2::Avx2<true>, "avx2,aes,vaes");
+define_kernels!(avx2_kernels, avx2::Avx2<false>, "avx2,aes", nibbles);
+define_kernels!(
+    avx2_vaes_kernels,
+    avx2::Avx2<true>,
+    "avx2,aes,vaes",
+    nibbles
+);
 define_kernels!(
     avx512_kernels,
     avx512::Avx512,
-    "avx2,aes,vaes,avx512f,avx512bw,gfni"
+    "avx2,aes,vaes,avx512f,avx512bw,gfni",
+    gfni
 );

@@ -7,6 +7,7 @@ use super::subfield::{
     POWERS_AND_EXPONENTS, PRODUCTS, VECTOR_BYTES, add_exponents, keep_low_nibbles, load_vector,
     look_up, store_vector,
 };
+pub(crate) use super::subfield::{pack_nibbles, unpack_nibbles};
 use crate::binary::get_subfield_index;
 use crate::kernel::{NibbleProduct, portable};
 
