@@ -87,6 +87,9 @@ fn is_nibble_gather(kind: &Kind) -> bool {
 fn find_byte_gather_sources(graph: &Graph, usages: &[Usage]) -> Vec<bool> {
     let mut has_byte_gather = vec![false; usages.len()];
     for (value, usage) in graph.values.iter().zip(usages) {
+        if let Kind::Translate([table, _], _) = value.kind {
+            has_byte_gather[table.0 as usize] = true;
+        }
         if let Kind::Strided(source, _) | Kind::List(source, _) = value.kind {
             let index = source.0 as usize;
             let is_large = graph.get_value(source).length > MATRIX_TILE_BYTES;

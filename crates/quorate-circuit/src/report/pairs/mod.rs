@@ -189,13 +189,19 @@ impl PairComparator {
             let rows = &partitions.rows[range.clone()];
             let is_square = is_square_matrix(rows.len(), *pivot_count);
             let left_count = if is_square { rows.len() } else { *pivot_count };
-            let [left, right] = [&rows[..left_count], rows].map(|rows| {
+            let mut translate_rows = |rows: &[u32]| {
                 let translation = Translation {
                     bits: bits.clone(),
                     columns: rows.into(),
                 };
                 builder.translate_columns(table, published, translation)
-            });
+            };
+            let right = translate_rows(rows);
+            let left = if is_square {
+                right
+            } else {
+                translate_rows(&rows[..left_count])
+            };
             let is_at_most = sum_prefixes(builder, left, left_count);
             let mut bounds = vec![builder.complement_bits(is_at_most)];
             bounds.extend((!is_square).then(|| builder.add_values(&[is_at_most, left])));

@@ -16,7 +16,7 @@ use crate::Builder;
 use crate::gadgets::{pack_planes, sum_prefixes};
 use crate::integer::multiply_matrix;
 use crate::report::namespace::Namespace;
-use crate::stage::{NodeId, VariableId};
+use crate::stage::{NodeId, Term, VariableId};
 
 /// With this mean, a group overflows with probability below 2^-52.3 by Chernoff's bound, and any group of
 /// [`PreparedCompaction::MAX_CAPACITY`] flags with less than 2^-40.
@@ -118,12 +118,18 @@ impl PreparedCompaction {
             builder.read_bits(FLAGS, length),
             builder.create_constant(0, group_count * group_size - length),
         ];
+        let order = order_rows(length, counts.setup.seed);
+        let padding = std::iter::repeat_n(0, group_count * group_size - length);
+        let order: Arc<[u32]> = order.iter().copied().chain(padding).collect();
         let rows = GroupedRows {
-            totals,
+            totals: (totals
+                .iter()
+                .map(|&plane| builder.gather_list(plane, order.clone())))
+            .collect(),
             index_bit_count,
             counts,
             group_size,
-            order: order_rows(length, counts.setup.seed),
+            order,
             flags: builder.concatenate_values(&flags),
             powers: MaskPowers::read_variables(builder, self.counter.get_draw_count()),
         };
@@ -188,20 +194,24 @@ impl PreparedCompaction {
         let is_prefix = (self.counter).test_prefixes(builder, counts, boundaries, index_count);
         let reaches_prefix = [
             sum_prefixes(builder, is_prefix, stride),
-            builder.create_constant(1, SLOT_COUNT * stride),
+            builder.create_constant(1, SLOT_COUNT * stride + 1),
         ];
         let reaches_prefix = builder.concatenate_values(&reaches_prefix);
 
-        let axes = [(group_count, 1), (index_count, stride)];
-        let starts = builder.gather_strided(is_prefix, 0, &axes);
-        let ends = builder.gather_strided(reaches_prefix, SLOT_COUNT * stride + 1, &axes);
-        let shape = MatrixShape {
-            batch_count: group_count,
-            row_count: 1,
-            inner_count: index_count,
-            column_count: 1,
-        };
-        let fits = builder.multiply_matrices(starts, ends, shape);
+        let period_length = SLOT_COUNT * stride;
+        let terms = Vec::from_iter((0..period_count).map(|period| {
+            let [starts, ends] =
+                [(is_prefix, 0), (reaches_prefix, period_length + 1)].map(|(bits, offset)| {
+                    builder.gather_strided(
+                        bits,
+                        period * period_length + offset,
+                        &[(period_length, 1)],
+                    )
+                });
+            Term::Product(starts, ends)
+        }));
+        let fits = builder.sum_terms(period_length, terms);
+        let fits = builder.sum_axis(fits, SLOT_COUNT, stride);
         let overflows = builder.complement_bits(fits);
         builder.assert_zero(overflows);
 
@@ -223,7 +233,8 @@ fn get_max_group_size(row_count: usize, flag_count: usize) -> usize {
 
 /// The operands of the first layer. Unflagged copies of row 0 fill the last group.
 struct GroupedRows<'a> {
-    totals: &'a [NodeId],
+    /// The bit planes, in the public order.
+    totals: Vec<NodeId>,
     index_bit_count: usize,
     counts: &'a MaskedCounts,
     group_size: usize,
@@ -242,8 +253,7 @@ impl GroupedRows<'_> {
         let (group_size, plane_count) = (self.group_size, 8 * self.get_key_size_bytes());
         let positions = groups.start * group_size..groups.end * group_size;
         let length = positions.len();
-        let get_row = |position| self.order.get(position).copied().unwrap_or(0);
-        let rows: Arc<[u32]> = positions.clone().map(get_row).collect();
+        let rows = &self.order[positions.clone()];
         // The planes `[bit][byte]`.
         let bits = (0..8).flat_map(|bit| (bit..plane_count).step_by(8));
         let planes = Vec::from_iter(bits.map(|bit| match bit.checked_sub(self.index_bit_count) {
@@ -251,7 +261,7 @@ impl GroupedRows<'_> {
                 builder.create_literal(rows.iter().map(|row| (!row >> bit & 1) as u8).collect())
             }
             Some(bit) if bit < self.totals.len() => {
-                builder.gather_list(self.totals[bit], rows.clone())
+                builder.gather_strided(self.totals[bit], positions.start, &[(length, 1)])
             }
             Some(_) => builder.create_constant(0, length),
         }));
