@@ -30,6 +30,9 @@ impl Registers {
         }
         self.retirement
             .record_peer_epochs(from, message.usable_epochs);
+        if message.is_sealed {
+            self.seal.sealed_peers.insert(from);
+        }
         match *message.body {
             Body::Votes(batch) => self.handle_vote_batch(from, batch),
             Body::RepeatedVotes(votes) => self.handle_votes(context, from, votes),
@@ -131,6 +134,7 @@ impl Registers {
             sender: self.incarnation,
             vector,
             usable_epochs: self.retirement.usable_epochs.clone(),
+            is_sealed: self.is_sealed(),
             body: Box::new(body),
         }
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use quorate_types::ids::{Digest, PartyId, PartySet};
 
 use super::quorums::Quorums;
-use super::vote::{Ballot, Choice, EndorsementState, Proposal, ProposalKind, Vote};
+use super::vote::{Ballot, Choice, EndorsementState, MOVED, Proposal, ProposalKind, Vote};
 
 /// What one party knows about one undecided register.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -22,6 +22,8 @@ pub(super) struct Instance {
     pub proposal: Option<Proposal>,
     /// Whether this party may be the first to accept a value of the kind `End`.
     pub is_end_permitted: bool,
+    /// Whether this party is sealed, and the seal covers the register.
+    pub is_sealed: bool,
     /// By digest, the values of this party's receipts and those that it misses.
     pub stored_values: BTreeMap<Digest, Bytes>,
     /// The latest durable vote of each party's current incarnation, this party included.
@@ -201,6 +203,9 @@ impl Instance {
         if let Choice::Accepted(_, value) = &self.vote.choice {
             return Some(value.clone());
         }
+        if self.is_sealed {
+            return Some(MOVED);
+        }
         let has_quorum = |digest: &&Digest| self.count_receipts(**digest) >= quorums.vote_count;
         let find_stored = || {
             self.stored_values
@@ -223,6 +228,9 @@ impl Instance {
 
     /// Prefers an ordinary proposal to a receipt, and that to a default or an end.
     fn find_endorsement_candidate(&self, quorums: &Quorums) -> Option<Proposal> {
+        if self.is_sealed {
+            return Some(Proposal::new(MOVED, ProposalKind::Ordinary));
+        }
         let find_stored = || {
             let mut values =
                 (self.vote.receipts.iter()).filter_map(|digest| self.stored_values.get(digest));

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::key::RegisterKey;
 use super::retirement::UsableEpochs;
+use super::vote::MOVED;
 
 /// The number of starts of this party that a peer's cursor survives.
 const MAX_SEGMENT_COUNT: usize = 64;
@@ -76,7 +77,7 @@ impl DecisionLog {
 
     pub(crate) fn get_decision(&self, key: &RegisterKey) -> Option<&Bytes> {
         let (_, value) = self.get_entry(&Subject::Register(key.clone()))?;
-        Some(value)
+        (*value != MOVED).then_some(value)
     }
 
     pub(crate) fn get_tombstone(&self, group: Bytes) -> Option<&Bytes> {
@@ -107,6 +108,7 @@ impl DecisionLog {
         first: RegisterKey,
     ) -> impl Iterator<Item = (&RegisterKey, &Bytes)> {
         let entries = self.entries.range(Subject::Register(first)..);
+        let entries = entries.filter(|(_, (_, value))| *value != MOVED);
         entries.map_while(|(subject, (_, value))| match subject {
             Subject::Register(key) => Some((key, value)),
             _ => None,

@@ -36,6 +36,7 @@ pub struct Message {
     pub(super) sender: Incarnation,
     pub(super) vector: VectorEncoding,
     pub(super) usable_epochs: UsableEpochs,
+    pub(super) is_sealed: bool,
     pub(super) body: Box<Body>,
 }
 

@@ -9,6 +9,7 @@ mod conflicts;
 mod context;
 mod continuity;
 mod exchange;
+mod handover;
 mod incarnation;
 mod instance;
 mod key;
@@ -20,6 +21,7 @@ mod receipts;
 mod records;
 mod removal;
 mod retirement;
+mod seal;
 mod sync;
 #[doc(hidden)]
 pub mod testing;
@@ -46,6 +48,7 @@ use rand::Rng;
 use self::catch_up::CatchUp;
 use self::conflicts::Conflicts;
 use self::continuity::Continuity;
+pub use self::handover::{LogCopy, LogPage, LogPosition};
 use self::incarnation::{Incarnation, Incarnations};
 pub use self::key::{IndexMigration, ProposeError, RegisterIndex, RegisterKey};
 use self::log::DecisionLog;
@@ -56,6 +59,8 @@ use self::removal::Removals;
 pub use self::removal::{RemovalKind, RemovalRules, RemovalStatement};
 use self::retirement::Retirement;
 pub use self::retirement::UsableEpochs;
+use self::seal::Seal;
+pub use self::seal::SealRules;
 use self::sync::SyncProgress;
 use self::vote::{Proposal, ProposalKind};
 use self::vote_delay::VoteDelay;
@@ -135,6 +140,7 @@ pub struct Registers {
     continuity: Continuity,
     retirement: Retirement,
     removals: Removals,
+    seal: Seal,
     events: VecDeque<RegisterEvent>,
     conflicts: Conflicts,
 }
@@ -168,6 +174,7 @@ impl Registers {
             continuity: Continuity::new(context, quorums, entropy),
             retirement: Retirement::default(),
             removals: Removals::new(roster, identity, rules),
+            seal: Seal::default(),
             events: VecDeque::new(),
         };
         registers.load_records(stored, migrate_index);
@@ -329,6 +336,7 @@ impl Registers {
         self.resume_verification();
         self.finish_proven_reads(context);
         self.poll_sync_timer(context);
+        self.apply_seal(context);
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
         let is_pending = |key: &RegisterKey| self.open_registers.contains_key(key);
@@ -366,8 +374,12 @@ impl Registers {
 
     /// Returns the next event. When none is left, it starts one write for all changes so far.
     pub fn poll_event(&mut self, context: &mut Context) -> Option<RegisterEvent> {
-        if self.events.is_empty() && self.writer.is_batch_due(context.now) {
+        if self.events.is_empty()
+            && !self.changed_keys.is_empty()
+            && self.writer.is_batch_due(context.now)
+        {
             self.advance_registers(context);
+            self.apply_seal(context);
         }
         self.events.extend(self.continuity.poll_event());
         if self.events.is_empty() {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_component::storage::{DiskCondition, RecordKey, StoredState};
-use quorate_types::ids::{Digest, PartyId, encode_value};
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use serde::{Deserialize, Serialize};
 
 use super::Registers;
@@ -56,6 +56,32 @@ enum Record {
     VoteWithValues(Vote, Vec<Bytes>),
 }
 
+/// Returns the records of a log whose first `segment` has `entries`, as if it had been read from each of `peers`.
+pub(super) fn encode_log(
+    entries: impl Iterator<Item = (Subject, Bytes)>,
+    segment: u64,
+    peers: PartySet,
+) -> Vec<(RecordKey, Bytes)> {
+    let encode_pair = |name, record| (encode_name(&name), encode_value(&record).into());
+    let mut records = Vec::from_iter(entries.zip(0..).map(|((subject, value), sequence)| {
+        encode_pair(
+            RecordName::Subject(subject),
+            Record::Entry { sequence, value },
+        )
+    }));
+    let [start, end] = [0, records.len() as u64].map(|sequence| Cursor { segment, sequence });
+    let cursors = Record::Cursors {
+        own_segments: vec![start],
+        peer_cursors: peers.iter().map(|peer| (peer, end)).collect(),
+    };
+    records.push(encode_pair(RecordName::Cursors, cursors));
+    records
+}
+
+fn encode_name(name: &RecordName) -> RecordKey {
+    encode_value(&(RECORD_PREFIX, FORMAT_VERSION, name))
+}
+
 impl Registers {
     /// Returns the change that brings the record `name` up to date.
     pub(super) fn encode_record(&self, name: &RecordName) -> (RecordKey, Option<Bytes>) {
@@ -91,7 +117,7 @@ impl Registers {
             },
         };
         (
-            encode_value(&(RECORD_PREFIX, FORMAT_VERSION, name)),
+            encode_name(name),
             record.map(|record| encode_value(&record).into()),
         )
     }

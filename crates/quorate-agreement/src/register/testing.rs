@@ -78,6 +78,7 @@ pub struct Cluster {
     roster: Arc<Roster>,
     identities: Vec<Arc<Identity>>,
     pub rules: RemovalRules,
+    pub seal_rules: Option<super::SealRules>,
     /// The receiving party and its event, by time and serial number.
     queue: BTreeMap<(u64, u64), (usize, Event)>,
     event_count: u64,
@@ -103,6 +104,7 @@ impl Cluster {
             roster: roster.into(),
             identities: identities.into_iter().map(Arc::new).collect(),
             rules: RemovalRules::default(),
+            seal_rules: None,
             queue: BTreeMap::new(),
             event_count: 0,
         }
@@ -139,9 +141,9 @@ impl Cluster {
             self.nodes[party].disk.incarnation += 1;
             let (disk, rules) = (self.nodes[party].disk.clone(), self.rules);
             let keys = (self.roster.clone(), self.identities[party].clone());
-            let seed = self.rng.random();
+            let (seed, seal_rules) = (self.rng.random(), self.seal_rules.clone());
             self.run_handler(party, |registers, context| {
-                *registers = Some(Registers::new(
+                let registers = registers.insert(Registers::new(
                     context,
                     keys,
                     rules,
@@ -149,6 +151,9 @@ impl Cluster {
                     RegisterIndex::from_number,
                     <[u8; 32]>::into(seed),
                 ));
+                if let Some(rules) = seal_rules {
+                    registers.set_seal_rules(rules);
+                }
             });
         }
     }

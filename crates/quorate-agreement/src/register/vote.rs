@@ -4,6 +4,9 @@ use bytes::Bytes;
 use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
+/// What a [sealed](super::seal) party chooses. It starts with no valid varint, so it is the encoding of no owner's value.
+pub(super) const MOVED: Bytes = Bytes::from_static(&[u8::MAX; 20]);
+
 /// A Paxos ballot. The default is the shared ballot 0, which has no owner.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

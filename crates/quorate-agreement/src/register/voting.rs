@@ -18,7 +18,7 @@ use super::key::{ProposeError, RegisterKey, check_lengths};
 use super::log::{Entry, Subject};
 use super::message::{Body, split_pages};
 use super::records::RecordName;
-use super::vote::{Proposal, ProposalKind, Vote};
+use super::vote::{MOVED, Proposal, ProposalKind, Vote};
 use super::vote_batch::{ShortVote, build_batch};
 use super::vote_delay::{get_standby_delay, list_spared_parties};
 use super::{RegisterEvent, Registers};
@@ -77,6 +77,7 @@ impl OpenRegister {
         });
         let value = vote
             .get_value()
+            .filter(|value| **value != MOVED)
             .filter(|_| !is_copied || self.reserved_receipt.is_some())?;
         Some((value.clone(), vote.get_accepted_ballot().is_some()))
     }
@@ -114,7 +115,7 @@ impl Registers {
         Ok(register)
     }
 
-    /// Returns the register `key` for the caller's `value`, or `None` if it is decided.
+    /// Returns the register `key` for the caller's `value`, or `None` if it is decided or sealed.
     pub(super) fn open_own_register(
         &mut self,
         key: &RegisterKey,
@@ -126,6 +127,7 @@ impl Registers {
         match outcome.flatten().map(|entry| entry.subject) {
             Some(Subject::Register(_)) => Ok(None),
             Some(_) => Err(ProposeError::Deleted),
+            None if self.seal.covers_key(key) && self.is_sealed() => Ok(None),
             None => (self.open_register(key.clone(), max_count).map(Some))
                 .ok_or(ProposeError::TooManyUndecided(max_count)),
         }
@@ -186,6 +188,7 @@ impl Registers {
     pub(super) fn advance_registers(&mut self, context: &mut Context) {
         let mut covered_votes = Vec::new();
         let is_synced = self.is_synced();
+        let is_sealed = !self.changed_keys.is_empty() && self.is_sealed();
         let voters = self.get_responsive_quorum(context);
         for key in std::mem::take(&mut self.changed_keys) {
             let Some(register) = self.open_registers.get_mut(&key) else {
@@ -197,11 +200,15 @@ impl Registers {
                 self.learn_entries([Entry { subject, value }]);
             } else if is_synced {
                 let previous_vote = instance.vote.clone();
+                instance.is_sealed = is_sealed && self.seal.covers_key(&key);
                 instance.advance_vote(
                     &self.quorums,
                     self.incarnation.nonce,
                     &|value| self.retirement.replace_retired_epoch(&key, value),
-                    &|party, value| self.retirement.has_peer_retired(party, &key, value),
+                    &|party, value| {
+                        self.seal.refuses_value(party, &key, value)
+                            || self.retirement.has_peer_retired(party, &key, value)
+                    },
                 );
                 if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters)) {
                     instance.start_ballot(&self.quorums, self.incarnation.nonce);
@@ -372,7 +379,9 @@ impl Registers {
             match subject {
                 Subject::Register(key) => {
                     self.open_registers.remove(&key);
-                    self.events.push_back(RegisterEvent::Decided { key, value });
+                    if value != MOVED {
+                        self.events.push_back(RegisterEvent::Decided { key, value });
+                    }
                 }
                 Subject::Group(group) => {
                     self.remove_entry(Subject::Archive(group.clone()));

@@ -83,11 +83,15 @@ impl Registers {
         kind: RemovalKind,
         entries: impl IntoIterator<Item = Entry>,
     ) {
-        let removals = &mut self.removals;
         let entries = (entries.into_iter())
             .filter(|entry| !self.log.is_settled(&entry.subject))
-            .filter_map(|entry| Some((removals.describe_entry(&entry)?, entry)));
+            .filter_map(|entry| Some((self.removals.describe_entry(&entry)?, entry)))
+            .filter(|(statement, entry)| {
+                !self.seal.are_removals_paused
+                    || !(self.list_claimed_times(&entry.subject, statement.digest)).is_empty()
+            });
         let entries = Vec::from_iter(entries.take(MAX_SUPPORTED_COUNT));
+        let removals = &mut self.removals;
         let key = (context.party, kind);
         let (_, previous) = (removals.support.announcements.remove(&key)).unwrap_or_default();
         if entries.is_empty() {

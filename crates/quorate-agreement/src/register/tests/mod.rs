@@ -10,6 +10,7 @@ mod receipts;
 mod recovery;
 mod retention;
 mod retirement_model;
+mod seal;
 mod slow_link;
 mod stopped_peer;
 mod voting;
