@@ -227,6 +227,8 @@ pub enum ResponseBody {
     DeletedJobs(Vec<JobId>),
     /// The party's roster. It also answers a creation whose roster version has other banks.
     Roster(Box<RosterView>),
+    /// The party's epoch is sealed. The client repeats its command in the next one.
+    Moved,
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].

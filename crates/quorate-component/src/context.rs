@@ -64,11 +64,16 @@ impl<Sink: ?Sized> Context<'_, Sink> {
         self.wall_clock.offset.to_wall_time(self.now)
     }
 
-    /// Returns the wall time once other clocks have supported it, and until then the Unix epoch.
+    /// Returns the time that deadlines are compared with. Until other clocks have supported the wall time,
+    /// it is the Unix epoch.
     pub fn get_confirmed_time(&self) -> Timestamp {
         match self.wall_clock.is_unconfirmed {
             true => Timestamp::default(),
-            false => self.get_wall_time(),
+            false => {
+                Timestamp::default()
+                    + (self.get_wall_time()
+                        - (Timestamp::default() + self.wall_clock.deadline_delay))
+            }
         }
     }
 }

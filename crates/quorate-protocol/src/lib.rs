@@ -5,6 +5,8 @@
 pub mod action;
 mod context;
 pub mod directory;
+mod handover;
+pub mod host;
 mod inputs;
 pub mod key_setup;
 pub mod message;

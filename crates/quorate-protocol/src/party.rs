@@ -1,6 +1,7 @@
 //! One party: its components, and the routing between them and the peers.
 
 mod components;
+mod epochs;
 mod event;
 
 use std::collections::VecDeque;
@@ -410,9 +411,13 @@ impl Party {
     fn run_handler(&mut self, now: Timestamp, handle: impl FnOnce(&mut Context, &mut Components)) {
         self.advance_time(now);
         let responsive_peers = self.router.get_responsive_peers();
+        let mut wall_clock = self.clocks.get_wall_clock();
+        if let Some(target) = &self.components.target {
+            wall_clock.deadline_delay = target.get_deadline_delay(now);
+        }
         let mut context = Context {
             now,
-            wall_clock: self.clocks.get_wall_clock(),
+            wall_clock,
             party: self.party,
             peers: self.peers,
             responsive_peers,

@@ -64,6 +64,8 @@ pub struct WallClock {
     pub offset: ClockOffset,
     /// Only this host's clock supports `offset`, so nothing irreversible may follow from it.
     pub is_unconfirmed: bool,
+    /// How much later than the wall time deadlines pass.
+    pub deadline_delay: Duration,
 }
 
 /// Compares this host's clock with those of the peers.
@@ -94,6 +96,7 @@ impl ClockMonitor {
         WallClock {
             offset: self.confirmed_offset.unwrap_or(self.host_offset),
             is_unconfirmed: self.confirmed_offset.is_none(),
+            deadline_delay: Duration::ZERO,
         }
     }
 

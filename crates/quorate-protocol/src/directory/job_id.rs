@@ -13,6 +13,7 @@ const RESTATEMENT: u8 = 3;
 const AMENDMENT: u8 = 4;
 const PREPARATION: u8 = 64;
 const END_TIME: u8 = 65;
+const INHERITED_OUTCOME: u8 = 66;
 const OUTCOME: u8 = 128;
 const DEALING: u8 = 129;
 
@@ -42,6 +43,8 @@ pub(crate) enum JobRegister {
     Restatement { position: u32 },
     /// Decides when the job ended.
     EndTime,
+    /// Decides how the job has ended in the previous roster epoch.
+    InheritedOutcome,
     /// Decides whether the job has finished or failed.
     Outcome,
     /// Decides the engine's dealing register `index`, after the occurrence's own amendments.
@@ -75,6 +78,11 @@ impl JobRegisters for JobId {
 }
 
 impl JobRegister {
+    /// Returns whether a plan depends on the register with `index`.
+    pub(crate) fn is_plan_index(index: RegisterIndex) -> bool {
+        index.kind < PREPARATION
+    }
+
     pub(crate) fn to_index(self) -> RegisterIndex {
         let (kind, fields) = match self {
             Self::Definition => (DEFINITION, [0; 3]),
@@ -88,6 +96,7 @@ impl JobRegister {
                 attempt,
             } => (PREPARATION, [amendment_count, attempt, compiler_version]),
             Self::EndTime => (END_TIME, [0; 3]),
+            Self::InheritedOutcome => (INHERITED_OUTCOME, [0; 3]),
             Self::Outcome => (OUTCOME, [0; 3]),
             Self::Dealing {
                 compiler_version,
@@ -129,6 +138,7 @@ impl JobRegister {
                 attempt,
             },
             (END_TIME, [0, 0, 0]) => Self::EndTime,
+            (INHERITED_OUTCOME, [0, 0, 0]) => Self::InheritedOutcome,
             (OUTCOME, [0, 0, 0]) => Self::Outcome,
             (DEALING, [amendment_count, index, compiler_version]) => Self::Dealing {
                 compiler_version,

@@ -13,6 +13,7 @@ mod failure_times;
 #[cfg(test)]
 pub(crate) mod fixture;
 mod history;
+mod inheritance;
 mod input_refusals;
 mod job;
 mod job_id;
@@ -57,6 +58,9 @@ use self::end_times::EndTimeProposals;
 use self::failure_times::FailureTimes;
 use self::history::History;
 pub use self::history::SeriesOutcomes;
+pub(crate) use self::inheritance::{
+    InheritedFailure, InheritedOutcome, is_handed_over, list_input_markers,
+};
 pub use self::input_refusals::InputRefusal;
 pub(crate) use self::job::Job;
 use self::job_id::GROUP_PREFIX;
@@ -93,6 +97,10 @@ pub struct DirectoryConfig {
     /// No setting changes it. The simulator does, to stand for an upgrade.
     #[serde(skip)]
     pub compiler_version: u32,
+    /// Whether proposals may change the parties. Only the simulator sets it, because stored shares do not
+    /// move to the new parties yet (`journal/roster-epochs.md`).
+    #[serde(skip)]
+    pub allows_party_changes: bool,
 }
 
 impl Default for DirectoryConfig {
@@ -103,6 +111,7 @@ impl Default for DirectoryConfig {
             archive_delay: Duration::from_secs(60),
             compiler_version: quorate_circuit::COMPILER_VERSION,
             key_rotation_period: Some(DAY),
+            allows_party_changes: false,
         }
     }
 }
@@ -455,6 +464,7 @@ impl Directory {
                     self.record_value(context, content, &key, &value, false)
                 }
                 RegisterEvent::Decided { key, value } => {
+                    inheritance::apply_input_marker(context, content, (&key, &value));
                     if self.keys.handle_decision(context.now, &key, &value) {
                         return Some(Command::AdvanceAllJobs);
                     }

@@ -35,6 +35,10 @@ impl RetainedBlobs {
         }
     }
 
+    pub(super) fn iter_blobs(&self) -> impl Iterator<Item = Digest> {
+        self.0.values().flatten().copied()
+    }
+
     /// Returns whether `id` or an earlier occurrence of its series keeps the blob.
     pub(super) fn contains_blob(&self, id: &JobId, digest: Digest) -> bool {
         (self

@@ -8,6 +8,7 @@ use quorate_agreement::register::Registers;
 use quorate_api::job_id::JobId;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::request::RequestBody;
+use quorate_api::statement::Signatures;
 use quorate_api::transfer::Strategy;
 use quorate_component::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
 use quorate_engine::engine::{
@@ -27,6 +28,8 @@ use crate::context::Context;
 use crate::directory::{
     Announcement, Archiver, Command, Directory, Job, KeyEpochs, Members, REMOVAL_RULES, Retention,
 };
+use crate::handover::keys::build_seal_rules;
+use crate::handover::{HandoverSource, HandoverTarget};
 use crate::inputs::{Consumer, DealtInputs, InputRequest, InputStore, InputSums, MaskedInputs};
 use crate::key_setup::KeySetup;
 use crate::message::{DirectoryMessage, Message};
@@ -38,7 +41,11 @@ use crate::service::{Requester, Service, ServiceOutput, ViewShare};
 pub(super) struct Components {
     pub resources: Resources,
     pub service: Service,
-    runs: Runs,
+    pub runs: Runs,
+    pub source: HandoverSource,
+    pub target: Option<HandoverTarget>,
+    /// The certificate that `target` has produced.
+    pub retirement: Option<Signatures>,
     retention: Retention,
     archiver: Archiver,
 }
@@ -95,7 +102,7 @@ impl Components {
     ) -> Self {
         let (party, parameters) = (config.party, config.roster.get_parameters());
         let (roster, identity) = (|| config.roster.clone(), || config.identity.clone());
-        let registers = Registers::new(
+        let mut registers = Registers::new(
             context,
             (roster(), identity()),
             REMOVAL_RULES,
@@ -103,20 +110,24 @@ impl Components {
             migrate_index,
             random.fork_source(),
         );
+        registers.set_seal_rules(build_seal_rules());
         let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
         let pairwise_keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
         let live_roster = LiveRoster::new(roster());
         let mode = Mode::from_config(&config, &live_roster, setup, pairwise_keys.clone());
         let keys = KeyEpochs::new(mode.key_setup, config.directory.key_rotation_period);
+        let mut members = Members::new(party, live_roster.clone(), identity());
+        members.allows_party_changes = config.directory.allows_party_changes;
         let mut directory = Directory::new(
             context.now,
-            Members::new(party, live_roster.clone(), identity()),
+            members,
             registers,
             keys,
             mode.bundles,
             config.directory.compiler_version,
         );
         let mut content = Content::new(context.now, stored);
+        directory.restore_input_markers(context, &mut content);
         directory.restore_archive(context, &mut content, stored);
         let preparations = Preparations::new(
             mode.bundles,
@@ -137,7 +148,10 @@ impl Components {
         };
         let mut runs = Runs::new(parameters, mode.randomness);
         runs.restore_results(context, &mut resources, stored);
-        Self {
+        let mut components = Self {
+            source: HandoverSource::new(identity()),
+            target: None,
+            retirement: None,
             resources,
             archiver: Archiver::new(config.directory.archive_delay),
             service: Service::new(
@@ -149,7 +163,9 @@ impl Components {
             ),
             runs,
             retention: Retention::new(config.directory.retention, stored),
-        }
+        };
+        components.set_target(HandoverTarget::new(&config.roster, party));
+        components
     }
 
     pub(crate) fn handle_message(
@@ -240,6 +256,7 @@ impl Components {
         self.runs.advance_backlog(context, &mut self.resources);
         self.runs.advance_preparations(context, &mut self.resources);
         self.process_events(context);
+        self.advance_handovers(context);
         self.resources.engine.handle_tick(context);
     }
 
@@ -444,6 +461,7 @@ impl Components {
                 directory.handle_blob(context, content, digest, &data);
                 (resources.inputs).handle_blob(context, content, digest, &data);
                 resources.preparations.handle_blob(context, digest, &data);
+                (self.source).handle_blob(context.now, directory, digest, &data);
                 self.service.send_content(context, digest, &data);
             }
             content::Event::Released(digest) => {
@@ -455,7 +473,7 @@ impl Components {
         }
     }
 
-    fn execute_command(&mut self, context: &mut Context, command: Command) {
+    pub(super) fn execute_command(&mut self, context: &mut Context, command: Command) {
         let resources = &mut self.resources;
         match command {
             Command::AdvanceAllJobs => {

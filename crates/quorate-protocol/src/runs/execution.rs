@@ -135,6 +135,7 @@ impl Runs {
         if let Some(plan) = self.started_plans.remove(id) {
             self.jobs_by_plan.remove(&plan.digest);
             self.recomputed_plans.remove(&plan.digest);
+            self.inherited_results.remove(&plan.digest);
             resources.cancel_input_requests(plan.digest);
             self.result_check.remove_plan(plan.digest);
             match resources

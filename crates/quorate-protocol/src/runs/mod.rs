@@ -3,6 +3,7 @@
 mod archive;
 mod backlog;
 mod execution;
+mod inherited;
 mod inputs;
 mod lost_programs;
 mod outcomes;
@@ -63,6 +64,12 @@ pub(crate) struct Runs {
     next_result_check_at: Timestamp,
     result_check: ResultCheck,
     register_lag: RegisterLag,
+    /// The plans of the unarchived jobs that have finished in an earlier roster epoch.
+    inherited_results: BTreeSet<PlanDigest>,
+    /// Whether the jobs without a plan continue in the next roster epoch.
+    pub(crate) has_moved: bool,
+    /// What the previous roster epoch in this process uses of the memory budget.
+    pub(crate) other_epoch_bytes: usize,
 }
 
 impl Runs {
@@ -80,6 +87,9 @@ impl Runs {
             next_result_check_at: Timestamp::default(),
             result_check: ResultCheck::default(),
             register_lag: RegisterLag::default(),
+            inherited_results: BTreeSet::new(),
+            has_moved: false,
+            other_epoch_bytes: 0,
         }
     }
 
@@ -105,7 +115,13 @@ impl Runs {
         resources: &mut Resources,
         id: &JobId,
     ) {
-        let Some(plan) = resources.directory.get_job(id).and_then(Job::get_plan) else {
+        let is_own = |job: &&Job| resources.directory.find_inherited_plan(job).is_none();
+        let Some(plan) = resources
+            .directory
+            .get_job(id)
+            .filter(is_own)
+            .and_then(Job::get_plan)
+        else {
             return;
         };
         let due_at = plan.value.get_due_time();
@@ -162,6 +178,7 @@ impl Runs {
 
     /// Lets the engine work on the job unless it is deferred, and updates the active jobs.
     fn activate_job(&mut self, context: &mut Context, resources: &mut Resources, id: &JobId) {
+        let is_foreign = self.advance_foreign_job(context, resources, id);
         let is_final = self.hand_over_job(context, resources, id);
         let Some(job) = resources.directory.get_job(id) else {
             return;
@@ -176,7 +193,7 @@ impl Runs {
             return;
         }
         // During a sync, most jobs without a plan have one in a later page.
-        if plan.is_some() || resources.directory.is_synced() {
+        if !is_foreign && (plan.is_some() || resources.directory.is_synced()) {
             let (directory, engine) = (&resources.directory, &mut resources.engine);
             if self.needs_engine(job) {
                 (self.randomness).start_dealing(context, directory, engine, job);
@@ -267,7 +284,7 @@ impl Runs {
             resources.directory.restore_program(&id);
         }
         let (directory, engine) = (&mut resources.directory, &mut resources.engine);
-        engine.set_program_bytes(directory.get_budgeted_program_bytes());
+        engine.set_program_bytes(directory.get_budgeted_program_bytes() + self.other_epoch_bytes);
         if !directory.check_program_excess(engine.get_memory_budget_bytes()) {
             return;
         }

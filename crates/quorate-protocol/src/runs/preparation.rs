@@ -72,7 +72,8 @@ impl Runs {
         }
         let parameters = resources.directory.get_roster().get_parameters();
         let is_waiting = |&(id, job): &(&JobId, &Job)| {
-            !self.started_plans.contains_key(id)
+            !self.has_moved
+                && !self.started_plans.contains_key(id)
                 && job
                     .get_program()
                     .is_some_and(|program| program.get_dealer_count(parameters) > 0)

@@ -22,6 +22,7 @@ impl Runs {
                 .or_else(|| resources.engine.get_result_compiler_version(plan))
         };
         (resources.directory.get_archive().find_result_owner(plan)).is_some()
+            || self.inherited_results.contains(&plan)
             || (!self.recomputed_plans.contains(&plan)
                 && find_compiler_version()
                     .is_some_and(|version| version != resources.directory.get_compiler_version()))
@@ -263,7 +264,10 @@ impl Runs {
     fn start_recomputation(&mut self, resources: &mut Resources, plan: PlanDigest) -> Option<()> {
         let id = self.get_job_id(plan)?.clone();
         let requirement = self.find_requirement(resources, plan)?;
-        if requirement.is_final && !resources.directory.get_archive().contains_job(&id) {
+        if requirement.is_final
+            && !self.inherited_results.contains(&plan)
+            && !resources.directory.get_archive().contains_job(&id)
+        {
             tracing::info!(job = %id, "too few parties hold the result, so it is computed again");
             let requirement = Requirement {
                 has_snapshot: true,

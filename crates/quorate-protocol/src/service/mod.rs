@@ -4,6 +4,7 @@ mod capacity;
 mod corrections;
 mod held_content;
 mod held_inputs;
+mod moved;
 mod pending;
 mod proposals;
 mod reads;
@@ -180,6 +181,9 @@ impl Service {
             .and_then(|request| Some(request?.received_at));
         let member = requester.origin.client.member;
         let job = match &body {
+            _ if runs.has_moved && moved::is_moved(&resources.directory, requester, &body) => {
+                return requester.send_response(context, ResponseBody::Moved);
+            }
             RequestBody::Withdraw => return,
             _ if resources
                 .directory

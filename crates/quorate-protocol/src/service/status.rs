@@ -28,6 +28,8 @@ use crate::runs::{Resources, Runs};
 pub(crate) struct HostStatus {
     pub disk_error: Option<WriteError>,
     pub congestion_control_error: Option<String>,
+    /// Whether the previous roster epoch has yet to retire, and so needs its quorum.
+    pub has_predecessor: bool,
 }
 
 /// Reports a job; for a series, the occurrence that opened last.
@@ -240,8 +242,10 @@ pub(super) fn get_party_status(
         responsive_peers: context.responsive_peers,
         key_epoch: directory.get_keys().get_latest_epoch(),
         active_job_count: runs.count_active_jobs(directory),
-        missing_blob_count: runs.count_missing_blobs(context, resources),
-        complete_age: runs.find_complete_age(context, resources),
+        missing_blob_count: runs.count_missing_blobs(context, resources)
+            + usize::from(host.has_predecessor),
+        complete_age: (runs.find_complete_age(context, resources))
+            .filter(|_| !host.has_predecessor),
         recovering_job_count: resources.engine.open_jobs.count_recovering_jobs(context),
         disk_error: host.disk_error.clone(),
         faulty_parties: resources.engine.get_faulty_parties(),

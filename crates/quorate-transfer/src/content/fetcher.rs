@@ -41,6 +41,7 @@ struct MissingBlob {
     data: PartialData,
     /// Allocated on first use, because a party with an empty disk queues every blob.
     sources: Option<Box<Sources>>,
+    is_denied_by_predecessor: bool,
 }
 
 struct Request {
@@ -67,6 +68,8 @@ pub(super) struct Fetcher {
     lanes: [Lane; 2],
     /// Nothing of this urgency or a lower one is requested.
     paused_urgency: Option<Urgency>,
+    /// Whether the previous roster epoch is a further source.
+    pub(super) has_predecessor: bool,
 }
 
 impl Default for Fetcher {
@@ -83,6 +86,7 @@ impl Default for Fetcher {
                 Lane::new(MAX_REPAIR_BYTES, INITIAL_REPAIR_WINDOW_BYTES),
             ],
             paused_urgency: None,
+            has_predecessor: false,
         }
     }
 }
@@ -129,6 +133,16 @@ impl Fetcher {
             .map(|(digest, blob)| (*digest, blob.referenced_at))
     }
 
+    /// Iterates over the missing blobs from `first` on that the previous roster epoch has not denied.
+    pub(super) fn iter_inheritable(&self, first: Digest) -> impl Iterator<Item = Digest> {
+        (self.blobs.range(first..))
+            .filter_map(|(digest, blob)| (!blob.is_denied_by_predecessor).then_some(*digest))
+    }
+
+    pub(super) fn record_predecessor_denial(&mut self, digest: Digest) {
+        self.update_blob(digest, |blob| blob.is_denied_by_predecessor = true);
+    }
+
     pub(super) fn set_paused_urgency(&mut self, urgency: Option<Urgency>) {
         self.paused_urgency = urgency;
     }
@@ -149,6 +163,7 @@ impl Fetcher {
             phase: Phase::DelayedUntil(not_before),
             data: PartialData::new(id.size_bytes),
             sources: None,
+            is_denied_by_predecessor: false,
         };
         self.blobs.insert(id.digest, blob);
         self.delayed_blobs.insert((not_before, id.digest));
@@ -392,6 +407,7 @@ impl Fetcher {
             .sources
             .as_ref()
             .is_some_and(|sources| sources.is_lost())
+            || (self.has_predecessor && !blob.is_denied_by_predecessor)
         {
             self.lost_blobs.remove(&digest);
         } else if self.lost_blobs.insert(digest) {

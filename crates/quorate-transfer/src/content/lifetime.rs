@@ -17,7 +17,8 @@ impl Content {
         entry.size_bytes = id.size_bytes;
         entry.reference_count += 1;
         self.sweep_candidates.remove(&id.digest);
-        if !entry.is_durable() && entry.unwritten_data.is_none() {
+        let is_foreign = self.inherited.foreign_blobs.contains(&id.digest);
+        if !entry.is_durable() && entry.unwritten_data.is_none() && !is_foreign {
             let is_lost = repair_at < self.recovery_ends_at;
             let not_before = if is_lost {
                 Timestamp::default()

@@ -8,6 +8,7 @@ mod cache;
 mod check;
 mod context;
 mod fetcher;
+mod inherited;
 mod lane;
 mod lifetime;
 mod logged_copies;
@@ -37,6 +38,7 @@ use quorate_types::time::Timestamp;
 pub use self::cache::BlobCache;
 use self::check::FileCheck;
 use self::fetcher::Fetcher;
+use self::inherited::InheritedBlobs;
 use self::logged_copies::LoggedCopies;
 use self::message::PeerRequest;
 pub use self::message::{Message, Urgency, cancel_chunks};
@@ -109,6 +111,7 @@ pub struct Content {
     writes: BTreeMap<WriteId, Digest>,
     unwritten_bytes: usize,
     fetcher: Fetcher,
+    inherited: InheritedBlobs,
     cache: BlobCache,
     volatile_blobs: BTreeMap<Digest, Bytes>,
     volatile_fetches: BTreeSet<Digest>,
@@ -144,6 +147,7 @@ impl Content {
             writes: BTreeMap::new(),
             unwritten_bytes: 0,
             fetcher: Fetcher::default(),
+            inherited: InheritedBlobs::default(),
             cache: BlobCache::default(),
             volatile_blobs: BTreeMap::new(),
             volatile_fetches: BTreeSet::new(),
@@ -464,8 +468,12 @@ impl Content {
     }
 
     fn fetch_blob(&mut self, context: &mut Context, digest: Digest, delay: Duration) {
-        let entry = self.entries.get(&digest);
+        let is_foreign = self.inherited.foreign_blobs.contains(&digest);
+        let entry = self.entries.get(&digest).filter(|_| !is_foreign);
         if let Some(entry) = entry.filter(|entry| entry.reference_count > 0) {
+            if self.fetcher.has_predecessor && entry.load_priority.is_some() {
+                self.inherited.awaited_blobs.insert(digest);
+            }
             let size_bytes = entry.size_bytes;
             let urgency = entry.load_priority.map_or(Urgency::LOWEST, Urgency::Needed);
             let id = ContentId { digest, size_bytes };

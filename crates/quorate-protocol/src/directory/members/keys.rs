@@ -13,7 +13,11 @@ const SIGNATURE: u8 = 1;
 const PROPOSAL: u8 = 2;
 
 pub(in crate::directory) fn is_roster_key(key: &RegisterKey) -> bool {
-    key.group.starts_with(VERSION_PREFIX) || key.group.starts_with(APPROVAL_PREFIX)
+    key.group.starts_with(VERSION_PREFIX) || is_approval_key(key)
+}
+
+pub(in crate::directory) fn is_approval_key(key: &RegisterKey) -> bool {
+    key.group.starts_with(APPROVAL_PREFIX)
 }
 
 pub(super) fn encode_version_group(version: u32) -> Vec<u8> {

@@ -9,6 +9,7 @@ mod requests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use quorate_agreement::register::{RegisterKey, Registers};
 use quorate_api::roster_change::{RosterApproval, RosterProposal, is_key_rotation};
 use quorate_types::identity::Identity;
@@ -18,11 +19,11 @@ use quorate_types::signed::Signed;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::keys::is_roster_key;
 use self::keys::{
     build_approval_key, build_decision_key, build_signature_key, decode_proposal_key,
     encode_approval_group, encode_version_group,
 };
+pub(super) use self::keys::{is_approval_key, is_roster_key};
 
 /// What the register of a version decides. Every party checks it, since a peer can claim any decision.
 #[derive(Serialize, Deserialize)]
@@ -48,6 +49,12 @@ pub(crate) struct Members {
     /// The last decided version, with the signatures that are known.
     chain: Roster,
     proposals: BTreeMap<MemberId, Proposal>,
+    /// The decided roster that starts the next epoch, or else the approved ones that would.
+    successors: Vec<Roster>,
+    /// The epoch of the successor whose parties are ready.
+    permitted_epoch: Option<Digest>,
+    /// See [`super::DirectoryConfig::allows_party_changes`].
+    pub allows_party_changes: bool,
     /// Whether the registers have refused a value, which the next tick proposes again.
     has_refusal: bool,
 }
@@ -60,6 +67,9 @@ impl Members {
             chain: Roster::clone(&roster),
             roster,
             proposals: BTreeMap::new(),
+            successors: Vec::new(),
+            permitted_epoch: None,
+            allows_party_changes: false,
             has_refusal: false,
         }
     }
@@ -71,6 +81,35 @@ impl Members {
     /// Returns the last version that 2t+1 parties have signed. It may start another epoch.
     pub(crate) fn get_chain(&self) -> Roster {
         self.chain.get_certified_ancestor()
+    }
+
+    /// Returns the decided roster that starts the next epoch, or else the approved ones that would.
+    pub(crate) fn list_successors(&self) -> &[Roster] {
+        &self.successors
+    }
+
+    /// Returns the roster that starts the next epoch, once 2t+1 parties have signed it.
+    pub(crate) fn get_certified_successor(&self) -> Option<&Roster> {
+        (self.get_next_version().is_none() && self.get_chain() == self.chain).then_some(&self.chain)
+    }
+
+    /// Lets this party propose the successor with `epoch`, and no other.
+    pub(super) fn permit_epoch(&mut self, registers: &mut Registers, epoch: Option<Digest>) {
+        if std::mem::replace(&mut self.permitted_epoch, epoch) != epoch {
+            self.propose_values(registers);
+        }
+    }
+
+    fn find_successors(&self, registers: &Registers) -> Vec<Roster> {
+        let starts_epoch = |roster: &Roster| roster.get_epoch() != self.roster.get_epoch();
+        (self.iter_proposals())
+            .filter(|proposal| {
+                starts_epoch(&proposal.1) && self.build_decision(registers, proposal).is_some()
+            })
+            .map(|(_, roster)| roster.clone())
+            .chain(Some(self.chain.clone()).filter(starts_epoch))
+            .unique_by(Roster::get_fingerprint)
+            .collect()
     }
 
     /// Yields the proposals for the next version, each with the roster that it leads to.
@@ -120,6 +159,7 @@ impl Members {
         }
         self.read_signatures(registers);
         self.read_proposals(registers);
+        self.successors = self.find_successors(registers);
         self.propose_values(registers);
         self.roster.advance_to(&self.chain)
     }
@@ -277,7 +317,9 @@ impl Members {
         if let Some(version) = self.get_next_version() {
             self.has_refusal |=
                 !propose_once(registers, build_decision_key(version), |registers| {
+                    let epochs = [Some(self.roster.get_epoch()), self.permitted_epoch];
                     (self.iter_proposals())
+                        .filter(|(_, roster)| epochs.contains(&Some(roster.get_epoch())))
                         .find_map(|proposal| self.build_decision(registers, proposal))
                 });
         }

@@ -56,7 +56,7 @@ impl Members {
             return Ok(None);
         };
         let roster = self.chain.apply_change(change).map_err(refuse_change)?;
-        if roster.get_epoch() != self.chain.get_epoch() {
+        if roster.get_epoch() != self.chain.get_epoch() && !self.allows_party_changes {
             return Err(refuse_change(
                 "this release cannot change the parties, their keys or the threshold; it changes only the members that run no party",
             ));

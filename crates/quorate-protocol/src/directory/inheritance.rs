@@ -1,0 +1,143 @@
+//! What a roster epoch takes over from its predecessor, whose log it starts with.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use quorate_agreement::register::{LogCopy, RegisterIndex, RegisterKey};
+use quorate_api::plan::{BundleId, Closing, JobFailure, SlotValue};
+use quorate_api::statement::{Signatures, verify_statement};
+use quorate_transfer::content::Content;
+use quorate_types::ids::{Digest, PartySet, PlanDigest, encode_value};
+use quorate_types::roster::Roster;
+use quorate_types::signed::Signable;
+use serde::{Deserialize, Serialize};
+
+use super::members::is_approval_key;
+use super::{Directory, GROUP_PREFIX, Job, JobId, JobRegister, JobRegisters};
+use crate::context::Context;
+
+/// Followed by the digest of a header, it names the group of an input that is sealed to earlier parties.
+/// The first register of that group has the [`BundleId`].
+const INPUT_PREFIX: &[u8] = b"i";
+
+/// A party's statement that a job which has a plan in its epoch has no result.
+#[derive(Serialize)]
+pub(crate) struct InheritedFailure(pub PlanDigest);
+
+impl Signable for InheritedFailure {
+    const CONTEXT: &'static str = "quorate v4 inherited failure";
+}
+
+/// The value of [`JobRegister::InheritedOutcome`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum InheritedOutcome {
+    Finished,
+    /// With the signatures of t+1 previous parties on [`InheritedFailure`].
+    Failed(JobFailure, Signatures),
+}
+
+/// Returns whether the next epoch continues the register `key`: an approval, or one that a plan depends on.
+pub(crate) fn is_handed_over(key: &RegisterKey) -> bool {
+    is_approval_key(key)
+        || (key.group.starts_with(GROUP_PREFIX) && JobRegister::is_plan_index(key.index))
+}
+
+/// Returns the decisions that mark the inputs in `log` as those of earlier parties.
+pub(crate) fn list_input_markers(log: &LogCopy) -> Vec<(RegisterKey, Bytes)> {
+    let build_marker = |(key, value): (&RegisterKey, &Bytes)| {
+        let is_slot = key.group.starts_with(GROUP_PREFIX)
+            && matches!(
+                JobRegister::from_index(key.index)?,
+                JobRegister::Slot { .. }
+            );
+        let value: SlotValue = is_slot.then(|| postcard::from_bytes(value).ok())??;
+        let bundle = &value.get_record().or(value.get_expired_record())?.bundle;
+        let group = [INPUT_PREFIX, &bundle.header.digest.0].concat();
+        let key = RegisterKey::new(&group, RegisterIndex::FIRST);
+        Some((key, Bytes::from(encode_value(bundle))))
+    };
+    Vec::from_iter(BTreeMap::from_iter(
+        log.iter_decisions().filter_map(build_marker),
+    ))
+}
+
+/// Keeps `content` from fetching the blobs of the input that a decision marks, if it is a marker.
+pub(super) fn apply_input_marker(
+    context: &mut Context,
+    content: &mut Content,
+    (key, value): (&RegisterKey, &Bytes),
+) {
+    if key.group.starts_with(INPUT_PREFIX)
+        && key.index == RegisterIndex::FIRST
+        && let Ok(bundle) = postcard::from_bytes::<BundleId>(value)
+    {
+        (bundle.iter_content()).for_each(|id| content.exclude_foreign_blob(context, id.digest));
+    }
+}
+
+impl Directory {
+    pub(crate) fn restore_input_markers(&self, context: &mut Context, content: &mut Content) {
+        for decision in self.registers.iter_decisions(INPUT_PREFIX) {
+            apply_input_marker(context, content, decision);
+        }
+    }
+
+    /// Returns the plan of `job`, if an earlier epoch has decided to run it.
+    pub(crate) fn find_inherited_plan(&self, job: &Job) -> Option<PlanDigest> {
+        let first_version = self.roster.get_epoch_version();
+        let plan = job.get_plan().filter(|_| first_version > 0)?;
+        plan.value.closing.get_key_epoch()?;
+        let roster = plan.value.closing.find_roster(&self.roster)?;
+        (roster.get_version() < first_version).then_some(plan.digest)
+    }
+
+    /// Returns how the inherited `plan` of the job `id` has ended, once that is decided. A peer can claim any
+    /// decision, so without the proof of a failure the job keeps needing its result.
+    pub(crate) fn find_inherited_outcome(
+        &self,
+        id: &JobId,
+        plan: PlanDigest,
+    ) -> Option<Result<(), JobFailure>> {
+        let key = id.to_register_key(JobRegister::InheritedOutcome);
+        let Ok(InheritedOutcome::Failed(failure, signatures)) =
+            postcard::from_bytes(self.registers.get_decision(&key)?)
+        else {
+            return Some(Ok(()));
+        };
+        let (predecessor, statement) = (self.roster.iter_epochs().nth(1)?, InheritedFailure(plan));
+        let signers = PartySet::from_iter(signatures.0.iter().filter_map(|(party, signature)| {
+            (verify_statement(&predecessor, *party, &statement, signature).ok()).map(|()| *party)
+        }));
+        let is_proven = signers.len() > predecessor.get_parameters().threshold;
+        Some(if is_proven { Err(failure) } else { Ok(()) })
+    }
+
+    /// Returns the jobs that are decided to run in this epoch, but lack another decision of their plan.
+    pub(crate) fn list_incomplete_runs(&self) -> Vec<JobId> {
+        (self.iter_open_jobs())
+            .filter(|(id, job)| {
+                id.get_report().is_none()
+                    && matches!(job.get_decided_closing(), Some(Closing::Run { .. }))
+            })
+            .map(|(id, _)| id.clone())
+            .collect()
+    }
+
+    /// Returns the programs, tables, lists and records, which every member may read.
+    pub(crate) fn list_public_blobs(&self) -> BTreeSet<Digest> {
+        let entries = (self.archive.iter_jobs()).filter_map(|id| self.archive.get_entry(id));
+        let job_blobs = self.jobs.values().flat_map(|job| {
+            (job.instance.get_specification().iter_content()).chain([job.get_program_blob()])
+        });
+        (entries.flat_map(|entry| Vec::from_iter(entry.iter_blobs())))
+            .chain(job_blobs)
+            .map(|id| id.digest)
+            .chain(self.retained_blobs.iter_blobs())
+            .collect()
+    }
+
+    /// Lets the parties decide the approved `successor`, because 2t+1 of its parties are ready.
+    pub(crate) fn permit_successor(&mut self, successor: Option<&Roster>) {
+        (self.members).permit_epoch(&mut self.registers, successor.map(Roster::get_epoch));
+    }
+}

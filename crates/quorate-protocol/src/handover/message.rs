@@ -1,0 +1,131 @@
+//! The messages between the parties of an epoch and those of its successor.
+
+use bytes::Bytes;
+use quorate_agreement::register::{LogPage, LogPosition};
+use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
+use quorate_types::identity::Signature;
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
+use quorate_types::signed::Signable;
+use serde::{Deserialize, Serialize};
+
+/// A message for parties of the other epoch.
+pub struct Envelope {
+    /// The later of the two epochs.
+    pub successor: Digest,
+    /// Their indices in their own epoch.
+    pub receivers: PartySet,
+    /// The message.
+    pub message: HandoverMessage,
+}
+
+/// A message between two epochs. It may be lost or duplicated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HandoverMessage {
+    /// From a new party to an old one.
+    Query(Query),
+    /// From an old party to a new one.
+    Answer(Answer),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// Answered with `Status`.
+    Progress(Progress),
+    /// Answered with `Log`.
+    Log(LogPosition),
+    /// The range of each blob that begins at this offset. Answered with `Range` or `Denial`.
+    Ranges(Vec<(Digest, u64)>),
+    /// Answered with the `Outcomes` of those of the jobs that have ended.
+    Outcomes(Vec<JobId>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Status(Box<Status>),
+    Log(LogPage),
+    Range(Digest, u64, Bytes),
+    /// The blob is lost, or is no public blob of the old epoch.
+    Denial(Digest),
+    Outcomes(Vec<(JobId, Option<SignedFailure>)>),
+}
+
+/// With a signature on [`crate::directory::InheritedFailure`].
+pub(crate) type SignedFailure = (JobFailure, Signature);
+
+/// How far a new party is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Whether it could start without much delay after a seal.
+    pub(crate) is_ready: bool,
+    /// The durable nonce of its store, until that has started.
+    pub(crate) nonce: Option<Digest>,
+    /// Whether it holds the replacement of everything that the old epoch stores.
+    pub(crate) is_complete: bool,
+}
+
+/// What a synced old party tells one new party.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub(crate) log_end: LogPosition,
+    /// The decision of the new party's nonce register.
+    pub(crate) nonce: Option<Option<Digest>>,
+    pub(crate) report: Option<Report>,
+    /// On [`EpochRetired`].
+    pub(crate) retirement: Option<Signature>,
+}
+
+/// The state of a party that knows every decision to which it has contributed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub log_digest: Digest,
+    /// The jobs whose closing is dropped, because their plans are incomplete.
+    pub reopened_jobs: Vec<JobId>,
+}
+
+/// An old party's statement that 2t+1 parties of this successor are complete, and that every nonce
+/// register is decided.
+#[derive(Serialize)]
+pub(crate) struct EpochRetired(pub Digest);
+
+impl Signable for EpochRetired {
+    const CONTEXT: &'static str = "quorate v4 epoch retired";
+}
+
+impl HandoverMessage {
+    /// Returns the postcard encoding, followed by its CRC-32.
+    pub fn to_frame(&self) -> Bytes {
+        let mut frame = encode_value(self);
+        frame.extend(crc32fast::hash(&frame).to_le_bytes());
+        frame.into()
+    }
+
+    /// Inverts [`Self::to_frame`]. Returns `None` for a malformed or corrupted frame.
+    pub fn from_frame(frame: &[u8]) -> Option<Self> {
+        let (encoding, checksum) = frame.split_last_chunk()?;
+        let is_intact = crc32fast::hash(encoding).to_le_bytes() == *checksum;
+        is_intact.then(|| postcard::from_bytes(encoding).ok())?
+    }
+}
+
+/// The messages for other epochs that have not been polled yet.
+#[derive(Default)]
+pub(crate) struct HandoverOutbox(pub std::collections::VecDeque<Envelope>);
+
+impl HandoverOutbox {
+    pub(crate) fn send_query(&mut self, successor: Digest, receivers: PartySet, query: Query) {
+        self.0.push_back(Envelope {
+            successor,
+            receivers,
+            message: HandoverMessage::Query(query),
+        });
+    }
+
+    pub(crate) fn send_answer(&mut self, successor: Digest, receiver: PartyId, answer: Answer) {
+        self.0.push_back(Envelope {
+            successor,
+            receivers: PartySet::from_iter([receiver]),
+            message: HandoverMessage::Answer(answer),
+        });
+    }
+}

@@ -1,0 +1,92 @@
+//! What a new party knows about the parties of the previous epoch.
+
+use std::collections::BTreeMap;
+
+use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, PULL_INTERVAL};
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+
+use super::message::{HandoverOutbox, Progress, Query, Status};
+
+pub(crate) struct Predecessor {
+    /// The last version of the previous epoch.
+    pub roster: Roster,
+    pub outbox: HandoverOutbox,
+    successor: Digest,
+    /// The old party that is asked first: the one in this process, if any.
+    first_source: PartyId,
+    /// The last status of each old party, with its time.
+    statuses: BTreeMap<PartyId, (Timestamp, Status)>,
+    last_progress: Progress,
+    next_progress_at: Timestamp,
+}
+
+impl Predecessor {
+    /// Returns `None` if `roster` is in the first epoch. `party` is this party in `roster`.
+    pub(crate) fn new(roster: &Roster, party: PartyId) -> Option<Self> {
+        let predecessor = roster.iter_epochs().nth(1)?;
+        let own_party = predecessor.get_party(roster.expect_party_member(party));
+        Some(Self {
+            first_source: own_party.unwrap_or(party),
+            roster: predecessor,
+            outbox: HandoverOutbox::default(),
+            successor: roster.get_epoch(),
+            statuses: BTreeMap::new(),
+            last_progress: Progress::default(),
+            next_progress_at: Timestamp::default(),
+        })
+    }
+
+    pub(crate) fn send_query(
+        &mut self,
+        receivers: impl IntoIterator<Item = PartyId>,
+        query: Query,
+    ) {
+        (self.outbox).send_query(self.successor, PartySet::from_iter(receivers), query);
+    }
+
+    pub(crate) fn is_progress_due(&self, now: Timestamp) -> bool {
+        now >= self.next_progress_at
+    }
+
+    /// Sends `progress` to all old parties, if it has changed or is due.
+    pub(crate) fn announce_progress(&mut self, now: Timestamp, progress: Progress) {
+        if self.is_progress_due(now) || progress != self.last_progress {
+            (self.last_progress, self.next_progress_at) = (progress, now + PULL_INTERVAL);
+            self.send_query(self.roster.get_parties().iter(), Query::Progress(progress));
+        }
+    }
+
+    pub(crate) fn record_status(&mut self, now: Timestamp, party: PartyId, status: Status) {
+        self.statuses.insert(party, (now, status));
+    }
+
+    pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = (PartyId, &Status)> + Clone {
+        (self.statuses.iter()).map(|(&party, (_, status))| (party, status))
+    }
+
+    /// Returns a value that `select` finds in the statuses of `min_count` parties.
+    pub(crate) fn find_common_value<'a, T: PartialEq>(
+        &'a self,
+        min_count: usize,
+        select: impl Fn(&'a Status) -> Option<T> + Copy,
+    ) -> Option<T> {
+        let values = self
+            .iter_statuses()
+            .filter_map(move |(_, status)| select(status));
+        (values.clone())
+            .find(|value| values.clone().filter(|other| other == value).count() >= min_count)
+    }
+
+    /// Returns the responsive old party to ask first, or the one after `failed_source`.
+    pub(crate) fn choose_source(
+        &self,
+        now: Timestamp,
+        failed_source: Option<PartyId>,
+    ) -> Option<PartyId> {
+        let first = failed_source.map_or(self.first_source, |party| PartyId(party.0 + 1));
+        (self.statuses.range(first..).chain(&self.statuses))
+            .find_map(|(&party, (time, _))| (now - *time <= ANNOUNCEMENT_LIFETIME).then_some(party))
+    }
+}

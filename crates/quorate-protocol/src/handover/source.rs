@@ -1,0 +1,257 @@
+//! The part of an old party: it admits the successor's stores, seals the epoch, reports and retires.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_agreement::register::{LogCopy, Registers};
+use quorate_api::statement::sign_statement;
+use quorate_component::peers::timeouts::ANNOUNCEMENT_LIFETIME;
+use quorate_types::identity::{Identity, Signature};
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+
+use super::blobs::BlobServer;
+use super::keys::{build_nonce_key, build_seal_rules, propose_value};
+use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, Status};
+use super::outcomes::list_outcomes;
+use crate::context::Context;
+use crate::directory::{Directory, REMOVAL_RULES};
+use crate::runs::Resources;
+
+/// A new party that has recently announced its progress.
+struct NewParty {
+    progress: Progress,
+    heard_at: Timestamp,
+    sent_status: Option<Status>,
+}
+
+pub(crate) struct HandoverSource {
+    pub outbox: HandoverOutbox,
+    identity: Arc<Identity>,
+    /// By proposed or decided successor.
+    new_parties: BTreeMap<(Digest, PartyId), NewParty>,
+    /// Follows this party's own log, so that a report hashes only the last entries.
+    log: LogCopy,
+    report: Option<Report>,
+    retirement: Option<Signature>,
+    blobs: BlobServer,
+}
+
+impl HandoverSource {
+    pub(crate) fn new(identity: Arc<Identity>) -> Self {
+        Self {
+            outbox: HandoverOutbox::default(),
+            identity,
+            new_parties: BTreeMap::new(),
+            log: LogCopy::default(),
+            report: None,
+            retirement: None,
+            blobs: BlobServer::default(),
+        }
+    }
+
+    /// Returns whether this party reports, after which it leaves the jobs without a plan to the successor.
+    pub(crate) fn has_reported(&self) -> bool {
+        self.report.is_some()
+    }
+
+    /// Handles a query of the `party` of the epoch `successor`.
+    pub(crate) fn handle_query(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        (successor, party): (Digest, PartyId),
+        query: Query,
+    ) {
+        let directory = &resources.directory;
+        let mut successors = directory.get_members().list_successors().iter();
+        if !directory.is_synced() || !successors.any(|roster| roster.get_epoch() == successor) {
+            return;
+        }
+        let answers = match query {
+            Query::Progress(progress) => {
+                let new_party = NewParty {
+                    progress,
+                    heard_at: context.now,
+                    sent_status: None,
+                };
+                self.new_parties.insert((successor, party), new_party);
+                return;
+            }
+            Query::Log(start) => vec![Answer::Log(directory.get_registers().read_log_page(start))],
+            _ if !self.has_reported() => return,
+            Query::Ranges(ranges) => self.blobs.handle_query(context, resources, party, ranges),
+            Query::Outcomes(ids) => vec![Answer::Outcomes(list_outcomes(
+                resources,
+                &self.identity,
+                ids,
+            ))],
+        };
+        for answer in answers {
+            self.outbox.send_answer(successor, party, answer);
+        }
+    }
+
+    pub(crate) fn handle_blob(
+        &mut self,
+        now: Timestamp,
+        directory: &Directory,
+        digest: Digest,
+        data: &Bytes,
+    ) {
+        if let Some(successor) = directory.get_members().get_certified_successor() {
+            for (party, answer) in self.blobs.handle_blob(now, digest, data) {
+                self.outbox
+                    .send_answer(successor.get_epoch(), party, answer);
+            }
+        }
+    }
+
+    /// Takes every step that the new parties permit. The directory must have handled all decisions.
+    pub(crate) fn handle_tick(
+        &mut self,
+        now: Timestamp,
+        directory: &mut Directory,
+        is_predecessor_retired: bool,
+    ) {
+        self.new_parties
+            .retain(|_, party| now - party.heard_at <= ANNOUNCEMENT_LIFETIME);
+        self.blobs.handle_tick(now);
+        let successors = directory.get_members().list_successors().to_vec();
+        if successors.is_empty() {
+            self.log = LogCopy::default();
+        }
+        if successors.is_empty() || !directory.is_synced() {
+            return;
+        }
+        let page = directory
+            .get_registers()
+            .read_log_page(self.log.get_position());
+        let is_log_copied = !page.has_more_entries;
+        self.log.apply_page(&REMOVAL_RULES, page);
+        match directory.get_members().get_certified_successor().cloned() {
+            Some(successor) => {
+                self.propose_values(directory.get_registers_mut(), &successor);
+                if is_log_copied && directory.get_registers_mut().check_report() {
+                    self.update_report(directory);
+                    self.sign_retirement(directory, &successor);
+                }
+            }
+            None => {
+                let is_ready =
+                    |roster: &&Roster| self.has_quorum(roster, |_, progress| progress.is_ready);
+                directory.permit_successor(
+                    successors
+                        .iter()
+                        .find(is_ready)
+                        .filter(|_| is_log_copied && is_predecessor_retired),
+                );
+            }
+        }
+        self.send_statuses(directory);
+    }
+
+    fn has_quorum(
+        &self,
+        successor: &Roster,
+        is_counted: impl Fn(PartyId, Progress) -> bool,
+    ) -> bool {
+        let parties = self
+            .iter_progress(successor)
+            .filter(|&(party, progress)| is_counted(party, progress));
+        parties.count() >= successor.get_parameters().get_quorum_size()
+    }
+
+    fn iter_progress(&self, successor: &Roster) -> impl Iterator<Item = (PartyId, Progress)> {
+        successor.get_parties().iter().filter_map(|party| {
+            Some((
+                party,
+                self.new_parties
+                    .get(&(successor.get_epoch(), party))?
+                    .progress,
+            ))
+        })
+    }
+
+    /// Proposes the nonces, and the seal once a quorum of `successor` waits for nothing else.
+    fn propose_values(&self, registers: &mut Registers, successor: &Roster) {
+        registers.pause_removals();
+        for (party, progress) in self.iter_progress(successor) {
+            if progress.nonce.is_some() {
+                propose_value(registers, build_nonce_key(party), &progress.nonce);
+            }
+        }
+        if self.has_quorum(successor, |party, progress| {
+            progress.is_ready && read_nonce(registers, party).is_some()
+        }) {
+            propose_value(
+                registers,
+                build_seal_rules().seal_key,
+                &successor.get_epoch(),
+            );
+        }
+    }
+
+    fn update_report(&mut self, directory: &Directory) {
+        let report = Report {
+            log_digest: self.log.compute_digest(),
+            reopened_jobs: directory.list_incomplete_runs(),
+        };
+        if self.report.replace(report).is_none() {
+            tracing::info!("the epoch is sealed, and its open jobs continue in the next one");
+        }
+    }
+
+    fn sign_retirement(&mut self, directory: &mut Directory, successor: &Roster) {
+        if self.retirement.is_some()
+            || !self.has_quorum(successor, |_, progress| progress.is_complete)
+        {
+            return;
+        }
+        let registers = directory.get_registers_mut();
+        let mut open_parties = Vec::from_iter(successor.get_parties().iter());
+        open_parties.retain(|&party| read_nonce(registers, party).is_none());
+        for &party in &open_parties {
+            propose_value(registers, build_nonce_key(party), &None::<Digest>);
+        }
+        let statement = EpochRetired(successor.get_epoch());
+        self.retirement = (open_parties.is_empty())
+            .then(|| sign_statement(directory.get_roster(), &self.identity, &statement));
+    }
+
+    /// Answers each announcement, and sends a status again when more than its log has changed.
+    fn send_statuses(&mut self, directory: &Directory) {
+        let registers = directory.get_registers();
+        let decided_epoch = directory
+            .get_members()
+            .get_certified_successor()
+            .map(Roster::get_epoch);
+        for (&(successor, party), new_party) in &mut self.new_parties {
+            let is_decided = decided_epoch == Some(successor);
+            let status = Status {
+                log_end: registers.get_log_end(),
+                nonce: read_nonce(registers, party).filter(|_| is_decided),
+                report: self
+                    .report
+                    .clone()
+                    .filter(|_| is_decided && new_party.progress.nonce.is_some()),
+                retirement: self.retirement,
+            };
+            if let Some(sent_status) = &mut new_party.sent_status {
+                sent_status.log_end = status.log_end;
+            }
+            if new_party.sent_status.as_ref() != Some(&status) {
+                new_party.sent_status = Some(status.clone());
+                self.outbox
+                    .send_answer(successor, party, Answer::Status(status.into()));
+            }
+        }
+    }
+}
+
+fn read_nonce(registers: &Registers, party: PartyId) -> Option<Option<Digest>> {
+    let value = registers.get_decision(&build_nonce_key(party))?;
+    Some(postcard::from_bytes(value).unwrap_or_default())
+}

@@ -1,0 +1,137 @@
+//! The part of a new party that has started: it fetches what the log names, and retires the predecessor.
+
+use std::time::Duration;
+
+use quorate_api::statement::{Signatures, verify_statement};
+use quorate_component::peers::timeouts::REPAIR_DELAY;
+use quorate_types::ids::PartyId;
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+
+use super::blobs::BlobDownloads;
+use super::keys::{build_retirement_key, propose_value};
+use super::message::{Answer, EpochRetired, Progress};
+use super::outcomes::OutcomeQueries;
+use super::predecessor::Predecessor;
+use crate::context::Context;
+use crate::directory::Directory;
+use crate::runs::{Resources, Runs};
+
+/// Exists until the previous epoch has retired.
+pub(crate) struct HandoverTarget {
+    pub predecessor: Predecessor,
+    blobs: BlobDownloads,
+    outcomes: OutcomeQueries,
+    synced_at: Option<Timestamp>,
+    /// Since when every inherited job has ended.
+    jobs_ended_at: Option<Timestamp>,
+}
+
+impl HandoverTarget {
+    /// Returns `None` if `roster` is in the first epoch.
+    pub(crate) fn new(roster: &Roster, party: PartyId) -> Option<Self> {
+        Some(Self {
+            predecessor: Predecessor::new(roster, party)?,
+            blobs: BlobDownloads::default(),
+            outcomes: OutcomeQueries::default(),
+            synced_at: None,
+            jobs_ended_at: None,
+        })
+    }
+
+    /// Returns how much later deadlines pass, so that the uploads which the seal has interrupted can be repeated.
+    pub(crate) fn get_deadline_delay(&self, now: Timestamp) -> Duration {
+        (2 * REPAIR_DELAY).saturating_sub(now - self.synced_at.unwrap_or(now))
+    }
+
+    /// Handles an answer of the old `party`.
+    pub(crate) fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        party: PartyId,
+        answer: Answer,
+    ) {
+        let (content, predecessor) = (&mut resources.content, &mut self.predecessor);
+        match answer {
+            Answer::Status(status) => predecessor.record_status(context.now, party, *status),
+            Answer::Log(_) => {}
+            Answer::Range(digest, offset, data) => (self.blobs).handle_range(
+                context,
+                (content, predecessor),
+                party,
+                (digest, offset, data),
+            ),
+            Answer::Denial(digest) => {
+                self.blobs
+                    .handle_denial((content, predecessor), party, digest)
+            }
+            Answer::Outcomes(outcomes) => {
+                for outcome in outcomes {
+                    (self.outcomes).record_outcome(
+                        (&mut resources.directory, predecessor),
+                        party,
+                        outcome,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Returns the certificate of the predecessor's retirement, once this epoch has decided it.
+    pub(crate) fn handle_tick(
+        &mut self,
+        context: &Context,
+        resources: &mut Resources,
+        runs: &Runs,
+    ) -> Option<Signatures> {
+        let now = context.now;
+        let is_synced = resources.directory.is_synced();
+        self.synced_at = self.synced_at.or(is_synced.then_some(now));
+        self.blobs
+            .handle_tick(now, &mut resources.content, &mut self.predecessor);
+        if !self.predecessor.is_progress_due(now) {
+            return None;
+        }
+        let have_jobs_ended = is_synced
+            && self
+                .outcomes
+                .send_queries(&resources.directory, &mut self.predecessor);
+        self.jobs_ended_at = have_jobs_ended.then(|| self.jobs_ended_at.unwrap_or(now));
+        let is_held = |time| {
+            (runs.find_complete_age(context, resources)).is_some_and(|age| age <= now - time)
+        };
+        let progress = Progress {
+            is_ready: true,
+            nonce: None,
+            is_complete: self.jobs_ended_at.is_some_and(is_held),
+        };
+        self.predecessor.announce_progress(now, progress);
+        self.advance_retirement(&mut resources.directory)
+    }
+
+    /// Old stores are erased only after a register has the certificate, which they could not sign again.
+    fn advance_retirement(&self, directory: &mut Directory) -> Option<Signatures> {
+        let (roster, statement) = (
+            &self.predecessor.roster,
+            EpochRetired(directory.get_roster().get_epoch()),
+        );
+        let is_valid =
+            |signatures: &Signatures| signatures.verify_quorum(roster, &statement).is_ok();
+        let signatures = (self.predecessor.iter_statuses())
+            .filter_map(|(party, status)| Some((party, status.retirement?)))
+            .filter(|(party, signature)| {
+                verify_statement(roster, *party, &statement, signature).is_ok()
+            });
+        let own_certificate = Some(Signatures(signatures.collect())).filter(is_valid);
+        let (registers, key) = (directory.get_registers_mut(), build_retirement_key());
+        if let Some(value) = registers.get_decision(&key) {
+            return postcard::from_bytes(value)
+                .ok()
+                .filter(is_valid)
+                .or(own_certificate);
+        }
+        propose_value(registers, key, &own_certificate?);
+        None
+    }
+}

@@ -1,0 +1,265 @@
+//! Starts the store of a party in a new roster epoch.
+//!
+//! An empty store cannot tell whether it is its party's first one or replaces a lost one. It therefore draws
+//! a nonce, and the previous epoch decides one nonce per party. The store with that nonce starts from the
+//! previous epoch's log, and any other one as a damaged disk. None votes before it knows the decision.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use quorate_agreement::register::LogCopy;
+use quorate_component::peers::timeouts::{PAGE_TIMEOUTS, RECORD_WRITE_RETRY_DELAY};
+use quorate_component::retry::Backoff;
+use quorate_component::storage::{
+    ACCEPTED_LOSS_KEY, DiskCondition, RecordKey, StoredState, WriteId,
+};
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::action::Action;
+use crate::directory::{JobRegister, JobRegisters, REMOVAL_RULES, list_input_markers};
+use crate::handover::message::{Answer, Progress, Query, Report};
+use crate::handover::predecessor::Predecessor;
+
+/// The key of the [`StoreState`]. The second byte is the version of its format.
+const STATE_KEY: [u8; 2] = [b'h', 1];
+/// A party allocates its IDs from 1 on.
+const WRITE_ID: WriteId = WriteId(0);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum StoreState {
+    /// The store has this nonce, and has not started.
+    Pending(Digest),
+    /// It counts as damaged, whatever the storage layer reports.
+    Recovering,
+    Active,
+}
+
+impl StoreState {
+    /// A restored backup may have started after it was taken, so its nonce is void.
+    fn read_record(stored: &StoredState) -> Option<Self> {
+        let state = postcard::from_bytes(stored.records.get(&STATE_KEY[..])?).ok()?;
+        (stored.condition == DiskCondition::Intact || !matches!(state, Self::Pending(_)))
+            .then_some(state)
+    }
+
+    fn encode_record(self) -> (RecordKey, Bytes) {
+        (STATE_KEY.into(), encode_value(&self).into())
+    }
+}
+
+/// Returns the write that precedes [`Action::MarkDiskIntact`] in every epoch but the first.
+pub(super) fn build_recovery_end() -> Action {
+    build_write(&[StoreState::Active.encode_record()])
+}
+
+fn build_write(records: &[(RecordKey, Bytes)]) -> Action {
+    let records = records
+        .iter()
+        .cloned()
+        .map(|(key, value)| (key, Some(value)));
+    Action::WriteRecords {
+        id: WRITE_ID,
+        records: records.collect(),
+    }
+}
+
+/// Follows the log of one old party at a time.
+#[derive(Default)]
+struct LogReader {
+    log: LogCopy,
+    source: Option<PartyId>,
+    /// When the unanswered query times out.
+    expires_at: Option<Timestamp>,
+    backoff: Backoff,
+    /// Whether the last page has reached the end of the log, and no status has arrived since.
+    is_at_end: bool,
+    has_reached_end: bool,
+}
+
+impl LogReader {
+    /// Returns whether the copy has the digest of `report`. Otherwise it reads on, or from another source.
+    fn advance_copy(
+        &mut self,
+        now: Timestamp,
+        predecessor: &mut Predecessor,
+        report: Option<&Report>,
+    ) -> bool {
+        let is_comparable = self.is_at_end && report.is_some();
+        if is_comparable
+            && report.is_some_and(|report| report.log_digest == self.log.compute_digest())
+        {
+            return true;
+        }
+        if self.source.is_none() || self.expires_at.take_if(|time| now >= *time).is_some() {
+            if self.source.is_some() {
+                self.backoff.record_failure(PAGE_TIMEOUTS);
+            }
+            *self = Self {
+                source: predecessor.choose_source(now, self.source),
+                backoff: self.backoff,
+                ..Self::default()
+            };
+        }
+        // A source whose log differs from the report gets one timeout to catch up.
+        if self.expires_at.is_none() && self.source.is_some() && (is_comparable || !self.is_at_end)
+        {
+            self.expires_at = Some(now + self.backoff.get_delay(PAGE_TIMEOUTS));
+            if !self.is_at_end {
+                predecessor.send_query(self.source, Query::Log(self.log.get_position()));
+            }
+        }
+        false
+    }
+}
+
+/// A party of a proposed or decided epoch, until it starts.
+pub(super) struct Activation {
+    pub predecessor: Predecessor,
+    /// Present once the epoch is decided and the store is open.
+    pub stored: Option<StoredState>,
+    pub actions: Vec<Action>,
+    peers: PartySet,
+    /// The nonce of a store that has none.
+    new_nonce: Digest,
+    reader: LogReader,
+    unwritten_records: Vec<(RecordKey, Bytes)>,
+    next_write_at: Timestamp,
+}
+
+impl Activation {
+    /// Returns `None` if `roster` is in the first epoch, whose stores need no activation.
+    pub(super) fn new(roster: &Roster, party: PartyId, new_nonce: Digest) -> Option<Self> {
+        Some(Self {
+            predecessor: Predecessor::new(roster, party)?,
+            stored: None,
+            actions: Vec::new(),
+            peers: roster.get_parties().without_party(party),
+            new_nonce,
+            reader: LogReader::default(),
+            unwritten_records: Vec::new(),
+            next_write_at: Timestamp::default(),
+        })
+    }
+
+    /// Handles an answer of the old `party`.
+    pub(super) fn handle_answer(&mut self, now: Timestamp, party: PartyId, answer: Answer) {
+        let reader = Some(&mut self.reader).filter(|reader| reader.source == Some(party));
+        match (answer, reader) {
+            (Answer::Status(status), reader) => {
+                if let Some(reader) = reader
+                    && reader.is_at_end
+                    && reader.log.get_position() != status.log_end
+                {
+                    (reader.is_at_end, reader.expires_at) = (false, None);
+                }
+                self.predecessor.record_status(now, party, *status);
+            }
+            (Answer::Log(page), Some(reader)) => {
+                let is_last = !page.has_more_entries;
+                if reader.log.apply_page(&REMOVAL_RULES, page) {
+                    (reader.is_at_end, reader.expires_at) = (is_last, None);
+                    reader.has_reached_end |= is_last;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_written(&mut self, now: Timestamp, has_succeeded: bool) {
+        let records = std::mem::take(&mut self.unwritten_records);
+        let Some(stored) = self.stored.as_mut().filter(|_| has_succeeded) else {
+            self.next_write_at = now + RECORD_WRITE_RETRY_DELAY;
+            return;
+        };
+        let nonce_record = StoreState::Pending(self.new_nonce).encode_record();
+        if records.contains(&nonce_record) && stored.condition == DiskCondition::Damaged {
+            // The mark must follow the new nonce. It has no completion, so the repeated write stands for one.
+            self.actions.push(Action::MarkDiskIntact);
+            stored.condition = DiskCondition::Intact;
+            return self.start_write(records);
+        }
+        stored.records.extend(records);
+    }
+
+    /// Takes the next step, and returns what the party starts with once it may.
+    pub(super) fn advance_state(
+        &mut self,
+        now: Timestamp,
+        is_predecessor_retired: bool,
+    ) -> Option<StoredState> {
+        let state = self.stored.as_ref().and_then(StoreState::read_record);
+        let has_accepted_loss =
+            |stored: &StoredState| stored.records.contains_key(&ACCEPTED_LOSS_KEY[..]);
+        let nonce = match state {
+            Some(StoreState::Active) => return self.stored.take(),
+            _ if self.stored.as_ref().is_some_and(has_accepted_loss) => {
+                self.actions.push(build_recovery_end());
+                return self.stored.take();
+            }
+            Some(StoreState::Recovering) => {
+                let condition = DiskCondition::Damaged;
+                return Some(StoredState {
+                    condition,
+                    ..self.stored.take()?
+                });
+            }
+            Some(StoreState::Pending(nonce)) if self.unwritten_records.is_empty() => Some(nonce),
+            _ => None,
+        };
+        let parameters = self.predecessor.roster.get_parameters();
+        let decision =
+            (self.predecessor).find_common_value(parameters.threshold + 1, |status| status.nonce);
+        let report = (self.predecessor)
+            .find_common_value(parameters.get_quorum_size(), |status| {
+                status.report.as_ref()
+            })
+            .cloned();
+        let mut is_copied = false;
+        if !is_predecessor_retired {
+            is_copied = self
+                .reader
+                .advance_copy(now, &mut self.predecessor, report.as_ref());
+            let progress = Progress {
+                is_ready: self.reader.has_reached_end,
+                nonce,
+                is_complete: false,
+            };
+            self.predecessor.announce_progress(now, progress);
+        }
+        if self.stored.is_none() || !self.unwritten_records.is_empty() || now < self.next_write_at {
+            return None;
+        }
+        if nonce.is_none() {
+            self.start_write(vec![StoreState::Pending(self.new_nonce).encode_record()]);
+        } else if is_predecessor_retired || decision? != nonce {
+            self.start_write(vec![StoreState::Recovering.encode_record()]);
+        } else if is_copied {
+            self.start_write(self.encode_handover(&report?));
+        }
+        None
+    }
+
+    fn encode_handover(&self, report: &Report) -> Vec<(RecordKey, Bytes)> {
+        let dropped_keys = BTreeSet::from_iter(
+            (report.reopened_jobs.iter()).map(|id| id.to_register_key(JobRegister::Closing)),
+        );
+        let mut records = self.reader.log.encode_records(
+            list_input_markers(&self.reader.log),
+            |key| !dropped_keys.contains(key),
+            (
+                Digest::from_value("quorate v4 handover", report),
+                self.peers,
+            ),
+        );
+        records.push(StoreState::Active.encode_record());
+        records
+    }
+
+    fn start_write(&mut self, records: Vec<(RecordKey, Bytes)>) {
+        self.actions.push(build_write(&records));
+        self.unwritten_records = records;
+    }
+}

@@ -1,0 +1,128 @@
+//! What a process knows about the roster epochs, and how it learns more from any party.
+
+use quorate_api::statement::Signatures;
+use quorate_types::roster::{Roster, RosterChange, RosterLink};
+use serde::{Deserialize, Serialize};
+
+use crate::handover::message::EpochRetired;
+
+/// What follows a known version of the roster. It needs no trust in its sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChainUpdate {
+    /// The version that `links` start from.
+    pub known_version: u32,
+    /// The certified links. They come first, because a client decodes no further field.
+    pub links: Vec<RosterLink>,
+    retirement: Option<Signatures>,
+    /// The approved changes of the parties, for which new parties may prepare.
+    proposals: Vec<RosterChange>,
+}
+
+/// The certified roster, and which of its epochs are live. A change of the parties is decided only after the
+/// retirement of the previous epoch, so at most two are.
+#[derive(Clone)]
+pub struct Chain {
+    roster: Roster,
+    /// The certificate of the retirement of the epoch before that of `roster`.
+    retirement: Option<Signatures>,
+    /// The approved rosters that would start the next epoch.
+    candidates: Vec<Roster>,
+}
+
+impl Chain {
+    /// Returns the chain that ends with `roster`.
+    pub fn new(roster: Roster) -> Self {
+        Self {
+            roster,
+            retirement: None,
+            candidates: Vec::new(),
+        }
+    }
+
+    /// Returns the last certified version.
+    pub fn get_roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Yields the last version of each epoch that has not retired, the later one first.
+    pub fn iter_live_epochs(&self) -> impl Iterator<Item = Roster> + use<> {
+        self.roster.iter_epochs().take(self.count_live_epochs())
+    }
+
+    /// Yields the last version of each epoch whose stores must be erased.
+    pub fn iter_retired_epochs(&self) -> impl Iterator<Item = Roster> + use<> {
+        self.roster.iter_epochs().skip(self.count_live_epochs())
+    }
+
+    fn count_live_epochs(&self) -> usize {
+        1 + usize::from(self.retirement.is_none())
+    }
+
+    /// Returns the approved rosters that would start the next epoch.
+    pub fn list_candidates(&self) -> &[Roster] {
+        &self.candidates
+    }
+
+    /// Returns what a process lacks that knows `known_version`.
+    pub fn build_update(&self, known_version: u32) -> ChainUpdate {
+        let known_version = known_version.min(self.roster.get_version());
+        ChainUpdate {
+            known_version,
+            links: self.roster.iter_links(known_version).cloned().collect(),
+            retirement: self.retirement.clone(),
+            proposals: self
+                .candidates
+                .iter()
+                .filter_map(Roster::get_change)
+                .cloned()
+                .collect(),
+        }
+    }
+
+    /// Applies the valid parts of `update`, and returns whether the chain has changed.
+    pub fn apply_update(&mut self, update: ChainUpdate) -> bool {
+        let known_count = self.roster.get_version().checked_sub(update.known_version);
+        let links = known_count.and_then(|count| update.links.get(count as usize..));
+        let Some(Ok(roster)) = links.map(|links| self.roster.extend_chain(links.to_vec())) else {
+            return false;
+        };
+        let candidates = (update.proposals.into_iter())
+            .take(roster.get_parties().len())
+            .filter_map(|change| roster.apply_change(change).ok());
+        self.advance_to(
+            &roster,
+            update.retirement,
+            Some(&Vec::from_iter(candidates)),
+        )
+    }
+
+    /// Moves on to the certified `roster` unless it is an earlier one, and returns whether the chain has changed.
+    /// Without `candidates`, the known ones stay.
+    pub(super) fn advance_to(
+        &mut self,
+        roster: &Roster,
+        retirement: Option<Signatures>,
+        candidates: Option<&[Roster]>,
+    ) -> bool {
+        let mut has_changed = roster.get_version() > self.roster.get_version()
+            && roster.find_version(self.roster.get_fingerprint()).is_some();
+        if has_changed {
+            self.retirement
+                .take_if(|_| roster.get_epoch() != self.roster.get_epoch());
+            self.roster = roster.clone();
+        }
+        let statement = EpochRetired(self.roster.get_epoch());
+        if let Some(certificate) = retirement.filter(|_| self.retirement.is_none())
+            && let Some(predecessor) = self.roster.iter_epochs().nth(1)
+            && certificate.verify_quorum(&predecessor, &statement).is_ok()
+        {
+            (self.retirement, has_changed) = (Some(certificate), true);
+        }
+        let candidates = (candidates.unwrap_or(&self.candidates).iter())
+            .filter(|candidate| candidate.get_epoch_version() > roster.get_version());
+        if *roster == self.roster && !candidates.clone().eq(&self.candidates) {
+            (self.candidates, has_changed) = (candidates.cloned().collect(), true);
+        }
+        has_changed
+    }
+}

@@ -1,0 +1,459 @@
+//! The parties of one organization in all live roster epochs, as one state machine.
+//!
+//! The caller keeps one store and one endpoint per [`Role`], and one connection per [`HandoverLink`] and party of
+//! the other epoch. After [`HostAction::UpdateLayout`] it opens, closes and erases those to match.
+
+mod activation;
+mod chain;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use quorate_api::request::{RequestBody, Response, ResponseBody};
+use quorate_component::peers::timeouts::{PULL_INTERVAL, REGISTER_LAG_TIMEOUT};
+use quorate_component::storage::StoredState;
+use quorate_engine::engine::EngineConfig;
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, DisplayNames, PartyId};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+use rand::Rng;
+
+use self::activation::{Activation, build_recovery_end};
+pub use self::chain::{Chain, ChainUpdate};
+use crate::action::Action;
+use crate::directory::DirectoryConfig;
+pub use crate::handover::{Envelope, HandoverMessage};
+use crate::party::{Party, PartyConfig, PartyEvent};
+
+/// An effect for the caller to perform.
+#[expect(clippy::large_enum_variant, reason = "the other variants are rare")]
+pub enum HostAction {
+    /// An action on the store or the endpoint of this epoch.
+    Party(Digest, Action),
+    /// Queues a message on a [`HandoverLink`].
+    SendHandover(Envelope),
+    /// Asks this party of the chain's roster for a [`ChainUpdate`], for [`Host::handle_chain_update`].
+    FetchChain(PartyId),
+    /// The chain has changed, and with it perhaps the roles and the links.
+    UpdateLayout,
+}
+
+/// The party of this organization in one epoch.
+#[derive(Clone)]
+pub struct Role {
+    /// The last known version of the epoch.
+    pub roster: Roster,
+    /// The party's index in it.
+    pub party: PartyId,
+    /// Its keys.
+    pub identity: Arc<Identity>,
+}
+
+/// The connections of one party to those of the previous or of the next epoch. The new parties dial.
+pub struct HandoverLink {
+    /// The local end.
+    pub role: Role,
+    /// The other epoch.
+    pub remote_roster: Roster,
+}
+
+impl HandoverLink {
+    /// Returns whether the local end is the new party.
+    pub fn is_dialing(&self) -> bool {
+        self.role.roster.get_version() > self.remote_roster.get_version()
+    }
+
+    /// Returns the later epoch.
+    pub fn get_successor(&self) -> Digest {
+        match self.is_dialing() {
+            true => self.role.roster.get_epoch(),
+            false => self.remote_roster.get_epoch(),
+        }
+    }
+}
+
+struct HostedEpoch {
+    epoch: Digest,
+    role: Role,
+    names: DisplayNames,
+    activation: Option<Activation>,
+    party: Option<Party>,
+}
+
+/// The state machine of one process.
+pub struct Host {
+    engine: EngineConfig,
+    directory: DirectoryConfig,
+    identities: Vec<Arc<Identity>>,
+    create_entropy: Box<dyn FnMut() -> Entropy>,
+    chain: Chain,
+    /// The live epochs and the candidates in which this organization has a party, in the order of their versions.
+    epochs: Vec<HostedEpoch>,
+    actions: VecDeque<HostAction>,
+    has_run_party: bool,
+    next_fetch_at: Timestamp,
+    fetch_count: usize,
+}
+
+impl Host {
+    /// Starts a process that has the keys `identities`. Outside tests, `create_entropy` returns [`Entropy::System`].
+    pub fn new(
+        (engine, directory): (EngineConfig, DirectoryConfig),
+        chain: Chain,
+        identities: Vec<Arc<Identity>>,
+        create_entropy: impl FnMut() -> Entropy + 'static,
+    ) -> Self {
+        let mut host = Self {
+            engine,
+            directory,
+            identities,
+            create_entropy: Box::new(create_entropy),
+            chain,
+            epochs: Vec::new(),
+            actions: VecDeque::new(),
+            has_run_party: false,
+            next_fetch_at: Timestamp::default(),
+            fetch_count: 0,
+        };
+        host.update_roles();
+        host
+    }
+
+    /// Returns the chain, which the caller stores before it erases an epoch, and serves to others.
+    pub fn get_chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// Yields the roles that need a store and an endpoint, the earlier one first.
+    pub fn iter_roles(&self) -> impl Iterator<Item = &Role> {
+        (self.epochs.iter().map(|hosted| &hosted.role))
+            .filter(|role| role.roster.get_version() <= self.chain.get_roster().get_version())
+    }
+
+    /// Returns the connections between epochs that this process needs.
+    pub fn list_links(&self) -> Vec<HandoverLink> {
+        let head = self.chain.get_roster();
+        let pairs = (self
+            .chain
+            .iter_live_epochs()
+            .skip(1)
+            .map(|old| [old, head.clone()]))
+        .chain(
+            self.chain
+                .list_candidates()
+                .iter()
+                .map(|new| [head.clone(), new.clone()]),
+        );
+        let find_link = |local: &Roster, remote: &Roster| {
+            Some(HandoverLink {
+                role: self.epochs[self.find_epoch(local.get_epoch())?]
+                    .role
+                    .clone(),
+                remote_roster: remote.clone(),
+            })
+        };
+        pairs
+            .flat_map(|[old, new]| [find_link(&old, &new), find_link(&new, &old)])
+            .flatten()
+            .collect()
+    }
+
+    /// Returns whether the last epoch in which this process has run a party has retired.
+    pub fn is_removed(&self) -> bool {
+        self.has_run_party && self.epochs.is_empty()
+    }
+
+    /// Yields the parties that have started, the earlier one first.
+    pub fn iter_parties(&self) -> impl DoubleEndedIterator<Item = &Party> {
+        self.epochs
+            .iter()
+            .filter_map(|hosted| hosted.party.as_ref())
+    }
+
+    /// Like [`Self::iter_parties`], to pass them measurements.
+    pub fn iter_parties_mut(&mut self) -> impl Iterator<Item = &mut Party> {
+        self.epochs
+            .iter_mut()
+            .filter_map(|hosted| hosted.party.as_mut())
+    }
+
+    /// Replaces the keys of the organization, which may have generated new ones.
+    pub fn set_identities(&mut self, identities: Vec<Arc<Identity>>) {
+        let get_keys = |identity: &Arc<Identity>| identity.get_public_keys();
+        if !identities
+            .iter()
+            .map(get_keys)
+            .eq(self.identities.iter().map(get_keys))
+        {
+            self.identities = identities;
+            self.update_roles();
+        }
+    }
+
+    /// Passes what the store of `epoch` holds, once the caller has opened it and the endpoint.
+    pub fn handle_opened_store(&mut self, now: Timestamp, epoch: Digest, stored: StoredState) {
+        let Some(index) = self.find_epoch(epoch) else {
+            return;
+        };
+        self.next_fetch_at = now + REGISTER_LAG_TIMEOUT;
+        match &mut self.epochs[index].activation {
+            Some(activation) => activation.stored = Some(stored),
+            None => self.start_party(now, index, stored),
+        }
+        self.advance_epochs(now);
+    }
+
+    /// Applies an event of the store, the endpoint or a task of `epoch`.
+    pub fn handle_event(&mut self, now: Timestamp, epoch: Digest, event: PartyEvent) {
+        let Some(hosted) = self.epochs.iter_mut().find(|hosted| hosted.epoch == epoch) else {
+            return;
+        };
+        match (&mut hosted.party, &mut hosted.activation, event) {
+            (Some(party), _, event) => hosted.names.run_in_scope(|| party.handle_event(now, event)),
+            (_, Some(activation), PartyEvent::Written(_, outcome)) => {
+                activation.handle_written(now, outcome.is_ok())
+            }
+            (.., PartyEvent::Request(client, request))
+                if !matches!(request.body, RequestBody::Withdraw) =>
+            {
+                let (id, body) = (request.id, ResponseBody::Busy);
+                let response = Response { id, body };
+                self.actions.push_back(HostAction::Party(
+                    epoch,
+                    Action::Respond { client, response },
+                ));
+            }
+            _ => {}
+        }
+        self.advance_epochs(now);
+    }
+
+    /// Applies a message from the party `sender` of the other epoch, on a link to the epoch `successor`.
+    pub fn handle_handover_message(
+        &mut self,
+        now: Timestamp,
+        (successor, sender): (Digest, PartyId),
+        message: HandoverMessage,
+    ) {
+        self.deliver_message(now, (successor, sender), message);
+        self.advance_epochs(now);
+    }
+
+    /// Applies the answer to a [`HostAction::FetchChain`].
+    pub fn handle_chain_update(&mut self, update: ChainUpdate) {
+        if self.chain.apply_update(update) {
+            self.update_roles();
+        }
+    }
+
+    /// Runs the timers. Call it every [`quorate_types::time::TICK_INTERVAL`].
+    pub fn handle_tick(&mut self, now: Timestamp) {
+        let (mut has_changed, mut earlier_bytes, mut is_in_contact) = (false, 0, false);
+        let has_several_parties = self.iter_parties().count() > 1;
+        for hosted in &mut self.epochs {
+            let Some(party) = &mut hosted.party else {
+                continue;
+            };
+            // The jobs of the earlier epoch are all due, and so precede those of the later one.
+            party.set_other_epoch_bytes(earlier_bytes);
+            hosted.names.run_in_scope(|| party.handle_tick(now));
+            if has_several_parties {
+                earlier_bytes += party.get_budgeted_bytes();
+            }
+            let (retirement, members) = (party.take_retirement(), party.get_members());
+            let candidates = party.is_in_contact().then(|| members.list_successors());
+            has_changed |= (self.chain).advance_to(&members.get_chain(), retirement, candidates);
+            is_in_contact |=
+                hosted.epoch == self.chain.get_roster().get_epoch() && party.is_in_contact();
+        }
+        if has_changed {
+            self.update_roles();
+        }
+        if is_in_contact {
+            self.next_fetch_at = now + REGISTER_LAG_TIMEOUT;
+        } else if now >= self.next_fetch_at {
+            (self.next_fetch_at, self.fetch_count) = (now + PULL_INTERVAL, self.fetch_count + 1);
+            let index = self.fetch_count % self.chain.get_roster().get_parties().len();
+            self.actions
+                .push_back(HostAction::FetchChain(PartyId(index as u8)));
+        }
+        self.advance_epochs(now);
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<HostAction> {
+        if let Some(action) = self.actions.pop_front() {
+            return Some(action);
+        }
+        let (hosted, mut action) = (self.epochs.iter_mut()).find_map(|hosted| {
+            let action = hosted.party.as_mut()?.poll_action()?;
+            Some((hosted, action))
+        })?;
+        if matches!(action, Action::MarkDiskIntact) && hosted.role.roster.get_epoch_version() > 0 {
+            let mark = std::mem::replace(&mut action, build_recovery_end());
+            self.actions
+                .push_back(HostAction::Party(hosted.epoch, mark));
+        }
+        Some(HostAction::Party(hosted.epoch, action))
+    }
+
+    fn find_epoch(&self, epoch: Digest) -> Option<usize> {
+        self.epochs.iter().position(|hosted| hosted.epoch == epoch)
+    }
+
+    fn find_role(&self, roster: Roster) -> Option<Role> {
+        let (party, identity) = self.identities.iter().find_map(|identity| {
+            let member = roster.find_by_keys(&identity.get_public_keys())?;
+            Some((roster.get_party(member)?, identity.clone()))
+        })?;
+        Some(Role {
+            roster,
+            party,
+            identity,
+        })
+    }
+
+    fn update_roles(&mut self) {
+        let rosters =
+            (self.chain.iter_live_epochs()).chain(self.chain.list_candidates().iter().cloned());
+        let mut roles = Vec::from_iter(rosters.filter_map(|roster| self.find_role(roster)));
+        roles.sort_by_key(|role| role.roster.get_version());
+        let mut previous_epochs = std::mem::take(&mut self.epochs);
+        for role in roles {
+            let epoch = role.roster.get_epoch();
+            let (activation, mut party) = match previous_epochs
+                .iter_mut()
+                .find(|hosted| hosted.epoch == epoch)
+            {
+                Some(hosted) => (hosted.activation.take(), hosted.party.take()),
+                None if role.roster.get_epoch_version() == 0 => (None, None),
+                None => {
+                    let nonce = Digest((self.create_entropy)().random());
+                    (Activation::new(&role.roster, role.party, nonce), None)
+                }
+            };
+            if let Some(party) = party
+                .as_mut()
+                .filter(|_| self.is_predecessor_retired(&role))
+            {
+                party.retire_predecessor();
+            }
+            let names = role.roster.build_display_names();
+            self.epochs.push(HostedEpoch {
+                epoch,
+                role,
+                names,
+                activation,
+                party,
+            });
+        }
+        self.actions.push_back(HostAction::UpdateLayout);
+    }
+
+    fn is_predecessor_retired(&self, role: &Role) -> bool {
+        (self.chain.iter_live_epochs().last()).is_some_and(|oldest| oldest == role.roster)
+    }
+
+    fn start_party(&mut self, now: Timestamp, index: usize, stored: StoredState) {
+        let HostedEpoch { role, names, .. } = &self.epochs[index];
+        let config = PartyConfig {
+            party: role.party,
+            roster: role.roster.clone().into(),
+            identity: role.identity.clone(),
+            engine: self.engine.clone(),
+            directory: self.directory,
+        };
+        let entropy = (self.create_entropy)();
+        let mut party = names.run_in_scope(|| Party::new(config, stored, now, entropy));
+        if self.is_predecessor_retired(role) {
+            party.retire_predecessor();
+        }
+        let hosted = &mut self.epochs[index];
+        (hosted.party, hosted.activation, self.has_run_party) = (Some(party), None, true);
+    }
+
+    /// Advances the activations and routes the messages between epochs, until none is left.
+    fn advance_epochs(&mut self, now: Timestamp) {
+        let mut index = 0;
+        while index < self.epochs.len() {
+            self.advance_activation(now, index);
+            let hosted = &mut self.epochs[index];
+            let envelope = match (&mut hosted.party, &mut hosted.activation) {
+                (Some(party), _) => party.poll_handover_message(),
+                (_, activation) => activation
+                    .as_mut()
+                    .and_then(|activation| activation.predecessor.outbox.0.pop_front()),
+            };
+            match envelope {
+                Some(envelope) => {
+                    self.route_envelope(now, index, envelope);
+                    index = 0;
+                }
+                None => index += 1,
+            }
+        }
+    }
+
+    /// Sends an envelope of the epoch at `index`. A party in this process gets its copy directly.
+    fn route_envelope(&mut self, now: Timestamp, index: usize, mut envelope: Envelope) {
+        let sender = (envelope.successor, self.epochs[index].role.party);
+        if let Some(receiver_index) = self.find_receiver(envelope.successor, &envelope.message)
+            && let receiver = self.epochs[receiver_index].role.party
+            && envelope.receivers.contains(receiver)
+        {
+            envelope.receivers = envelope.receivers.without_party(receiver);
+            self.deliver_message(now, sender, envelope.message.clone());
+        }
+        if !envelope.receivers.is_empty() {
+            self.actions.push_back(HostAction::SendHandover(envelope));
+        }
+    }
+
+    /// Returns the index of the epoch that `message` is for, in the handover to `successor`.
+    fn find_receiver(&self, successor: Digest, message: &HandoverMessage) -> Option<usize> {
+        let head_epoch = self.chain.get_roster().get_epoch();
+        self.find_epoch(match message {
+            HandoverMessage::Answer(_) => successor,
+            HandoverMessage::Query(_) if successor != head_epoch => head_epoch,
+            HandoverMessage::Query(_) => self.chain.iter_live_epochs().nth(1)?.get_epoch(),
+        })
+    }
+
+    fn advance_activation(&mut self, now: Timestamp, index: usize) -> Option<()> {
+        self.epochs[index].activation.as_ref()?;
+        let is_predecessor_retired = self.is_predecessor_retired(&self.epochs[index].role);
+        let hosted = &mut self.epochs[index];
+        let activation = hosted.activation.as_mut()?;
+        let stored = activation.advance_state(now, is_predecessor_retired);
+        (self.actions).extend(
+            activation
+                .actions
+                .drain(..)
+                .map(|action| HostAction::Party(hosted.epoch, action)),
+        );
+        self.start_party(now, index, stored?);
+        Some(())
+    }
+
+    fn deliver_message(
+        &mut self,
+        now: Timestamp,
+        (successor, sender): (Digest, PartyId),
+        message: HandoverMessage,
+    ) -> Option<()> {
+        let index = self.find_receiver(successor, &message)?;
+        let hosted = &mut self.epochs[index];
+        match (&mut hosted.party, message) {
+            (Some(party), message) => (hosted.names)
+                .run_in_scope(|| party.handle_handover_message(now, (successor, sender), message)),
+            (None, HandoverMessage::Answer(answer)) => hosted
+                .activation
+                .as_mut()?
+                .handle_answer(now, sender, answer),
+            (None, HandoverMessage::Query(_)) => {}
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,99 @@
+//! What a party exchanges with the previous and the next roster epoch.
+
+use quorate_api::statement::Signatures;
+use quorate_types::ids::{Digest, PartyId};
+use quorate_types::time::Timestamp;
+
+use super::Party;
+use super::components::Components;
+use crate::context::Context;
+use crate::directory::{Command, Members};
+use crate::handover::{Envelope, HandoverMessage, HandoverTarget};
+
+impl Components {
+    pub(super) fn advance_handovers(&mut self, context: &mut Context) {
+        let resources = &mut self.resources;
+        self.source
+            .handle_tick(context.now, &mut resources.directory, self.target.is_none());
+        if let Some(target) = &mut self.target
+            && let Some(certificate) = target.handle_tick(context, resources, &self.runs)
+        {
+            self.retirement = Some(certificate);
+        }
+        if self.source.has_reported() && !std::mem::replace(&mut self.runs.has_moved, true) {
+            self.service
+                .redirect_requests(context, &self.resources.directory);
+            self.execute_command(context, Command::AdvanceAllJobs);
+        }
+        self.process_events(context);
+    }
+
+    pub(super) fn set_target(&mut self, target: Option<HandoverTarget>) {
+        self.resources.content.set_predecessor(target.is_some());
+        self.service.get_host_mut().has_predecessor = target.is_some();
+        self.target = target;
+    }
+}
+
+impl Party {
+    /// Applies a message of the handover to the epoch `successor`. `sender` is a party of the other epoch.
+    pub(crate) fn handle_handover_message(
+        &mut self,
+        now: Timestamp,
+        (successor, sender): (Digest, PartyId),
+        message: HandoverMessage,
+    ) {
+        self.run_handler(now, |context, components| {
+            let resources = &mut components.resources;
+            match (message, &mut components.target) {
+                (HandoverMessage::Query(query), _) => {
+                    (components.source).handle_query(context, resources, (successor, sender), query)
+                }
+                (HandoverMessage::Answer(answer), Some(target)) => {
+                    target.handle_answer(context, resources, sender, answer)
+                }
+                (HandoverMessage::Answer(_), None) => {}
+            }
+            components.process_events(context);
+        });
+    }
+
+    pub(crate) fn poll_handover_message(&mut self) -> Option<Envelope> {
+        let Components { source, target, .. } = &mut self.components;
+        (source.outbox.0.pop_front()).or_else(|| target.as_mut()?.predecessor.outbox.0.pop_front())
+    }
+
+    pub(crate) fn get_members(&self) -> &Members {
+        self.components.resources.directory.get_members()
+    }
+
+    /// Takes the certificate of the previous epoch's retirement, once that may be erased.
+    pub(crate) fn take_retirement(&mut self) -> Option<Signatures> {
+        self.components.retirement.take()
+    }
+
+    /// Stops waiting for the previous epoch, whose retirement the caller has verified.
+    pub(crate) fn retire_predecessor(&mut self) {
+        self.components.set_target(None);
+    }
+
+    /// Returns whether the party has synced, and hears a quorum of its epoch.
+    pub(crate) fn is_in_contact(&self) -> bool {
+        self.components.resources.directory.is_synced()
+            && self.router.get_responsive_peers().len() + 1
+                >= self.get_roster().get_parameters().get_quorum_size()
+    }
+
+    /// Returns this party's own part of the memory budget.
+    pub(crate) fn get_budgeted_bytes(&self) -> usize {
+        let statistics = self.components.resources.engine.get_statistics();
+        statistics
+            .budgeted_bytes
+            .saturating_sub(self.components.runs.other_epoch_bytes)
+    }
+
+    /// Counts the memory of the other epoch in this process toward the budget.
+    pub(crate) fn set_other_epoch_bytes(&mut self, size_bytes: usize) {
+        self.components.runs.other_epoch_bytes = size_bytes;
+    }
+}
