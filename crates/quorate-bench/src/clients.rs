@@ -48,7 +48,7 @@ impl Clients {
     /// Returns the client of a bank that stays connected.
     pub fn get_bank(&self, bank_index: usize) -> anyhow::Result<&NetworkClient> {
         (self.banks[bank_index].as_ref())
-            .with_context(|| format!("the scenario allows at most {MAX_BANK_CLIENT_COUNT} parties"))
+            .with_context(|| format!("the scenario allows at most {MAX_BANK_CLIENT_COUNT} banks"))
     }
 
     /// Calls `action` with the client of a bank, which connects for the call if it must.

@@ -12,6 +12,8 @@ use quorate_protocol::directory::DirectoryConfig;
 pub struct ClusterConfig {
     /// The party count and the threshold.
     pub parameters: SharingParameters,
+    /// The number of banks. Those after the last party run none.
+    pub bank_count: usize,
     /// The engine settings of every party.
     pub engine: EngineConfig,
     /// The directory settings of every party.
@@ -45,6 +47,7 @@ impl ClusterConfig {
     pub fn new(parameters: SharingParameters) -> Self {
         Self {
             parameters,
+            bank_count: parameters.party_count,
             engine: EngineConfig::default(),
             directory: DirectoryConfig {
                 retention: Duration::from_secs(7 * 24 * 3600),

@@ -16,6 +16,8 @@ use crate::list_variant::ListVariant;
 pub struct History {
     /// The size and threshold of the cluster.
     pub parameters: SharingParameters,
+    /// The number of banks.
+    pub bank_count: usize,
     /// For P3, a party counts as still recovering for this long after its fault ends.
     pub recovery_time: Duration,
     /// The events in time order. The last one is [`EventKind::RunEnded`].

@@ -103,7 +103,7 @@ pub struct Network {
 impl Network {
     pub fn new(config: &ClusterConfig, roster: Roster, mut random: ChaCha8Rng) -> Self {
         let mut latencies = BTreeMap::new();
-        for first in (0..=config.parameters.party_count as u16).map(MemberId) {
+        for first in (0..=config.bank_count as u16).map(MemberId) {
             for second in (0..first.0).map(MemberId) {
                 let latency = random.random_range(config.latency.clone());
                 latencies.extend([((first, second), latency), ((second, first), latency)]);

@@ -45,6 +45,8 @@ pub const FIRST_DEALT_SEED: u64 = 1_000_000_000;
 /// The jobs of the seeds from this one on run random programs, and so do those of the seeds that
 /// exceed [`FIRST_DEALT_SEED`] by as much.
 pub const FIRST_PROGRAM_SEED: u64 = FIRST_DEALT_SEED / 2;
+/// In the second half of the seeds of each kind, most banks run no party.
+pub const FIRST_MANY_BANKS_SEED: u64 = FIRST_PROGRAM_SEED / 2;
 /// How long the jobs run after the last rollback and their deadlines.
 const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
 /// The jobs of one in this many seeds are report sets.
@@ -121,15 +123,18 @@ impl Scenario {
         };
         let is_timed = focus == Focus::Timing;
         let mut config = generate_config(parameters, is_timed, random);
+        if seed % FIRST_PROGRAM_SEED >= FIRST_MANY_BANKS_SEED {
+            config.bank_count += random.random_range(party_count..=2 * party_count);
+        }
         let job_count = choose_item(random, &[1, 1, 2, 3]);
         let mut jobs: Vec<_> = (0..job_count)
-            .map(|index| generate_job(index, party_count, focus, random))
+            .map(|index| generate_job(index, config.bank_count, focus, random))
             .collect();
         if seed % FIRST_DEALT_SEED >= FIRST_PROGRAM_SEED {
             for job in &mut jobs {
                 job.program = Some(RandomProgram {
                     seed: random.random(),
-                    bank_count: party_count,
+                    bank_count: config.bank_count,
                 });
             }
         }

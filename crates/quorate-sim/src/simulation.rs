@@ -75,7 +75,8 @@ impl Simulation {
     /// Starts all parties with empty disks.
     pub fn new(config: ClusterConfig, seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let (roster, identities) = Roster::generate_local(config.parameters, &mut random);
+        let (roster, identities) =
+            Roster::generate_with_banks(config.parameters, config.bank_count, &mut random);
         let build_machine = |party| {
             let disk = Disk::new(party, config.planted_bug, ChaCha8Rng::from_rng(&mut random));
             Machine::new(
@@ -105,7 +106,7 @@ impl Simulation {
             random,
         };
         simulation.observer.searcher = (simulation.config.has_cleartext_search)
-            .then(|| CleartextSearcher::new(simulation.machines.len()));
+            .then(|| CleartextSearcher::new(simulation.config.bank_count));
         for party in simulation.roster.get_parties().iter() {
             simulation.start_process(party);
         }
@@ -279,6 +280,7 @@ impl Simulation {
         self.clients.record_event(EventKind::RunEnded);
         let history = History {
             parameters: self.config.parameters,
+            bank_count: self.config.bank_count,
             recovery_time: RECOVERY_TIME,
             events: self.clients.read_events(<[_]>::to_vec),
         };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
 use quorate_types::ids::PartyId;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -14,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::channel::{Channel, Traffic, TrafficCounters};
 use crate::config::TransportConfig;
 use crate::connection::Connection;
-use crate::connector::{Connector, RedialBackoff, SocketFactory, Stream};
+use crate::connector::{ConnectedSocket, Connector, RedialBackoff, SocketFactory, Stream};
 use crate::error::{ConnectionError, TransportError};
 use crate::inbound::{InboundBudget, InboundFrame};
 use crate::listener::Listener;
@@ -50,7 +51,8 @@ pub enum ClientEvent {
 pub enum Dialing {
     /// All of them.
     AllParties,
-    /// A bank's client dials the others once its own party has no connection, or on request.
+    /// The bank's own party, or the nearest one if it has none. The others follow once that connection
+    /// fails, or on request.
     OwnPartyFirst,
 }
 
@@ -107,18 +109,16 @@ impl ClientEndpoint {
             events,
             deferral: CancellationToken::new(),
         });
-        if dialing == Dialing::AllParties
-            || shared
-                .connector
-                .find_party(shared.connector.member)
-                .is_none()
-        {
+        let own_party = shared.connector.find_party(shared.connector.member);
+        if dialing == Dialing::AllParties {
             shared.deferral.cancel();
         }
-        for party in shared.connector.get_parties() {
+        if dialing == Dialing::OwnPartyFirst && own_party.is_none() {
             shared
                 .connector
-                .spawn_task(shared.clone().maintain_connection(party));
+                .spawn_task(shared.clone().start_with_nearest_party());
+        } else {
+            shared.start_connections(own_party, None);
         }
         Ok((
             Self {
@@ -129,7 +129,7 @@ impl ClientEndpoint {
         ))
     }
 
-    /// Returns whether only the bank's own party has been dialed.
+    /// Returns whether only one party has been dialed.
     pub fn is_dialing_deferred(&self) -> bool {
         !self.shared.deferral.is_cancelled()
     }
@@ -181,15 +181,68 @@ impl ClientEndpoint {
 }
 
 impl ClientState {
-    async fn maintain_connection(self: Arc<Self>, party: PartyId) {
-        if self.connector.member != self.connector.get_party_member(party) {
+    /// Keeps the first TCP connection that any party completes. That costs the others no TLS handshake,
+    /// and needs no timeout for those that are down or cut off.
+    async fn start_with_nearest_party(self: Arc<Self>) {
+        let connector = &self.connector;
+        let mut parties = Vec::from_iter(connector.get_parties());
+        // Among equally near parties the first dial wins, so the members start at different ones.
+        let first_index = usize::from(connector.member.0) % parties.len().max(1);
+        parties.rotate_left(first_index);
+        let connect_party = |party| async move {
+            let addresses = connector.resolve_party(party).await.ok()?;
+            Some((
+                party,
+                connector.connect_socket(party, &addresses).await.ok()?,
+            ))
+        };
+        let find_nearest = async {
+            let dials = FuturesUnordered::from_iter(parties.into_iter().map(connect_party));
+            dials.filter_map(std::future::ready).next().await
+        };
+        let (party, socket) = self
+            .deferral
+            .run_until_cancelled(find_nearest)
+            .await
+            .flatten()
+            .unzip();
+        if party.is_none() {
+            self.deferral.cancel();
+        }
+        self.start_connections(party, socket);
+    }
+
+    /// Connects to `first_party`, over `socket` if there is one, and to the others after the deferral.
+    fn start_connections(
+        self: &Arc<Self>,
+        first_party: Option<PartyId>,
+        mut socket: Option<ConnectedSocket>,
+    ) {
+        for party in self.connector.get_parties() {
+            let is_first = Some(party) == first_party;
+            let task =
+                self.clone()
+                    .maintain_connection(party, is_first, socket.take_if(|_| is_first));
+            self.connector.spawn_task(task);
+        }
+    }
+
+    async fn maintain_connection(
+        self: Arc<Self>,
+        party: PartyId,
+        is_first: bool,
+        mut socket: Option<ConnectedSocket>,
+    ) {
+        if !is_first {
             self.deferral.cancelled().await;
         }
         let mut backoff = RedialBackoff::new(MAX_REDIAL_DELAY);
         let mut fenced_addresses = Vec::new();
         loop {
             backoff.wait_for_dial().await;
-            let Err(error) = self.dial_party(party, &mut fenced_addresses).await;
+            let Err(error) = self
+                .dial_party(party, socket.take(), &mut fenced_addresses)
+                .await;
             tracing::debug!(%party, %error, "no connection");
             self.deferral.cancel();
             // A fenced process does not speak for its party, which may still take part in the request.
@@ -201,15 +254,19 @@ impl ClientState {
         }
     }
 
-    /// Dials and runs one connection. `fenced_addresses` holds those at which the preceding dials
+    /// Runs one connection, over `socket` or a new one. `fenced_addresses` holds those at which the preceding dials
     /// reached a fenced process. They are skipped if the host name has another.
     async fn dial_party(
         &self,
         party: PartyId,
+        socket: Option<ConnectedSocket>,
         fenced_addresses: &mut Vec<SocketAddr>,
     ) -> Result<Infallible, ConnectionError> {
         let mut skipped_addresses = std::mem::take(fenced_addresses);
-        let mut addresses = self.connector.resolve_party(party).await?;
+        let mut addresses = match socket {
+            Some(_) => Vec::new(),
+            None => self.connector.resolve_party(party).await?,
+        };
         if addresses
             .iter()
             .all(|address| skipped_addresses.contains(address))
@@ -217,9 +274,13 @@ impl ClientState {
             skipped_addresses.clear();
         }
         addresses.retain(|address| !skipped_addresses.contains(address));
-        let dial = self
-            .connector
-            .dial_addresses(party, &addresses, ConnectionKind::Client);
+        let connection = async {
+            match socket {
+                Some(socket) => Ok(socket),
+                None => self.connector.connect_socket(party, &addresses).await,
+            }
+        };
+        let dial = (self.connector).secure_socket(party, connection, ConnectionKind::Client);
         let (stream, address) = dial.await?;
         let error = self.serve_connection(party, stream).await;
         if matches!(error, ConnectionError::Duplicate) {

@@ -33,6 +33,9 @@ const MIN_REDIAL_DELAY: Duration = Duration::from_millis(25);
 /// The capacity of a `PartySet`.
 const MAX_PARTY_COUNT: usize = 128;
 
+/// A connection before its TLS handshake, with its remote address.
+pub(crate) type ConnectedSocket = (Box<dyn Socket>, SocketAddr);
+
 /// An authenticated connection.
 pub(crate) type Stream = TlsStream<Box<dyn Socket>>;
 
@@ -115,29 +118,34 @@ impl Connector {
         addresses: &[SocketAddr],
         kind: ConnectionKind,
     ) -> Result<(Stream, SocketAddr), ConnectionError> {
+        self.secure_socket(party, self.connect_socket(party, addresses), kind)
+            .await
+    }
+
+    /// Opens a TCP connection to `party` at one of its `addresses`.
+    pub(crate) async fn connect_socket(
+        &self,
+        party: PartyId,
+        addresses: &[SocketAddr],
+    ) -> io::Result<ConnectedSocket> {
+        self.sockets
+            .connect_socket(self.get_party_member(party), addresses)
+            .await
+    }
+
+    /// Runs the TLS handshake with `party` on the socket that `connection` yields.
+    pub(crate) async fn secure_socket(
+        &self,
+        party: PartyId,
+        connection: impl Future<Output = io::Result<ConnectedSocket>>,
+        kind: ConnectionKind,
+    ) -> Result<(Stream, SocketAddr), ConnectionError> {
         let member = self.get_party_member(party);
         let config = self.identity.build_client_config(Some(member), kind);
         let config = config.map_err(io::Error::other)?;
-        let (stream, address) = self.dial_member(member, addresses, config).await?;
+        let (stream, address) = run_handshakes(connection, config).await?;
         self.identify_stream(&stream)?;
         Ok((stream, address))
-    }
-
-    /// Connects to one of the `addresses` of `member`, whose key only `config` checks.
-    pub(crate) async fn dial_member(
-        &self,
-        member: MemberId,
-        addresses: &[SocketAddr],
-        config: ClientConfig,
-    ) -> Result<(Stream, SocketAddr), ConnectionError> {
-        apply_handshake_timeout(async {
-            let (socket, address) = self.sockets.connect_socket(member, addresses).await?;
-            // The pinned key identifies the server, so the name is not used.
-            let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-            let stream = TlsConnector::from(Arc::new(config)).connect(name, socket);
-            Ok((stream.await?.into(), address))
-        })
-        .await
     }
 
     /// Replaces the keys that may connect. Those of the parties stay.
@@ -154,6 +162,21 @@ impl Connector {
         (self.identity.identify_session(session))
             .ok_or(ConnectionError::Violation("the handshake has no hello"))
     }
+}
+
+/// Runs TLS on the socket that `connection` yields. Only `config` checks the remote key.
+pub(crate) async fn run_handshakes(
+    connection: impl Future<Output = io::Result<ConnectedSocket>>,
+    config: ClientConfig,
+) -> Result<(Stream, SocketAddr), ConnectionError> {
+    apply_handshake_timeout(async {
+        let (socket, address) = connection.await?;
+        // The pinned key identifies the server, so the name is not used.
+        let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+        let stream = TlsConnector::from(Arc::new(config)).connect(name, socket);
+        Ok((stream.await?.into(), address))
+    })
+    .await
 }
 
 /// Fails if `step` takes longer than [`HANDSHAKE_TIMEOUT`].

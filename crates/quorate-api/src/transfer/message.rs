@@ -95,7 +95,8 @@ pub struct TransferStatus {
     pub forwarded_bytes: u64,
     /// What the receiver must send over a slow link before it starts to forward the bundle.
     pub queued_bytes: u64,
-    /// Grows while any transfer of the same bank makes progress at the receiver.
+    /// Grows while any transfer of the same bank makes progress at the receiver. For a bank without a
+    /// party, it counts what the receiver has taken from all other banks and forwarded for them.
     pub activity_bytes: u64,
     /// Outcomes of the receiver and of its targets.
     pub outcomes: Vec<(PartyId, StorageOutcome)>,

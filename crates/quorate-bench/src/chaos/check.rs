@@ -233,7 +233,7 @@ mod tests {
     const BANKS: [BankId; 3] = [BankId(0), BankId(1), BankId(2)];
 
     fn create_recording() -> Recording {
-        Recording::new(SharingParameters::new(3, 1).unwrap())
+        Recording::new(SharingParameters::new(3, 1).unwrap(), 3)
     }
 
     fn add_event(recording: &mut Recording, seconds: u64, kind: EventKind) {

@@ -58,7 +58,7 @@ fn corrupt_file(path: &Path, is_deletable: bool, random: &mut impl Rng) -> io::R
 pub fn search_disks(run: &Run) -> anyhow::Result<()> {
     let cluster = &run.testbed.cluster;
     let parties = Vec::from_iter(cluster.get_parties().iter());
-    let searcher = CleartextSearcher::new(parties.len());
+    let searcher = CleartextSearcher::new(cluster.get_banks().len());
     for &party in parties.iter().cycle().take_while(|_| !run.is_stopping()) {
         search_party(run, &searcher, party)?;
         std::thread::sleep(SEARCH_INTERVAL);

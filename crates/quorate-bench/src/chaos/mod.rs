@@ -98,7 +98,10 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
     options.settings.splice(..0, default_settings);
     let testbed = Testbed::start_cluster(&options, Some(options.bandwidth_mbit), options.seed)?;
     let run = Arc::new(Run {
-        recorder: Recorder::new(testbed.cluster.get_roster().get_parameters()),
+        recorder: Recorder::new(
+            testbed.cluster.get_roster().get_parameters(),
+            testbed.get_bank_count(),
+        ),
         injector: Injector::default(),
         dealing: DealingCounts::default(),
         jobs: JobTable::default(),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::programs::JobShape;
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// A party counts as recovering for this long after its fault. A silent link is redialed within it.
 pub const RECOVERY_TIME: Duration = Duration::from_secs(5);
 
@@ -38,11 +38,12 @@ pub struct Recorder {
 }
 
 impl Recording {
-    pub fn new(parameters: SharingParameters) -> Self {
+    pub fn new(parameters: SharingParameters, bank_count: usize) -> Self {
         Self {
             version: FORMAT_VERSION,
             history: History {
                 parameters,
+                bank_count,
                 recovery_time: RECOVERY_TIME,
                 events: Vec::new(),
             },
@@ -56,10 +57,10 @@ impl Recording {
 }
 
 impl Recorder {
-    pub fn new(parameters: SharingParameters) -> Self {
+    pub fn new(parameters: SharingParameters, bank_count: usize) -> Self {
         Self {
             started_at: Instant::now(),
-            recording: Mutex::new(Recording::new(parameters)),
+            recording: Mutex::new(Recording::new(parameters, bank_count)),
         }
     }
 

@@ -8,7 +8,7 @@ use futures_util::future::{join_all, try_join_all};
 use quorate::dataset::{Dataset, DatasetFiles};
 use quorate_files::Report;
 use quorate_sim::report_set::GeneratedSet;
-use quorate_types::ids::BankId;
+use quorate_types::ids::{BankId, BankSet};
 use rand::Rng;
 use tokio::time::{sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -38,6 +38,8 @@ struct BatchJob {
     set: Option<(GeneratedSet, PathBuf)>,
     /// For each bank, the time from the start of the batch to the start of its submission.
     delays: Vec<Duration>,
+    /// The banks that do not submit. `dataset` has their carried amounts.
+    late_banks: BankSet,
 }
 
 /// The size and the arrival pattern of a [`Batch`].
@@ -81,12 +83,24 @@ impl Batch {
                     .collect(),
                 id,
                 full_id,
+                late_banks: BankSet::default(),
                 dataset,
             })
         });
         Ok(Self {
             jobs: jobs.collect::<Result<_, _>>()?,
         })
+    }
+
+    /// Makes `late_percent` of the banks miss each job, which then has their inputs to `previous`.
+    pub fn carry_inputs(&mut self, previous: &Self, late_percent: u8, random: &mut impl Rng) {
+        for (job, previous) in self.jobs.iter_mut().zip(&previous.jobs) {
+            let late_count = (job.delays.len() * usize::from(late_percent)).div_ceil(100);
+            for index in rand::seq::index::sample(random, job.delays.len(), late_count) {
+                job.late_banks.insert(BankId::from_index(index));
+                job.dataset.amounts[index].clone_from(&previous.dataset.amounts[index]);
+            }
+        }
     }
 
     /// Creates all jobs, or with `period` their series.
@@ -177,10 +191,16 @@ impl BatchJob {
             async { task.await? }
         }));
         let submissions: Vec<_> = (cluster.get_banks().iter().zip(&self.delays))
-            .map(|(bank, &delay)| self.start_submission(cluster, bank, start_at + delay))
+            .filter(|&(bank, _)| !self.late_banks.contains(bank))
+            .map(|(bank, &delay)| {
+                (
+                    self.start_submission(cluster, bank, start_at + delay),
+                    delay,
+                )
+            })
             .collect();
         let (mut last_started_at, mut due_at) = (start_at, start_at);
-        for (submission, &delay) in submissions.into_iter().zip(&self.delays) {
+        for (submission, delay) in submissions {
             last_started_at = last_started_at.max(start_at + delay);
             match submission.await? {
                 Ok(input) => {
@@ -198,6 +218,10 @@ impl BatchJob {
         };
         let (reports, times): (Vec<_>, Vec<_>) = reports.into_iter().unzip();
         let finished_at = times.into_iter().fold(start_at, Instant::max);
+        if !self.late_banks.is_empty() {
+            let deadline = cluster.get_deadline(&self.full_id).await?;
+            due_at = Instant::now() - deadline.elapsed()?;
+        }
         measurement.add_duration(WAIT, finished_at - last_started_at);
         (measurement.job_seconds).push((finished_at - due_at).as_secs_f64());
 
@@ -205,7 +229,10 @@ impl BatchJob {
             .inspect_err(|_| measurement.wrong_count += 1)?;
         let stale_banks = &reports[0].stale_banks;
         anyhow::ensure!(
-            stale_banks.is_empty(),
+            self.late_banks
+                .iter()
+                .map(|bank| bank.to_string())
+                .eq(stale_banks.iter().cloned()),
             "the inputs of {stale_banks:?} are stale"
         );
         Ok(())

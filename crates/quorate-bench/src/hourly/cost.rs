@@ -23,6 +23,7 @@ pub struct CostSample {
     clients: Option<ChildUsage>,
     /// The size of each party's data directory.
     stored_bytes: Vec<f64>,
+    bank_count: usize,
 }
 
 impl CostSample {
@@ -31,6 +32,7 @@ impl CostSample {
         let parties = cluster.get_parties();
         Self {
             parties: Usage::sample_parties(cluster, parties),
+            bank_count: cluster.get_banks().len(),
             clients: ChildUsage::sample_children(),
             stored_bytes: (parties.iter())
                 .map(|party| count_stored_bytes(cluster, party))
@@ -70,7 +72,7 @@ impl CostSample {
             (self.iter_stored_increases(earlier)).map(|bytes| bytes / MEGA / job_count),
         );
         if let Some(clients) = self.get_client_increase(earlier) {
-            let input_count = job_count * self.stored_bytes.len() as f64;
+            let input_count = job_count * self.bank_count as f64;
             // In release 0.1.0, which lacks this metric, the clients send every copy themselves.
             let uploads = self
                 .parties
@@ -113,7 +115,7 @@ impl CostSample {
 
         let clients = self.get_client_increase(earlier).unwrap_or_default();
         if let Some(bandwidth_mbit) = cluster.get_options().bandwidth_mbit {
-            let uploaded_bytes = clients.written_bytes / self.stored_bytes.len() as f64;
+            let uploaded_bytes = clients.written_bytes / self.bank_count as f64;
             let link_bytes = find_maximum(&get_increases(RECEIVED_BYTES))
                 .max(find_maximum(&get_increases(SENT_BYTES)) + uploaded_bytes);
             let seconds = floors::compute_transfer_seconds(link_bytes, bandwidth_mbit);

@@ -9,6 +9,12 @@ pub struct HourlyOptions {
     /// Makes each job a series, and measures its second occurrence
     #[arg(long)]
     pub series: bool,
+    /// The period of the series, without the spread. It is also the deadline
+    #[arg(long, value_name = "DURATION", default_value = "45s", value_parser = humantime::parse_duration)]
+    pub period: Duration,
+    /// The percentage of banks that miss the second occurrence, whose job time then counts from its deadline
+    #[arg(long, value_name = "P", default_value_t = 0, requires = "series", value_parser = clap::value_parser!(u8).range(..100))]
+    pub late_percent: u8,
     /// Starts each submission at a random time within this interval
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
     pub spread: Duration,

@@ -23,8 +23,6 @@ use crate::workload::TOP_COUNT;
 
 /// The faults of `hourly-faults` start this long before the submissions.
 const FAULT_LEAD_TIME: Duration = Duration::from_secs(1);
-/// The period of a series, without the spread of its submissions.
-const SERIES_PERIOD: Duration = Duration::from_secs(45);
 /// The size of one masked amount.
 const AMOUNT_BYTES: usize = 8;
 
@@ -137,9 +135,10 @@ impl Round<'_> {
 
     /// Runs the first occurrences, and schedules the submissions for the opening of the second.
     async fn create_series(&mut self) -> anyhow::Result<ScheduledBatch> {
-        let (first, second) = (self.generate_batch(Some(1))?, self.generate_batch(Some(2))?);
+        let (first, mut second) = (self.generate_batch(Some(1))?, self.generate_batch(Some(2))?);
+        second.carry_inputs(&first, self.options.hourly.late_percent, &mut self.random);
         // Periods align with the clock, so only a series created at a boundary has a whole first one.
-        let period_seconds = (SERIES_PERIOD + self.shape.spread).as_secs();
+        let period_seconds = (self.options.hourly.period + self.shape.spread).as_secs();
         let elapsed_seconds = UNIX_EPOCH.elapsed()?.as_secs() % period_seconds;
         sleep(Duration::from_secs(period_seconds - elapsed_seconds)).await;
         let period = Duration::from_secs(period_seconds);

@@ -222,9 +222,14 @@ impl<E: Environment> Client<E> {
 
     /// Returns when a client stops relying on its bank's own party, which takes `timeout` in a small
     /// cluster. If all banks' clients do so, the connections grow with the square of its size.
+    /// A bank without a party needs a wide-area hop more, and each party serves many such banks.
     pub(crate) fn compute_fallback_deadline(&self, timeout: Duration) -> Timestamp {
         const MAX_TIMEOUT: Duration = Duration::from_secs(15);
-        let timeout = scale_timeout(timeout, self.roster.get_parties().len());
+        const BANK_COUNT_PER_TIMEOUT: u32 = 500;
+        let factor = 1
+            + u32::from(self.roster.get_party(self.member).is_none())
+            + self.roster.get_bank_count() as u32 / BANK_COUNT_PER_TIMEOUT;
+        let timeout = scale_timeout(factor * timeout, self.roster.get_parties().len());
         self.compute_scaled_deadline(timeout)
             .min(self.compute_deadline(MAX_TIMEOUT))
     }
@@ -246,7 +251,7 @@ impl NetworkClient {
     }
 
     /// Like [`Self::connect_from_file`], for a process that makes one submission. It uses the open
-    /// connections of the bank's own party, and dials the others only if that party fails it.
+    /// connections of the bank's own party or of the nearest one, and dials the others only if that fails it.
     pub fn connect_for_submission(path: &Path) -> Result<Self, ClientError> {
         connect_client(path, Dialing::OwnPartyFirst)
     }

@@ -175,7 +175,7 @@ pub enum DueCause {
 
 /// Returns what made each job due, or will make it due without further submissions.
 pub fn find_due_causes(history: &History) -> BTreeMap<String, DueCause> {
-    let get_cause = |job: JobRecord| match job.get_completion_time(history.parameters.party_count) {
+    let get_cause = |job: JobRecord| match job.get_completion_time(history.bank_count) {
         Some(_) => DueCause::LastInput,
         None => DueCause::Deadline,
     };
@@ -190,7 +190,7 @@ pub fn measure_job_times(history: &History) -> BTreeMap<String, Duration> {
         .into_iter()
         .filter(|(_, job)| !job.results.is_empty())
         .filter_map(|(id, job)| {
-            let due_at = job.get_due_time(history.parameters.party_count)?;
+            let due_at = job.get_due_time(history.bank_count)?;
             Some((id.to_owned(), job.ended_at?.saturating_sub(due_at)))
         })
         .collect()

@@ -19,7 +19,7 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     violations.extend(check_reported_commits(history));
     let progress_times = collect_progress_times(history);
     for (id, job) in jobs {
-        let Some(due_at) = job.get_due_time(history.parameters.party_count) else {
+        let Some(due_at) = job.get_due_time(history.bank_count) else {
             continue;
         };
         let allowance = RESUME_TIMEOUT + job.no_fault_time.unwrap_or_default() * MAX_SLOWDOWN;

@@ -10,11 +10,11 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     let periods = list_quorum_periods(history, history.recovery_time);
     let mut violations = Vec::new();
     for (id, job) in jobs {
-        let due_at = job.get_due_time(history.parameters.party_count);
+        let due_at = job.get_due_time(history.bank_count);
         let Some((due_at, no_fault_time)) = due_at.zip(job.no_fault_time) else {
             continue;
         };
-        let start_time = job.get_start_time(history.parameters.party_count);
+        let start_time = job.get_start_time(history.bank_count);
         let limit = start_time.unwrap_or(due_at) + no_fault_time * MAX_SLOWDOWN;
         let is_promised = periods
             .iter()

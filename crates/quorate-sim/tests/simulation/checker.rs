@@ -57,6 +57,7 @@ fn check_submissions(
     let parameters = SharingParameters::new(4, 1).expect("the parameters are allowed");
     let history = History {
         parameters,
+        bank_count: parameters.party_count,
         recovery_time: Duration::from_secs(5),
         events,
     };

@@ -1,7 +1,7 @@
 //! Random scenarios. `quorate-sim run` covers many more seeds.
 
 use quorate_sim::history::{DealingFault, EventKind};
-use quorate_sim::{FIRST_DEALT_SEED, FIRST_PROGRAM_SEED, Scenario};
+use quorate_sim::{FIRST_DEALT_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario};
 use rayon::prelude::*;
 
 fn run_seed(seed: u64) -> Vec<EventKind> {
@@ -49,6 +49,16 @@ fn random_programs_keep_every_promise() {
         .into_par_iter()
         .flat_map(|seed| [seed, FIRST_DEALT_SEED + seed])
         .for_each(|seed| drop(run_seed(seed)));
+}
+
+#[test]
+#[ignore = "second tier"]
+fn banks_without_a_party_get_every_promise() {
+    let seeds = (0..12)
+        .into_par_iter()
+        .chain(FIRST_PROGRAM_SEED..FIRST_PROGRAM_SEED + 3);
+    (seeds.flat_map(|seed| [seed, FIRST_DEALT_SEED + seed]))
+        .for_each(|seed| drop(run_seed(FIRST_MANY_BANKS_SEED + seed)));
 }
 
 /// The seed has 5 Mbit/s links, and a cut link whose corrections are requested several times.

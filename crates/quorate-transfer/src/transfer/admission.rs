@@ -14,6 +14,8 @@ const MAX_RESERVED_BYTES: u64 = 256 << 20;
 const MAX_RESERVED_BYTES_PER_BANK: u64 = 64 << 20;
 /// With a smaller share, small bundles would leave even a slow link idle between their receipts.
 const MIN_SHARE_BYTES: u64 = 512 << 10;
+/// The two halves of the pool leave half of the memory to the banks with a party.
+const POOL_DIVISOR: u64 = 4;
 /// A bundle is in memory as its payload, and unpacked until it is written.
 pub(super) const COPY_COUNT: u64 = 2;
 
@@ -23,6 +25,8 @@ pub(super) struct BankTransfers {
     pub received_bytes: u64,
     /// Decays so that it is about what arrived in the last second.
     pub recent_bytes: u64,
+    /// Whether the bank is in the queue of the pool.
+    pub awaits_pool: bool,
 }
 
 impl BankTransfers {
@@ -41,7 +45,7 @@ impl BankTransfers {
 /// The memory that bundles in transit may take, with all their copies.
 #[derive(Clone, Copy)]
 pub struct TransferLimits {
-    /// Each bank has an equal share of this, whatever the others use.
+    /// Each bank that runs a party has an equal share of this, whatever the others use.
     pub guaranteed_bytes: u64,
     /// A bank may exceed its share while all banks together stay within this.
     pub available_bytes: u64,
@@ -65,15 +69,22 @@ impl TransferLimits {
         self.get_share_bytes(bank_count) * bank_count as u64
     }
 
-    /// Drops the oldest evictable transfers except `waiting_id`, until the others fit the shares of all banks.
+    /// Returns the limit of each half of the [`super::pool::Pool`].
+    pub(super) fn get_pool_bytes(self) -> u64 {
+        let size_bytes = self.available_bytes.max(self.guaranteed_bytes) / COPY_COUNT;
+        size_bytes.clamp(MIN_SHARE_BYTES, MAX_RESERVED_BYTES) / POOL_DIVISOR
+    }
+
+    /// Drops the oldest evictable transfers except `waiting_id`, until the others fit `share_count` shares.
     pub(super) fn evict_stalled_transfers(
         self,
         now: Timestamp,
         banks: &mut [BankTransfers],
-        waiting_id: &TransferId,
+        share_count: usize,
+        waiting_id: Option<&TransferId>,
     ) {
         let mut candidates: Vec<_> = (banks.iter().flat_map(|bank| &bank.transfers))
-            .filter(|&(id, transfer)| transfer.is_evictable(now) && id != waiting_id)
+            .filter(|&(id, transfer)| transfer.is_evictable(now) && Some(id) != waiting_id)
             .map(|(id, transfer)| {
                 (
                     transfer.get_contact_time(),
@@ -85,7 +96,7 @@ impl TransferLimits {
         candidates.sort();
         let mut total_bytes: u64 = candidates.iter().map(|(_, size_bytes, _)| size_bytes).sum();
         for (_, size_bytes, id) in candidates {
-            if total_bytes <= self.sum_share_bytes(banks.len()) {
+            if total_bytes <= self.sum_share_bytes(share_count) {
                 return;
             }
             banks[id.bank.to_index()].transfers.remove(&id);
@@ -98,12 +109,13 @@ impl TransferLimits {
         self.sum_share_bytes(bank_count).max(self.available_bytes)
     }
 
-    /// Returns whether the transfer `id` fits. At any size, a bank gets one transfer that this party
+    /// Returns whether the transfer `id` of a bank with a party fits. At any size, a bank gets one transfer that this party
     /// may have to forward and one that ends here, so two forwarders never wait for each other.
     pub(super) fn has_memory(
         self,
         now: Timestamp,
         banks: &[BankTransfers],
+        share_count: usize,
         id: &TransferId,
     ) -> bool {
         let bank = &banks[id.bank.to_index()];
@@ -119,7 +131,7 @@ impl TransferLimits {
             other.is_active(now) && other.may_forward() == transfer.may_forward()
         };
         // A bundle above the share may wait seconds for its verification, so it leaves the share to others.
-        let share_bytes = self.get_share_bytes(banks.len());
+        let share_bytes = self.get_share_bytes(share_count);
         let used_share_bytes: u64 = (bank.transfers.values())
             .map(|other| other.get_reserved_bytes(now))
             .filter(|&size_bytes| size_bytes <= share_bytes)
@@ -158,7 +170,7 @@ mod tests {
         };
         let now = Timestamp(0);
         (banks[bank].transfers).insert(id.clone(), Incoming::new(now, size_bytes));
-        let has_memory = LIMITS.has_memory(now, banks, &id);
+        let has_memory = LIMITS.has_memory(now, banks, banks.len(), &id);
         if has_memory {
             (banks[bank].transfers.get_mut(&id).unwrap()).admit_transfer(now);
         }

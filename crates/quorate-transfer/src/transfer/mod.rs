@@ -4,6 +4,7 @@ mod admission;
 mod assembly;
 mod context;
 mod incoming;
+mod pool;
 mod receiver;
 #[cfg(test)]
 mod tests;

@@ -21,6 +21,7 @@ use quorate_types::time::Timestamp;
 
 use super::admission::{BankTransfers, COPY_COUNT, TransferLimits};
 use super::incoming::Incoming;
+use super::pool::Pool;
 use crate::transfer::context::{Action, Context};
 
 /// The period of the timers, and of the statuses that waiting clients get.
@@ -54,6 +55,9 @@ pub struct Receiver {
     quorum_size: usize,
     banks: Vec<BankTransfers>,
     limits: TransferLimits,
+    pool: Pool,
+    /// The banks that wait for the pool, in the order of their arrival.
+    pool_queue: VecDeque<BankId>,
     /// Carries the bundles of this party's bank, whose clients share its link.
     own_sender: Sender,
     /// Carries the bundles of banks that chose this party for its fast link.
@@ -84,6 +88,8 @@ impl Receiver {
                 .collect(),
             identity,
             limits: TransferLimits::default(),
+            pool: Pool::default(),
+            pool_queue: VecDeque::new(),
             own_sender: Sender::new(strategy),
             foreign_sender: Sender::new(Strategy::Direct),
             peer_order: parties.without_party(party).iter().collect(),
@@ -115,7 +121,7 @@ impl Receiver {
     pub fn set_limits(&mut self, limits: TransferLimits) {
         self.limits = limits;
         for sender in [&mut self.own_sender, &mut self.foreign_sender] {
-            sender.set_lingering_limit(limits.get_lingering_bytes(self.banks.len()));
+            sender.set_lingering_limit(limits.get_lingering_bytes(self.roster.get_parties().len()));
         }
     }
 
@@ -297,6 +303,7 @@ impl Receiver {
 
     /// Runs the timers. `round_trip_times` is indexed by party.
     pub fn handle_tick(&mut self, context: &mut Context, round_trip_times: &[Option<Duration>]) {
+        self.refill_pool(context);
         if context.now >= self.next_sweep_at {
             self.next_sweep_at = context.now + SWEEP_INTERVAL;
             // Among equally near peers each party prefers its successors, which spreads the load.
@@ -367,9 +374,21 @@ impl Receiver {
     /// Reserves the memory of a transfer, and returns whether there was any.
     fn admit_transfer(&mut self, context: &Context, id: &TransferId) -> bool {
         let now = context.now;
-        if !self.limits.has_memory(now, &self.banks, id) {
-            self.reclaim_memory(context, id);
-            if !self.limits.has_memory(now, &self.banks, id) {
+        let share_count = self.roster.get_parties().len();
+        if self.roster.get_bank_party(id.bank).is_none() {
+            let bank = &mut self.banks[id.bank.to_index()];
+            let limit_bytes = self.limits.get_pool_bytes();
+            if !(bank.transfers.get(id))
+                .is_some_and(|transfer| self.pool.reserve_memory(transfer, limit_bytes))
+            {
+                if !std::mem::replace(&mut bank.awaits_pool, true) {
+                    self.pool_queue.push_back(id.bank);
+                }
+                return false;
+            }
+        } else if !self.limits.has_memory(now, &self.banks, share_count, id) {
+            self.reclaim_memory(context, Some(id));
+            if !self.limits.has_memory(now, &self.banks, share_count, id) {
                 return false;
             }
         }
@@ -379,10 +398,33 @@ impl Receiver {
         .is_some()
     }
 
+    /// Returns the memory of the ended transfers to the pool, and gives it to the banks that have waited longest.
+    /// That takes a pass over all transfers, so only a tick does it.
+    fn refill_pool(&mut self, context: &mut Context) {
+        if self.pool.needs_reclaiming(self.limits.get_pool_bytes()) {
+            self.reclaim_memory(context, None);
+        }
+        let transfers =
+            (self.banks.iter().flat_map(|bank| &bank.transfers)).filter(|(id, transfer)| {
+                transfer.get_reserved_bytes(context.now) > 0
+                    && self.roster.get_bank_party(id.bank).is_none()
+            });
+        self.pool = Pool::from_transfers(context.now, transfers.map(|(_, transfer)| transfer));
+        for bank in std::mem::take(&mut self.pool_queue) {
+            self.banks[bank.to_index()].awaits_pool = false;
+            self.admit_queued_transfers(context, bank);
+        }
+    }
+
     /// Evicts stalled transfers except `waiting_id`, and leaves the bundles that have their receipts to
     /// the senders, which have a limit of their own.
-    fn reclaim_memory(&mut self, context: &Context, waiting_id: &TransferId) {
-        (self.limits).evict_stalled_transfers(context.now, &mut self.banks, waiting_id);
+    fn reclaim_memory(&mut self, context: &Context, waiting_id: Option<&TransferId>) {
+        (self.limits).evict_stalled_transfers(
+            context.now,
+            &mut self.banks,
+            self.roster.get_parties().len(),
+            waiting_id,
+        );
         let mut lingering_ids = Vec::new();
         for (id, transfer) in self.banks.iter_mut().flat_map(|bank| &mut bank.transfers) {
             transfer.release_replicated_payload(context.party, self.quorum_size);
@@ -549,7 +591,10 @@ impl Receiver {
             can_forward: self.list_reachable_peers(context).len() + 1 >= self.quorum_size
                 && !is_link_saturated,
             queued_bytes: u64::from(is_own) * sender.get_queued_bytes(id),
-            activity_bytes: bank.received_bytes + u64::from(is_own) * sender.get_confirmed_bytes(),
+            activity_bytes: match self.roster.get_bank_party(id.bank) {
+                Some(_) => bank.received_bytes + u64::from(is_own) * sender.get_confirmed_bytes(),
+                None => self.uploaded_bytes + sender.get_confirmed_bytes(),
+            },
             ..status.unwrap_or_default()
         }
     }

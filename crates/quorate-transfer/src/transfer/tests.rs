@@ -23,6 +23,7 @@ const PARTY_COUNT: usize = 11;
 const QUORUM_SIZE: usize = 7;
 const PART_BYTES: usize = 340_000;
 const FAST_MBIT: u64 = 1000;
+const BANK_COUNT: usize = 200;
 const BANK: BankId = BankId(0);
 const OWN_PARTY: PartyId = PartyId(0);
 
@@ -74,7 +75,8 @@ fn build_range(index: u64) -> TransferRange {
 impl Network {
     fn new(bank_mbit: u64) -> Self {
         let parameters = SharingParameters::new(PARTY_COUNT, 3).unwrap();
-        let (roster, _) = Roster::generate_local(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+        let (roster, _) =
+            Roster::generate_with_banks(parameters, BANK_COUNT, &mut ChaCha8Rng::seed_from_u64(1));
         let build_node = |party| Node {
             receiver: Receiver::new(
                 party,
@@ -112,11 +114,15 @@ impl Network {
     }
 
     fn send_from_client(&mut self, index: u64, range: TransferRange) {
+        self.send_to_party(OWN_PARTY, index, range);
+    }
+
+    fn send_to_party(&mut self, party: PartyId, index: u64, range: TransferRange) {
         let client = ClientId {
             member: MemberId(0),
             connection: index,
         };
-        self.run_party(OWN_PARTY, |receiver, context| {
+        self.run_party(party, |receiver, context| {
             (receiver.handle_range(context, Upstream::Client(client, index), range)).unwrap()
         });
     }
@@ -664,5 +670,50 @@ fn a_partial_bundle_whose_sender_waits_for_admission_is_not_evicted() {
             assert_eq!(send_partial_range(&mut network, index, bytes), PREFIX_BYTES);
         }
         network.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn banks_without_a_party_wait_for_a_pool_that_does_not_grow_with_their_number() {
+    const LIMITS: TransferLimits = TransferLimits {
+        guaranteed_bytes: 0,
+        available_bytes: 24 * PART_BYTES as u64,
+    };
+    let mut network = Network::new(FAST_MBIT);
+    (network.nodes.iter_mut()).for_each(|node| node.receiver.set_limits(LIMITS));
+    let mut unadmitted_ranges = BTreeMap::new();
+    for index in PARTY_COUNT as u64..BANK_COUNT as u64 {
+        let mut range = build_range(index);
+        (range.id.bank, range.targets) = (BankId(index as u16), PartySet::with_all(PARTY_COUNT));
+        unadmitted_ranges.insert(index, range.clone());
+        network.send_to_party(
+            PartyId(index as u8 % 11),
+            index,
+            TransferRange {
+                data: Bytes::new(),
+                awaits_admission: true,
+                ..range
+            },
+        );
+    }
+    for _ in 0..500 {
+        let admitted = (network.statuses.iter()).filter(|(_, status)| status.is_admitted);
+        for index in Vec::from_iter(admitted.map(|(index, _)| *index)) {
+            if let Some(range) = unadmitted_ranges.remove(&index) {
+                network.send_to_party(PartyId(index as u8 % 11), index, range);
+            }
+        }
+        network.run_for(Duration::from_millis(20));
+    }
+    assert_eq!(
+        network.list_stored_transfers(7).len(),
+        BANK_COUNT - PARTY_COUNT
+    );
+    for node in &network.nodes {
+        assert!(
+            node.peak_buffered_bytes <= LIMITS.available_bytes,
+            "{}",
+            node.peak_buffered_bytes
+        );
     }
 }

@@ -20,6 +20,12 @@ use crate::error::ConnectionError;
 use crate::frame::Header;
 use crate::inbound::InboundBudget;
 
+/// Why a client is not served.
+enum Shortage {
+    MemberLimit,
+    Descriptors,
+}
+
 pub(super) struct Clients {
     /// By member, then by connection number.
     channels: Mutex<HashMap<MemberId, HashMap<u64, Arc<Channel>>>>,
@@ -60,13 +66,20 @@ impl Clients {
         if state.fence.is_fenced() {
             return send_last_frame(stream, Header::Duplicate).await;
         }
-        let Some((client, channel)) = self.register_client(member, state.peers.len()) else {
-            tracing::warn!(
-                member = member.0,
-                MAX_CLIENT_CONNECTIONS_PER_MEMBER,
-                "refused a client"
-            );
-            return send_last_frame(stream, Header::ConnectionLimit).await;
+        let (client, channel) = match self.register_client(member, state.peers.len()) {
+            Ok(registration) => registration,
+            // The client redials, and so waits for a descriptor.
+            Err(Shortage::Descriptors) => {
+                return tracing::debug!(member = member.0, "no descriptor for a client");
+            }
+            Err(Shortage::MemberLimit) => {
+                tracing::warn!(
+                    member = member.0,
+                    MAX_CLIENT_CONNECTIONS_PER_MEMBER,
+                    "refused a client"
+                );
+                return send_last_frame(stream, Header::ConnectionLimit).await;
+            }
         };
         let connection = Connection {
             channel: &channel,
@@ -99,20 +112,24 @@ impl Clients {
         &self,
         member: MemberId,
         party_count: usize,
-    ) -> Option<(ClientId, Arc<Channel>)> {
+    ) -> Result<(ClientId, Arc<Channel>), Shortage> {
         let mut channels = self.channels.lock();
         let total_count: usize = channels.values().map(HashMap::len).sum();
         let member_count = channels.len().max(party_count);
         let channels = channels.entry(member).or_default();
         let shared_count = compute_descriptor_share(4);
-        let has_descriptor =
-            total_count < shared_count || channels.len() < shared_count.div_ceil(member_count);
-        (has_descriptor && channels.len() < MAX_CLIENT_CONNECTIONS_PER_MEMBER).then(|| {
-            let connection = self.connection_count.fetch_add(1, Ordering::Relaxed);
-            (
-                ClientId { member, connection },
-                channels.entry(connection).or_default().clone(),
-            )
-        })
+        if channels.len() >= MAX_CLIENT_CONNECTIONS_PER_MEMBER {
+            return Err(Shortage::MemberLimit);
+        }
+        let has_own_descriptor =
+            channels.len() < shared_count.div_ceil(member_count) && total_count < 2 * shared_count;
+        if total_count >= shared_count && !has_own_descriptor {
+            return Err(Shortage::Descriptors);
+        }
+        let connection = self.connection_count.fetch_add(1, Ordering::Relaxed);
+        Ok((
+            ClientId { member, connection },
+            channels.entry(connection).or_default().clone(),
+        ))
     }
 }

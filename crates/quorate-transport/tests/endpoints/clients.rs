@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_transport::{
-    ClientEndpoint, ClientEvent, Dialing, MAX_CLIENT_CONNECTIONS_PER_MEMBER, PartyEvent,
-    TransportConfig,
+    ClientEndpoint, ClientEvent, Dialing, LinkChange, MAX_CLIENT_CONNECTIONS_PER_MEMBER,
+    PartyEvent, TransportConfig,
 };
 use quorate_types::ids::{ClientId, Digest, MemberId, PartyId};
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -40,6 +40,29 @@ async fn wait_for_refusal(config: TransportConfig) -> String {
         }
     })
     .await
+}
+
+#[tokio::test]
+async fn a_member_without_a_party_connects_to_one_reachable_party_until_it_dials_all() {
+    let cluster = Cluster::with_links(3, 1.0, None);
+    // With equal latencies, the member would select party 0.
+    cluster.change_links(0, false, LinkChange::Cut);
+    let mut parties = [0, 1, 2].map(|party| cluster.start_party(party));
+    let (client, mut events) =
+        ClientEndpoint::start_dialing(cluster.build_config(3), Dialing::OwnPartyFirst).unwrap();
+    let find_party = |event| match event {
+        ClientEvent::Connected(party) => Some(party),
+        _ => None,
+    };
+    let first_party = wait_for_event(&mut events, find_party).await;
+    client.send_request(first_party, vec!["request".into()]);
+    receive_request(&mut parties[first_party.to_index()]).await;
+    assert!(client.is_dialing_deferred() && events.is_empty());
+    client.dial_all_parties();
+    assert_eq!(
+        wait_for_event(&mut events, find_party).await.0,
+        3 - first_party.0
+    );
 }
 
 #[tokio::test]

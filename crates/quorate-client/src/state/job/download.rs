@@ -131,7 +131,7 @@ impl<'a, E: Environment> Download<'a, E> {
         deadline: Timestamp,
     ) -> Self {
         let request = RequestBody::GetContent(job.clone(), content.digest, 0..0);
-        let max_copy_bytes = match client.roster.get_party(client.member) {
+        let max_copy_bytes = match client.roster.get_bank(client.member) {
             Some(_) => MAX_BANK_COPY_BYTES,
             None => MAX_COPY_BYTES,
         };
