@@ -36,6 +36,14 @@ pub fn get_bank_names(roster: &Roster, banks: impl IntoIterator<Item = usize>) -
     banks.into_iter().map(get_name).collect()
 }
 
+/// Like [`format_list`] for banks, of which it counts a large number.
+pub fn format_banks(names: &[String]) -> String {
+    match names.is_empty() {
+        true => format_list(names),
+        false => quorate_types::names::summarize_banks(names),
+    }
+}
+
 /// Returns `names` separated by commas, or a dash if there are none.
 pub fn format_list(names: &[String]) -> String {
     if names.is_empty() {

@@ -5,6 +5,7 @@ mod encoding;
 use std::sync::Arc;
 
 use quorate_types::ids::{BankId, BankSet, Digest, MemberId, PlanDigest};
+use quorate_types::names::summarize_banks;
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
@@ -174,7 +175,7 @@ pub enum JobFailure {
     #[error("the job was cancelled")]
     Cancelled,
     /// Too few banks submitted.
-    #[error("{count} banks submitted an input; at least {required_count} are required; missing: {}", .missing_banks.join(", "))]
+    #[error("{count} banks submitted an input; at least {required_count} are required; missing: {}", summarize_banks(.missing_banks))]
     TooFewFreshInputs {
         /// The number of fresh inputs.
         count: usize,
@@ -184,7 +185,7 @@ pub enum JobFailure {
         missing_banks: Vec<String>,
     },
     /// Fewer banks are included than the specification requires.
-    #[error("{count} banks are included; the specification requires {required_count}; missing: {}", .missing_banks.join(", "))]
+    #[error("{count} banks are included; the specification requires {required_count}; missing: {}", summarize_banks(.missing_banks))]
     TooFewBanks {
         /// The number of fresh and carried inputs.
         count: usize,
@@ -205,7 +206,7 @@ pub enum JobFailure {
         cause: String,
     },
     /// The correction came after the restatement windows of these banks.
-    #[error("`restatement_window_seconds` has elapsed for the inputs of {}", .0.join(", "))]
+    #[error("`restatement_window_seconds` has elapsed for the inputs of {}", summarize_banks(.0))]
     RestatementWindow(Vec<String>),
 }
 

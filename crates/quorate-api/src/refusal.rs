@@ -1,6 +1,7 @@
 //! Why a party refuses a request.
 
 use quorate_types::ids::Digest;
+use quorate_types::names::summarize_banks;
 use serde::{Deserialize, Serialize};
 
 use crate::job_id::JobId;
@@ -82,7 +83,7 @@ pub enum Refusal {
     #[error("job {0} has reached the limit of {limit} restatements", limit = crate::limits::MAX_RESTATEMENT_COUNT)]
     TooManyRestatements(JobId),
     /// These banks have not signed a restatement window that is still open.
-    #[error("job {} cannot be restated: `restatement_window_seconds` is 0 or has elapsed for the inputs of {}", .0, .1.join(", "))]
+    #[error("job {} cannot be restated: `restatement_window_seconds` is 0 or has elapsed for the inputs of {}", .0, summarize_banks(.1))]
     RestatementWindow(JobId, Vec<String>),
     /// Another bank corrects its input.
     #[error("job {0} is a restatement, to which only the correcting bank submits")]

@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use quorate_types::names::{MAX_LISTED_NAME_COUNT, summarize_banks};
 use serde::{Serialize, Serializer};
 
 use crate::amount::format_amount;
@@ -139,7 +140,7 @@ impl Report {
                 .map(|name| format!("report: {}", escape_terminal_text(name))),
         );
         notes.extend((!self.group_floor_banks.is_empty()).then(|| {
-            let banks = self.group_floor_banks.join(", ");
+            let banks = summarize_banks(&self.group_floor_banks);
             format!("floored per group, not per counterparty, by an earlier release: {banks}")
         }));
         for (label, banks) in [
@@ -149,26 +150,36 @@ impl Report {
                 &self.possibly_skipping_banks,
             ),
         ] {
-            notes.extend((!banks.is_empty()).then(|| format!("{label}: {}", banks.join(", "))));
+            notes.extend(
+                (!banks.is_empty()).then(|| format!("{label}: {}", summarize_banks(banks))),
+            );
         }
-        for StaleInput {
-            bank,
-            saved_at,
-            age_seconds,
-        } in &self.stale_inputs
-        {
-            notes.push(format!(
-                "input of {bank}: {age_seconds} s old, saved at {saved_at}"
-            ));
+        let join_ranks = |is_lacking: &dyn Fn(&[String]) -> bool| {
             let rows = self
                 .rows
                 .iter()
-                .filter(|row| row.missing_banks.contains(bank));
-            let ranks = Vec::from_iter(rows.map(|row| row.rank.to_string()));
-            notes
-                .extend((!ranks.is_empty()).then(|| {
-                    format!("ranks that the input of {bank} lacks: {}", ranks.join(", "))
-                }));
+                .filter(|row| is_lacking(&row.missing_banks));
+            Some(Vec::from_iter(rows.map(|row| row.rank.to_string())).join(", "))
+                .filter(|ranks| !ranks.is_empty())
+        };
+        if self.stale_inputs.len() > MAX_LISTED_NAME_COUNT {
+            let oldest = self
+                .stale_inputs
+                .iter()
+                .max_by_key(|input| input.age_seconds);
+            notes.extend(oldest.map(|input| format!("oldest stale {}", format_age(input))));
+            notes.extend(
+                join_ranks(&|banks| !banks.is_empty())
+                    .map(|ranks| format!("ranks that a stale input lacks: {ranks}")),
+            );
+            return notes;
+        }
+        for input @ StaleInput { bank, .. } in &self.stale_inputs {
+            notes.push(format_age(input));
+            notes.extend(
+                join_ranks(&|banks| banks.contains(bank))
+                    .map(|ranks| format!("ranks that the input of {bank} lacks: {ranks}")),
+            );
         }
         notes
     }
@@ -218,7 +229,7 @@ pub(crate) fn list_notes(
     [currency, as_of]: [&Option<String>; 2],
     [absent_banks, stale_banks]: [&[String]; 2],
 ) -> Vec<String> {
-    let join_names = |banks: &[String]| (!banks.is_empty()).then(|| banks.join(", "));
+    let join_names = |banks: &[String]| (!banks.is_empty()).then(|| summarize_banks(banks));
     let notes = [
         ("job", job_id.contains('@').then(|| job_id.to_owned())),
         ("currency", currency.clone()),
@@ -229,6 +240,16 @@ pub(crate) fn list_notes(
     (notes.into_iter())
         .filter_map(|(label, text)| Some(format!("{label}: {}", text?)))
         .collect()
+}
+
+fn format_age(
+    StaleInput {
+        bank,
+        saved_at,
+        age_seconds,
+    }: &StaleInput,
+) -> String {
+    format!("input of {bank}: {age_seconds} s old, saved at {saved_at}")
 }
 
 fn format_total(row: &ReportRow) -> String {

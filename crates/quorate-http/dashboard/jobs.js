@@ -1,10 +1,9 @@
 // The table of jobs.
 
+import { MAX_LISTED_BANK_COUNT } from "./banks.js";
 import { createBadge, createElement, createJobLink, createTable, formatTime, replaceContent } from "./dom.js";
 
 const STATE_TONES = { collecting: "neutral", running: "active", paused: "warning", finished: "good", failed: "bad" };
-/** With more banks, a set is shown as a count only. */
-const MAX_DOT_COUNT = 16;
 
 export const isAwaitingOpening = (job) => job.state === "collecting" && Date.parse(job.opened_at) > Date.now();
 
@@ -18,7 +17,7 @@ function createBankCell(banks, members, staleMembers = []) {
     const kind = members.includes(bank) ? "member" : staleMembers.includes(bank) ? "stale" : "absent";
     return createElement(`i.dot.${kind}`, { title: `${bank}: ${kind}` });
   };
-  const dots = banks.length <= MAX_DOT_COUNT ? banks.map(createDot) : [];
+  const dots = banks.length <= MAX_LISTED_BANK_COUNT ? banks.map(createDot) : [];
   const count = createElement("span.count", {}, members.length);
   const staleCount = staleMembers.length > 0 && createBadge("warning", `+${staleMembers.length} stale`);
   return createElement("td", {}, count, dots, staleCount);
@@ -40,7 +39,7 @@ function formatJobTime(job) {
 }
 
 /** Shows `jobs`, or nothing if it is null. */
-export function renderJobs(jobs, selectedId, { banks }) {
+export function renderJobs(jobs, selectedId, { banks, parties }) {
   if (!jobs) return replaceContent("jobs");
   if (jobs.length === 0) {
     return replaceContent("jobs", createElement("p.note", {}, "No jobs yet. The risk desk creates them with “quorate job create”."));
@@ -56,7 +55,7 @@ export function renderJobs(jobs, selectedId, { banks }) {
       createElement("td", {}, createStateBadge(job)),
       createBankCell(banks, job.submitted_banks, job.stale_banks),
       createLayerCell(job, largestLayer),
-      createBankCell(banks, job.committee),
+      createBankCell(parties, job.committee),
       createElement("td.number", {}, job.handoff_count),
       createElement("td.number", {}, formatTime(job.due_at ?? job.deadline_at)),
       createElement("td.number", {}, formatJobTime(job)),

@@ -93,10 +93,11 @@ function pollJobs(organization) {
 }
 
 function showDashboard(organization) {
-  const { name, banks, threshold, roster_fingerprint: fingerprint } = organization;
+  const { name, banks, parties, threshold, roster_fingerprint: fingerprint } = organization;
   document.title = `${name} · Quorate`;
   setText("organization", name);
-  const size = formatCount(banks.length, "party", "parties");
+  const bankCount = banks.length === parties.length ? "" : `${formatCount(banks.length, "bank")} · `;
+  const size = bankCount + formatCount(parties.length, "party", "parties");
   setText("roster", `${size} · t = ${threshold} · roster ${fingerprint.slice(0, 16)}`);
   document.getElementById("sign-in").hidden = true;
   document.getElementById("sign-out").hidden = false;

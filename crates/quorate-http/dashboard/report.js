@@ -1,6 +1,7 @@
 // The selected job: its details and, for a recipient, its report.
 
 import { buildJobPath, fetchJson, fetchResponse } from "./api.js";
+import { MAX_LISTED_BANK_COUNT, renderBanks, summarizeBanks } from "./banks.js";
 import { createBadge, createElement, createJobLink, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
 import { createStateBadge, isAwaitingOpening } from "./jobs.js";
 
@@ -39,13 +40,13 @@ function renderDetails({ job, newerJob, specification }) {
   if (!job) return;
   const summary = specification?.job;
   const bankFields = [
-    ["Carried forward", job.stale_banks.join(", ")],
-    ["Skipped unlisted IDs", job.skipping_banks.join(", ")],
-    ["May have skipped unlisted IDs", job.possibly_skipping_banks.join(", ")],
-    ["Uploads refused for their ranges", job.refused_banks.join(", ")],
-    ["Lost inputs", job.lost_banks.join(", ")],
-    ["Unavailable inputs", job.unavailable_banks.filter((bank) => !job.lost_banks.includes(bank)).join(", ")],
-    [job.state === "collecting" ? "Waiting for" : "Absent", job.absent_banks.join(", ")],
+    ["Carried forward", summarizeBanks(job.stale_banks)],
+    ["Skipped unlisted IDs", summarizeBanks(job.skipping_banks)],
+    ["May have skipped unlisted IDs", summarizeBanks(job.possibly_skipping_banks)],
+    ["Uploads refused for their ranges", summarizeBanks(job.refused_banks)],
+    ["Lost inputs", summarizeBanks(job.lost_banks)],
+    ["Unavailable inputs", summarizeBanks(job.unavailable_banks.filter((bank) => !job.lost_banks.includes(bank)))],
+    [job.state === "collecting" ? "Waiting for" : "Absent", summarizeBanks(job.absent_banks)],
   ];
   const fields = [
     ["Creator", summary?.creator],
@@ -64,6 +65,7 @@ function renderDetails({ job, newerJob, specification }) {
     createElement("div", { key: label }, createElement("dt", {}, label), createElement("dd", {}, value));
   const list = createElement("dl", {}, fields.filter(([, value]) => value).map(createField));
   replaceContent("details", createElement("h2", {}, job.id, createStateBadge(job)), list);
+  renderBanks(job.is_cancelled || isAwaitingOpening(job) ? null : job);
 }
 
 function createChart(rows) {
@@ -94,10 +96,20 @@ async function downloadCsv(id, report) {
 function describeSkippedIds(subject, skippingBanks, possiblySkippingBanks) {
   return [
     skippingBanks.length > 0 &&
-      `${subject} omits exposures of ${skippingBanks.join(", ")} to IDs that are not in the list.`,
+      `${subject} omits exposures of ${summarizeBanks(skippingBanks)} to IDs that are not in the list.`,
     possiblySkippingBanks.length > 0 &&
-      `${subject} may omit unlisted IDs of ${possiblySkippingBanks.join(", ")}, which an earlier release did not record.`,
+      `${subject} may omit unlisted IDs of ${summarizeBanks(possiblySkippingBanks)}, which an earlier release did not record.`,
   ].filter(Boolean);
+}
+
+/** Returns a sentence for each stale input that lacks rows of `result`, or one for many stale inputs. */
+function describeMissingRows({ stale_banks: staleBanks, rows = [] }) {
+  const describeRows = (subject, isLacking) => {
+    const ranks = rows.filter((row) => row.missing_banks?.some(isLacking)).map((row) => row.rank);
+    return ranks.length > 0 && `${subject} lacks the rows with the ranks ${ranks.join(", ")}.`;
+  };
+  if (staleBanks.length > MAX_LISTED_BANK_COUNT) return [describeRows("At least one stale input", () => true)];
+  return staleBanks.map((bank) => describeRows(`The input of ${bank}`, (other) => other === bank));
 }
 
 /** Returns what the totals are, beyond the exact sums of fresh inputs from all banks. */
@@ -106,17 +118,14 @@ function listQualifiers(result, options) {
     options.rounding_unit !== "0.01" && `Totals are rounded to multiples of ${formatAmount(options.rounding_unit)}.`,
     options.is_floored && "Totals are floored: each bank's negative net amounts count as zero.",
     result.group_floor_banks?.length > 0 &&
-      `An earlier release saved the inputs of ${result.group_floor_banks.join(", ")}, which are floored per group.`,
+      `An earlier release saved the inputs of ${summarizeBanks(result.group_floor_banks)}, which are floored per group.`,
     options.group_count !== null && "Totals are grouped: each row adds up connected counterparties.",
     options.where && `Only rows with ${Object.entries(options.where).map((pair) => pair.join(" = ")).join(" and ")}.`,
     options.group_by && `Totals are grouped by ${options.group_by}.`,
     options.above && `Only totals above ${options.above}, ranked by the excess.`,
-    result.stale_banks.length > 0 && `Stale inputs were carried forward for ${result.stale_banks.join(", ")}.`,
-    ...result.stale_banks.map((bank) => {
-      const ranks = (result.rows ?? []).filter((row) => row.missing_banks?.includes(bank)).map((row) => row.rank);
-      return ranks.length > 0 && `The input of ${bank} lacks the rows with the ranks ${ranks.join(", ")}.`;
-    }),
-    result.absent_banks.length > 0 && `Totals exclude ${result.absent_banks.join(", ")}.`,
+    result.stale_banks.length > 0 && `Stale inputs were carried forward for ${summarizeBanks(result.stale_banks)}.`,
+    ...describeMissingRows(result),
+    result.absent_banks.length > 0 && `Totals exclude ${summarizeBanks(result.absent_banks)}.`,
   ];
   return qualifiers.filter(Boolean);
 }
@@ -150,8 +159,8 @@ function createChangeTable({ previous_job_id: previousId, rows, ...banks }) {
   const shownRows = rows.toSorted((left, right) => getOrder(left) - getOrder(right)).slice(0, TABLE_ROW_COUNT);
   const headings = ["Change", ...(hasCauses ? ["Cause"] : []), "Name", "ID", ">Rank", ">Previous total", ">Total", ">Difference"];
   const notes = [
-    banks.previous_stale_banks.length > 0 && `${previousId} has stale inputs of ${banks.previous_stale_banks.join(", ")}.`,
-    banks.previous_absent_banks.length > 0 && `${previousId} excludes ${banks.previous_absent_banks.join(", ")}.`,
+    banks.previous_stale_banks.length > 0 && `${previousId} has stale inputs of ${summarizeBanks(banks.previous_stale_banks)}.`,
+    banks.previous_absent_banks.length > 0 && `${previousId} excludes ${summarizeBanks(banks.previous_absent_banks)}.`,
     ...describeSkippedIds(previousId, banks.previous_skipping_banks, banks.previous_possibly_skipping_banks),
     rows.length > TABLE_ROW_COUNT && `The first ${TABLE_ROW_COUNT} changes are shown.`,
   ];
@@ -309,6 +318,7 @@ function selectJob(id, ...initialContent) {
 /** Shows why the job `id` has no status. A report that was loaded for it stays, since it is final. */
 export function renderUnknownJob(id, cause) {
   selectJob(id).job = null;
+  renderBanks(null);
   replaceContent("details", createElement("h2", {}, id), createNote(`The job cannot be shown: ${cause}.`, "error"));
 }
 

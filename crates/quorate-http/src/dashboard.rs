@@ -15,7 +15,7 @@ macro_rules! embed_file {
 }
 
 /// The path, the content type and the content of each file.
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     (
         "/",
         "text/html; charset=utf-8",
@@ -28,6 +28,7 @@ const FILES: [(&str, &str, &str); 12] = [
     embed_file!("job_history.js", SCRIPT_TYPE),
     embed_file!("selection.js", SCRIPT_TYPE),
     embed_file!("api.js", SCRIPT_TYPE),
+    embed_file!("banks.js", SCRIPT_TYPE),
     embed_file!("dom.js", SCRIPT_TYPE),
     embed_file!("cluster.js", SCRIPT_TYPE),
     embed_file!("jobs.js", SCRIPT_TYPE),

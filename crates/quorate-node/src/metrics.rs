@@ -149,6 +149,8 @@ impl Snapshot {
             consecutive_failures,
             stale_banks,
             absent_banks,
+            stale_count,
+            absent_count,
         ] = [
             (
                 "last_success_timestamp_seconds",
@@ -166,6 +168,14 @@ impl Snapshot {
             (
                 "absent_bank",
                 "1 for each bank without an input in the latest ended job",
+            ),
+            (
+                "stale_bank_count",
+                "Banks with a carried input in the latest ended job",
+            ),
+            (
+                "absent_bank_count",
+                "Banks without an input in the latest ended job",
             ),
         ]
         .map(|(name, help)| {
@@ -188,6 +198,8 @@ impl Snapshot {
                     &last_success,
                     Duration::from_micros(success_us).as_secs() as i64,
                 ),
+                (&stale_count, outcomes.stale_banks.len() as i64),
+                (&absent_count, outcomes.absent_banks.len() as i64),
                 (&failures, outcomes.failure_count as i64),
                 (
                     &consecutive_failures,

@@ -5,6 +5,7 @@ pub mod delivery;
 pub mod entropy;
 pub mod identity;
 pub mod ids;
+pub mod names;
 pub mod roster;
 pub mod sealing;
 pub mod signed;

@@ -1,6 +1,6 @@
 //! What a set of receipts and certificates proves.
 
-use quorate_api::names::format_list;
+use quorate_api::names::format_banks;
 use quorate_types::roster::{Roster, SignatureVersion};
 use serde::Serialize;
 
@@ -77,15 +77,15 @@ fn describe_document(
             .map(|banks| {
                 format!(
                     "\n  banks that skipped unlisted IDs: {}",
-                    format_list(&banks)
+                    format_banks(&banks)
                 )
             });
         return format!(
             "certificate of job {id}, plan {}\n  included banks: {}\n  stale banks: {}\n  absent banks: {}{}",
             plan.digest,
-            format_list(&plan.included_banks),
-            format_list(&plan.stale_banks),
-            format_list(&plan.absent_banks),
+            format_banks(&plan.included_banks),
+            format_banks(&plan.stale_banks),
+            format_banks(&plan.absent_banks),
             omissions.unwrap_or_default()
         );
     }

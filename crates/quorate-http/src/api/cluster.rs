@@ -17,10 +17,12 @@ use crate::extract::{Parameters, TimeoutQuery};
 struct Organization {
     /// Its name in the roster.
     name: String,
-    /// Whether it runs a party and submits inputs.
+    /// Whether it submits inputs.
     is_bank: bool,
     /// The names of all banks, in roster order.
     banks: Vec<String>,
+    /// The names of the members that run a party, in roster order.
+    parties: Vec<String>,
     /// The number of parties that may collude: t.
     threshold: usize,
     /// The fingerprint of the roster, in hexadecimal.
@@ -44,6 +46,10 @@ async fn get_organization(State(state): State<ApiState>) -> Json<Organization> {
         name: state.client.get_name().to_owned(),
         is_bank: roster.get_bank(member).is_some(),
         banks: state.client.get_bank_names(),
+        parties: roster
+            .iter_party_members()
+            .map(|member| member.name.clone())
+            .collect(),
         threshold: roster.get_parameters().threshold,
         roster_fingerprint: roster.get_fingerprint().to_string(),
         version: env!("CARGO_PKG_VERSION"),

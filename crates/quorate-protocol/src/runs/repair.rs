@@ -11,6 +11,7 @@ use quorate_api::plan::SlotValue;
 use quorate_component::peers::timeouts::LOSS_ANNOUNCEMENT_DURATION;
 use quorate_types::delivery::Delivery;
 use quorate_types::ids::{BankId, BankSet, Digest};
+use quorate_types::names::summarize_banks;
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -184,7 +185,7 @@ impl RepairOrder {
         (!names.is_empty()).then(|| {
             format!(
                 "the saved inputs of {} are lost: too few parties still hold them",
-                names.join(", ")
+                summarize_banks(&names)
             )
         })
     }

@@ -2,7 +2,7 @@
 
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
-use quorate_api::names::format_list;
+use quorate_api::names::format_banks;
 use quorate_client::{
     JobDescription, JobStatus, JobSummary, ListOptions, ReportSummary, format_time,
 };
@@ -190,8 +190,8 @@ fn format_job(status: &JobStatus) -> [String; 7] {
         status.state.to_string(),
         format_time(status.opened_at),
         status.submitted_banks.len().to_string(),
-        format_list(&status.stale_banks),
-        format_list(&status.skipping_banks),
+        format_banks(&status.stale_banks),
+        format_banks(&status.skipping_banks),
         escape_terminal_text(failure),
     ]
 }
