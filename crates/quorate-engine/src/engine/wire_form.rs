@@ -49,6 +49,11 @@ pub(crate) struct Capacity {
     pub max_extra_bytes: usize,
 }
 
+/// Returns the bytes that each of `sender_count` members sends per byte opened in the coded form.
+pub(crate) fn compute_coded_factor(sender_count: usize, quorum_size: usize) -> f64 {
+    2.0 * (sender_count - 1) as f64 / quorum_size as f64
+}
+
 /// The current layer of each job that computes.
 #[derive(Default)]
 pub struct LinkLoad {
@@ -62,6 +67,11 @@ impl LinkLoad {
             Some(layer) => self.layers.insert(plan, layer),
             None => self.layers.remove(&plan),
         };
+    }
+
+    /// Returns the total size of the current layers.
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        self.layers.values().map(|layer| layer.size_bytes).sum()
     }
 
     /// Returns the form of `layer` of the job `plan`. The jobs that rank first get the spare
@@ -84,7 +94,7 @@ impl LinkLoad {
         let absence_factor = capacity.committee_size as f64 / capacity.sender_count as f64;
         let hop_bytes = capacity.hop_bytes as f64 * absence_factor;
         let direct_factor = (capacity.sender_count - 1) as f64;
-        let coded_factor = 2.0 * direct_factor / capacity.quorum_size as f64;
+        let coded_factor = compute_coded_factor(capacity.sender_count, capacity.quorum_size);
         let extra_bytes = own_bytes * (direct_factor - coded_factor);
         let spare_bytes = 2.0 * hop_bytes - other_bytes * coded_factor;
         let hop_count = if capacity.is_degraded {

@@ -6,7 +6,7 @@ use quorate_types::ids::{PartyId, PartySet};
 use super::state::JobView;
 use crate::engine::opening::{Coding, Substitute};
 use crate::engine::resources::JobContext;
-use crate::engine::wire_form::{Capacity, LayerDemand, WireForm};
+use crate::engine::wire_form::{Capacity, LayerDemand, WireForm, compute_coded_factor};
 
 /// A preparation that no job waits for is coded, unless that would save less than this.
 const MAX_BACKGROUND_EXTRA_BYTES: usize = 64 << 10;
@@ -25,7 +25,15 @@ fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> PartySet {
 /// Returns whether faults have left at most one sender of `layer` beyond the quorum.
 pub(crate) fn is_degraded(context: &JobContext, job: &JobView, layer: u32) -> bool {
     let sender_count = find_senders(context, job, layer).len();
-    sender_count < (context.engine.committee_size).min(context.parameters.get_quorum_size() + 2)
+    sender_count < (job.committee_size).min(context.parameters.get_quorum_size() + 2)
+}
+
+/// Returns whether the running jobs would fill the links even in the coded form, if all had whole committees.
+pub(crate) fn are_links_saturated(context: &JobContext) -> bool {
+    let (engine, quorum_size) = (&*context.engine, context.parameters.get_quorum_size());
+    let coded_bytes = engine.link_load.get_size_bytes() as f64
+        * compute_coded_factor(engine.committee_size, quorum_size);
+    coded_bytes > 2.0 * engine.config.hop_bytes as f64
 }
 
 /// Records that `layer` is next, and returns how this party sends its shares of it.
@@ -50,8 +58,8 @@ pub(crate) fn choose_coding(
     };
     let capacity = Capacity {
         quorum_size,
-        sender_count: senders.len().clamp(quorum_size, engine.committee_size),
-        committee_size: engine.committee_size,
+        sender_count: senders.len().clamp(quorum_size, job.committee_size),
+        committee_size: job.committee_size,
         is_degraded,
         hop_bytes: engine.config.hop_bytes,
         max_extra_bytes,
@@ -62,7 +70,7 @@ pub(crate) fn choose_coding(
         WireForm::Substituted => {
             let openers = (engine.latencies).sort_by_quorum_latency(senders, quorum_size);
             let substitutes = ((context.peers - senders).iter().zip(openers))
-                .take(engine.committee_size - capacity.sender_count)
+                .take(job.committee_size - capacity.sender_count)
                 .map(|(symbol, opener)| Substitute { symbol, opener });
             Coding::Coded(substitutes.collect())
         }

@@ -3,6 +3,9 @@
 //! With PRSS any party can derive its shares from a checkpoint, so membership needs no agreement:
 //! a party declares itself a member, and stays one. Parties whose views differ can only make the
 //! committee larger than configured.
+//!
+//! A preparation starts with a committee of 2t+1, and the other parties only fetch its result
+//! (`journal/preparation-committees.md`).
 
 use std::time::Duration;
 
@@ -15,6 +18,7 @@ use quorate_component::peers::timeouts::{
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
+use super::coding::are_links_saturated;
 use super::layers::Layers;
 use super::state::JobView;
 use crate::engine::Assignment;
@@ -32,6 +36,8 @@ pub struct Committee {
     party: PartyId,
     /// The number of members that should be serving.
     size: usize,
+    /// The value of `size` once a due job waits for the work, and the links have room for it.
+    due_size: usize,
     /// When each member was first known to be one.
     joined_at: Vec<Option<Timestamp>>,
     handoff_counts: Vec<u32>,
@@ -57,13 +63,18 @@ impl Committee {
             Program::ReportSet(_) => false,
         };
         // A handoff would take several times as long as a job of one stage.
-        let size = match has_one_stage {
+        let due_size = match has_one_stage {
             true => party_count,
             false => context.engine.committee_size,
+        };
+        let size = match assignment.is_preparation() {
+            true => context.parameters.get_quorum_size(),
+            false => due_size,
         };
         Self {
             party: context.party,
             size,
+            due_size,
             joined_at: vec![None; party_count],
             handoff_counts: vec![0; party_count],
             is_handoff_counted: false,
@@ -85,6 +96,10 @@ impl Committee {
 
     pub(crate) fn is_member(&self) -> bool {
         self.joined_at[self.party.to_index()].is_some()
+    }
+
+    pub(crate) fn get_size(&self) -> usize {
+        self.size
     }
 
     pub(crate) fn get_receivers(&self) -> PartySet {
@@ -117,10 +132,11 @@ impl Committee {
     }
 
     /// Counts that this party continues from a peer's checkpoint.
-    pub(crate) fn count_handoff(&mut self, context: &mut JobContext) {
+    pub(crate) fn count_handoff(&mut self, context: &mut JobContext, job: &JobView) {
         if !std::mem::take(&mut self.is_handoff_counted) {
             self.handoff_counts[self.party.to_index()] += 1;
-            context.engine.statistics.handoff_count += 1;
+            // The committee of a preparation also grows without a fault.
+            context.engine.statistics.handoff_count += u64::from(!job.assignment.is_preparation());
         }
     }
 
@@ -163,6 +179,8 @@ impl Committee {
         }
         if job.is_locating_fault {
             self.size = party_count;
+        } else if self.size < self.due_size && !job.is_background && !are_links_saturated(context) {
+            self.size = self.due_size;
         }
         let leading_layer = job.get_leading_layer(context.responsive_peers);
         if leading_layer != self.leading_layer.0 {
@@ -191,7 +209,7 @@ impl Committee {
                 leading_layer > 0 || (!has_all_parties && members.len() >= self.size);
             if change.is_takeover && job.progress.stored.is_none() {
                 tracing::info!(plan = ?job.channel.plan, "joined the committee of a running job");
-                self.count_handoff(context);
+                self.count_handoff(context, job);
                 self.is_handoff_counted = true;
             }
         }

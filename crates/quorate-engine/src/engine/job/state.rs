@@ -90,6 +90,8 @@ pub(crate) struct JobView<'a> {
     pub progress: Progress,
     pub receivers: PartySet,
     pub serving_members: PartySet,
+    /// The number of members without faults, up to the configured one.
+    pub committee_size: usize,
     pub is_admitted: bool,
     pub is_background: bool,
     /// Whether the attempt follows corrupted data that no known faulty party explains. Every party
@@ -170,6 +172,7 @@ impl JobState {
             progress: self.get_progress(Readiness::Ready),
             receivers: self.committee.get_receivers(),
             serving_members: self.committee.get_serving_members(),
+            committee_size: (self.committee.get_size()).min(context.engine.committee_size),
             is_admitted: self.is_admitted,
             is_background: self.is_background(),
             is_locating_fault: self.is_locating_fault(context),

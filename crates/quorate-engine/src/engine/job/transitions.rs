@@ -297,7 +297,7 @@ impl Job {
         let (job, run, commit, committee) = self.state.borrow_components(context);
         if run.is_some_and(|run| run.skip_to_snapshot(context, &job, &certified)) && is_from_peer {
             tracing::info!(?plan, layer = position.layer, "took over from a checkpoint");
-            committee.count_handoff(context);
+            committee.count_handoff(context, &job);
         }
         // A quorum already serves a committed result, so a fetched copy leaves memory once it is stored.
         let is_spare_copy = is_from_peer
