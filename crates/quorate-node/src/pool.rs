@@ -17,7 +17,7 @@ pub(crate) struct ComputePool {
 }
 
 impl ComputePool {
-    /// Starts `thread_count` threads for short tasks, and as many for long ones.
+    /// Creates a pool of up to `thread_count` threads for short tasks, and as many for long ones.
     pub(crate) fn new(thread_count: usize) -> io::Result<Self> {
         Ok(Self {
             short_tasks: PriorityPool::new("compute", thread_count)?,
@@ -37,10 +37,11 @@ impl ComputePool {
 /// Runs tasks in order of priority, and in order of submission within one priority.
 ///
 /// A task wakes the idle thread with the lowest index. A light load therefore stays on a few
-/// threads, whose caches and allocator heaps are warm (`journal/cpu.md`).
+/// threads, whose caches and allocator heaps are warm (`journal/cpu.md`). The others start on demand.
 ///
 /// Dropping the pool discards the queued tasks and does not wait for the running ones.
 pub(crate) struct PriorityPool {
+    name: String,
     state: Arc<PoolState>,
 }
 
@@ -54,31 +55,36 @@ struct PoolState {
 struct Queue {
     tasks: BTreeMap<(u64, u64), Task>,
     idle_threads: BTreeSet<usize>,
+    started_thread_count: usize,
     submitted_count: u64,
     is_closed: bool,
 }
 
 impl PriorityPool {
-    /// Starts `thread_count` threads called `name`.
+    /// Creates a pool of up to `thread_count` threads called `name`.
     pub(crate) fn new(name: &str, thread_count: usize) -> io::Result<Self> {
         let wakers = (0..thread_count).map(|_| Condvar::new()).collect();
         let pool = Self {
+            name: name.to_owned(),
             state: Arc::new(PoolState {
                 queue: Mutex::default(),
                 wakers,
             }),
         };
-        for thread_index in 0..thread_count {
-            let state = Arc::clone(&pool.state);
-            std::thread::Builder::new()
-                .name(name.to_owned())
-                .spawn(move || {
-                    while let Some(task) = state.take_task(thread_index) {
-                        task();
-                    }
-                })?;
-        }
+        pool.start_thread(&mut pool.state.queue.lock())?;
         Ok(pool)
+    }
+
+    fn start_thread(&self, queue: &mut Queue) -> io::Result<()> {
+        let (state, thread_index) = (Arc::clone(&self.state), queue.started_thread_count);
+        let builder = std::thread::Builder::new().name(self.name.clone());
+        builder.spawn(move || {
+            while let Some(task) = state.take_task(thread_index) {
+                task();
+            }
+        })?;
+        queue.started_thread_count += 1;
+        Ok(())
     }
 
     /// Queues `task`.
@@ -88,6 +94,12 @@ impl PriorityPool {
         let key = (priority, queue.submitted_count);
         queue.tasks.insert(key, Box::new(task));
         let idle_thread = queue.idle_threads.pop_first();
+        if idle_thread.is_none()
+            && queue.started_thread_count < self.state.wakers.len()
+            && let Err(error) = self.start_thread(&mut queue)
+        {
+            tracing::debug!(%error, pool = self.name, "cannot start a further thread");
+        }
         drop(queue);
         if let Some(thread_index) = idle_thread {
             self.state.wakers[thread_index].notify_one();

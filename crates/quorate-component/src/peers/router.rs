@@ -103,6 +103,8 @@ pub struct PeerView<'a> {
     pub standbys: PartySet,
     /// The healthy peers whose direct heartbeat is not overdue by half an interval.
     pub punctual_peers: PartySet,
+    /// Whether any healthy party does not hear another one directly.
+    pub has_cut_links: bool,
     /// When the last freeze of this process ended.
     pub resumed_at: Timestamp,
     /// Where messages need a relay.
@@ -515,6 +517,11 @@ impl Router {
         };
         self.view.punctual_peers = healthy_parties.iter().filter(is_punctual).collect();
         self.view.healthy_parties = healthy_parties;
+        self.view.has_cut_links = healthy_parties.iter().any(|party| {
+            let heard_parties = (self.get_report(now, party))
+                .map_or(self.view.direct_peers, |report| report.heard_parties);
+            !(healthy_parties.without_party(party) - heard_parties).is_empty()
+        });
     }
 
     /// Returns the relay with the shortest round trip to `target`, if a single relay reaches it.

@@ -1,6 +1,10 @@
 //! One file per blob: `magic || version: u32 LE || checksum || data`.
+//!
+//! A write syncs a temporary file and its directory at once, and then renames the file without a further
+//! sync. A start repeats the renames that a crash has undone.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,11 +22,14 @@ use rustix::fs::StatVfs;
 use super::data_stamp::{DirectoryId, SnapshotListing, get_change_time};
 use super::directory_watch::DirectoryWatch;
 use super::error::{StorageError, WithPath, to_write_error};
+use super::sync_pool::SyncPool;
 use super::{StorageConfig, StorageStatistics, files};
 
 const MAGIC: &[u8; 4] = b"QBLB";
 const BLOB_FORMAT_VERSION: u32 = 1;
 const HEADER_SIZE_BYTES: usize = 40;
+/// The number of concurrent writes of snapshots, and that of other blobs. They mostly wait for their syncs.
+pub(super) const MAX_WRITE_COUNT: usize = 32;
 /// Each kind of blob has its own directory.
 const BLOB_KINDS: [fn(Digest) -> BlobName; 3] = [
     BlobName::Content,
@@ -30,18 +37,27 @@ const BLOB_KINDS: [fn(Digest) -> BlobName; 3] = [
     |digest| BlobName::Result(PlanDigest(digest)),
 ];
 
-/// Blocking operations on blob files. The caller serializes the operations on each name.
+/// A durable temporary file that has yet to replace its blob.
+pub(super) struct StagedBlob {
+    path: PathBuf,
+    size_bytes: u64,
+}
+
+/// Blocking operations on blob files. The caller serializes those on each name, except for [`Self::stage_blob`].
 pub(super) struct BlobFiles {
     config: StorageConfig,
     statistics: Arc<StorageStatistics>,
+    directory_syncs: SyncPool,
     /// In the order of [`BLOB_KINDS`].
     watches: [DirectoryWatch; 3],
     /// The blobs whose deletion has failed, and that the party has neither written nor read since.
     failed_deletions: Mutex<BTreeSet<BlobName>>,
+    /// The temporary files of failed writes that could not be removed.
+    undeleted_files: Mutex<Vec<PathBuf>>,
 }
 
 impl BlobFiles {
-    /// Lists the blobs and removes the temporary files of interrupted writes.
+    /// Completes or removes the temporary files of interrupted writes, and lists the blobs.
     pub(super) fn open_directory(
         config: &StorageConfig,
         statistics: Arc<StorageStatistics>,
@@ -52,6 +68,8 @@ impl BlobFiles {
             .map(|to_name| DirectoryWatch::new(get_directory(to_name(Digest::default()))));
         for (to_name, watch) in BLOB_KINDS.into_iter().zip(&watches) {
             let directory = get_directory(to_name(Digest::default()));
+            files::create_directory(&directory).with_path(&directory)?;
+            finish_interrupted_writes(&directory, to_name)?;
             for (digest, size_bytes, changed_at) in list_blobs(&directory).with_path(&directory)? {
                 names.insert(to_name(digest));
                 if let BlobName::Checkpoint(name) = to_name(digest) {
@@ -73,28 +91,64 @@ impl BlobFiles {
             Self {
                 config: config.clone(),
                 statistics,
+                directory_syncs: SyncPool::new(2 * MAX_WRITE_COUNT).with_path(&directory)?,
                 watches,
                 failed_deletions: Mutex::default(),
+                undeleted_files: Mutex::default(),
             },
             names,
             listing,
         ))
     }
 
-    /// Durably creates or replaces a blob.
-    pub(super) fn write_blob(&self, name: BlobName, data: &[u8]) -> Result<(), WriteError> {
+    /// Durably writes `data` to a temporary file. `sequence` orders the writes of one name.
+    pub(super) fn stage_blob(
+        &self,
+        name: BlobName,
+        sequence: u64,
+        data: &[u8],
+    ) -> Result<StagedBlob, WriteError> {
+        let _operation = self.statistics.health.start_operation();
+        let path = self.get_path(name);
+        let size_bytes = (HEADER_SIZE_BYTES + data.len()) as u64;
+        self.reserve_bytes(
+            size_bytes,
+            get_file_size(&path),
+            self.get_allowance_bytes(name),
+        )
+        .map_err(|error| self.record_write_failure(name, size_bytes, &error))?;
+        let staged = StagedBlob {
+            path: path.with_extension(format!("{sequence}.{}", files::TEMPORARY_EXTENSION)),
+            size_bytes,
+        };
+        let file = files::open_private_file(&staged.path).map_err(|error| {
+            self.release_bytes(size_bytes);
+            self.record_write_failure(name, size_bytes, &error)
+        })?;
+        match self.write_file(name, (file, &staged.path), data) {
+            Ok(()) => Ok(staged),
+            Err(error) => Err(self.discard_blob(name, staged, &error)),
+        }
+    }
+
+    /// Creates or replaces the blob `name` with the result of [`Self::stage_blob`].
+    pub(super) fn publish_blob(
+        &self,
+        name: BlobName,
+        staged: Result<StagedBlob, WriteError>,
+    ) -> Result<(), WriteError> {
         let _operation = self.statistics.health.start_operation();
         self.failed_deletions.lock().remove(&name);
-        self.replace_blob(name, data).map_err(|error| {
-            tracing::warn!(?name, size_bytes = data.len(), %error, "blob write failed");
-            self.statistics
-                .health
-                .record_failed_blob((HEADER_SIZE_BYTES + data.len()) as u64);
-            self.statistics
-                .failed_write_count
-                .fetch_add(1, Ordering::Relaxed);
-            to_write_error(&error)
-        })
+        let (staged, path, watch) = (staged?, self.get_path(name), self.get_watch(name));
+        let old_size_bytes = get_file_size(&path);
+        let rename = |()| watch.run_write(|| fs::rename(&staged.path, &path));
+        if let Err(error) = self.remove_undeleted_files(&path).and_then(rename) {
+            return Err(self.discard_blob(name, staged, &error));
+        }
+        watch.record_blob();
+        self.release_bytes(old_size_bytes);
+        (self.statistics.written_bytes).fetch_add(staged.size_bytes, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Returns the verified content of a blob. A file is deleted only if two reads return the same
@@ -163,11 +217,8 @@ impl BlobFiles {
         let _operation = self.statistics.health.start_operation();
         let path = self.get_path(name);
         let size_bytes = get_file_size(&path);
-        match self.get_watch(name).run_deletion(|| fs::remove_file(&path)) {
-            Ok(()) => self.release_bytes(size_bytes),
-            Err(error) if files::is_missing(&path, &error) => {}
-            Err(error) => return Err(error),
-        }
+        (self.get_watch(name)).run_deletion(|| files::remove_if_present(&path))?;
+        self.release_bytes(size_bytes);
         Ok(())
     }
 
@@ -232,23 +283,53 @@ impl BlobFiles {
         ReadError::Failed(error)
     }
 
-    fn replace_blob(&self, name: BlobName, data: &[u8]) -> io::Result<()> {
-        let path = self.get_path(name);
+    fn write_file(
+        &self,
+        name: BlobName,
+        (mut file, path): (fs::File, &Path),
+        data: &[u8],
+    ) -> io::Result<()> {
+        let path = path.to_owned();
+        let directory_sync = (self.directory_syncs).start_sync(move || files::sync_parent(&path));
         let checksum = match name {
             BlobName::Content(digest) => digest,
             BlobName::Checkpoint(_) | BlobName::Result(_) => compute_checksum(name, data),
         };
-        let old_size_bytes = get_file_size(&path);
-        let size_bytes = (HEADER_SIZE_BYTES + data.len()) as u64;
-        self.reserve_bytes(size_bytes, old_size_bytes, self.get_allowance_bytes(name))?;
-        let write = || files::replace_file(&path, &[&encode_header(checksum), data]);
-        (self.get_watch(name).run_write(write)).inspect_err(|_| self.release_bytes(size_bytes))?;
-        self.get_watch(name).record_blob();
-        self.release_bytes(old_size_bytes);
-        self.statistics
-            .written_bytes
-            .fetch_add(size_bytes, Ordering::Relaxed);
-        files::sync_parent(&path)
+        let result = (file.write_all(&encode_header(checksum)))
+            .and_then(|()| file.write_all(data))
+            .and_then(|()| file.sync_all());
+        result.and(directory_sync.wait_for_result())
+    }
+
+    fn discard_blob(&self, name: BlobName, staged: StagedBlob, error: &io::Error) -> WriteError {
+        if files::remove_if_present(&staged.path).is_err() {
+            self.undeleted_files.lock().push(staged.path);
+        }
+        self.release_bytes(staged.size_bytes);
+        self.record_write_failure(name, staged.size_bytes, error)
+    }
+
+    /// Removes the temporary files of the failed writes of `path`, which a start would prefer to a later write.
+    fn remove_undeleted_files(&self, path: &Path) -> io::Result<()> {
+        let is_for_path = |other: &PathBuf| other.with_extension("").with_extension("") == path;
+        let mut paths = self.undeleted_files.lock();
+        for other in paths.iter().filter(|other| is_for_path(other)) {
+            files::remove_if_present(other)?;
+        }
+        paths.retain(|other| !is_for_path(other));
+        Ok(())
+    }
+
+    fn record_write_failure(
+        &self,
+        name: BlobName,
+        size_bytes: u64,
+        error: &io::Error,
+    ) -> WriteError {
+        tracing::warn!(?name, size_bytes, %error, "blob write failed");
+        self.statistics.health.record_failed_blob(size_bytes);
+        (self.statistics.failed_write_count).fetch_add(1, Ordering::Relaxed);
+        to_write_error(error)
     }
 
     fn check_free_space(&self, size_bytes: u64, reserve_bytes: u64) -> io::Result<StatVfs> {
@@ -332,15 +413,45 @@ fn split_name(name: BlobName) -> (&'static str, Digest) {
     }
 }
 
+/// Renames the whole temporary files in the order of their writes, and removes the others.
+fn finish_interrupted_writes(
+    directory: &Path,
+    to_name: fn(Digest) -> BlobName,
+) -> Result<(), StorageError> {
+    let parse_stem = |path: &Path| {
+        let (digest, sequence) = path.file_stem()?.to_str()?.split_once('.')?;
+        let digest = Digest(blake3::Hash::from_hex(digest).ok()?.into());
+        Some((sequence.parse::<u64>().ok()?, digest))
+    };
+    let mut writes = BTreeSet::new();
+    for entry in fs::read_dir(directory).with_path(directory)? {
+        let path = entry.with_path(directory)?.path();
+        if path.extension() == Some(files::TEMPORARY_EXTENSION.as_ref()) {
+            writes.insert((parse_stem(&path), path));
+        }
+    }
+    for (write, path) in writes {
+        let finish_write = || match write {
+            Some((_, digest))
+                if verify_content(to_name(digest), &fs::read(&path)?.into()).is_some() =>
+            {
+                // A killed process may have left the content in the page cache only.
+                fs::File::open(&path)?.sync_all()?;
+                fs::rename(&path, directory.join(digest.to_string()))
+            }
+            _ => fs::remove_file(&path),
+        };
+        finish_write().with_path(&path)?;
+    }
+    Ok(())
+}
+
 /// Returns the name, the size and the change time of each file.
 fn list_blobs(directory: &Path) -> io::Result<Vec<(Digest, u64, Duration)>> {
-    files::create_directory(directory)?;
     let mut blobs = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        if entry.path().extension() == Some(files::TEMPORARY_EXTENSION.as_ref()) {
-            fs::remove_file(entry.path())?;
-        } else if let Ok(hash) = blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()) {
+        if let Ok(hash) = blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()) {
             let metadata = entry.metadata()?;
             blobs.push((
                 Digest(hash.into()),

@@ -1,24 +1,22 @@
 //! Schedules blob operations: in order for one name, concurrently for different names.
 //!
 //! Reads, checkpoint writes and content writes have threads of their own, so none waits for another.
+//! A write stages its file at once, and only its rename waits for the earlier operations on the name.
 
-use std::collections::VecDeque;
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_component::storage::{BlobName, WriteError, WriteId};
 
-use super::blob_files::BlobFiles;
+use super::blob_files::{BlobFiles, MAX_WRITE_COUNT, StagedBlob};
 use super::{EventSink, StorageEvent};
 use crate::pool::PriorityPool;
 
 const READ_THREAD_COUNT: usize = 2;
-/// Writers mostly wait for `fsync`, and concurrent calls share one file system journal commit.
-const WRITE_THREAD_COUNT: usize = 4;
 /// A write is refused while this much data of its kind waits for the disk.
 const MAX_QUEUED_BYTES: usize = 2 << 30;
 /// Each probe repeats this many failed deletions.
@@ -26,11 +24,9 @@ const MAX_REPEATED_DELETION_COUNT: usize = 256;
 
 /// An operation on one blob.
 pub(super) enum BlobOperation {
-    Write {
-        id: WriteId,
-        data: Bytes,
-        priority: u8,
-    },
+    /// The write with this sequence number, until its file is staged.
+    Stage(u64),
+    Publish(WriteId, Result<StagedBlob, WriteError>),
     Read,
     Delete,
     RepeatDeletion,
@@ -40,13 +36,27 @@ pub(super) enum BlobOperation {
 pub(super) struct BlobQueue {
     files: BlobFiles,
     sink: EventSink,
-    /// Has an entry for each name with a started operation: the operations that wait for it.
-    waiting: Mutex<BTreeMap<BlobName, VecDeque<BlobOperation>>>,
+    /// Has an entry for each name with an unfinished operation.
+    queues: Mutex<BTreeMap<BlobName, NameQueue>>,
+    write_count: AtomicU64,
     /// The failed deletion after which the next probe continues.
     last_repeated_deletion: Mutex<Option<BlobName>>,
     readers: PriorityPool,
     content_writers: Writers,
     checkpoint_writers: Writers,
+}
+
+#[derive(Default)]
+struct NameQueue {
+    operations: VecDeque<BlobOperation>,
+    /// Whether an operation before those is in progress.
+    is_running: bool,
+}
+
+impl NameQueue {
+    fn finish_operation(&mut self) {
+        self.is_running = false;
+    }
 }
 
 struct Writers {
@@ -59,7 +69,7 @@ impl BlobQueue {
     pub(super) fn start_threads(files: BlobFiles, sink: EventSink) -> io::Result<Arc<Self>> {
         files.probe_directory();
         let start_writers = |name| {
-            PriorityPool::new(name, WRITE_THREAD_COUNT).map(|pool| Writers {
+            PriorityPool::new(name, MAX_WRITE_COUNT).map(|pool| Writers {
                 pool,
                 queued_bytes: AtomicUsize::new(0),
             })
@@ -67,7 +77,8 @@ impl BlobQueue {
         Ok(Arc::new(Self {
             files,
             sink,
-            waiting: Mutex::default(),
+            queues: Mutex::default(),
+            write_count: AtomicU64::new(0),
             last_repeated_deletion: Mutex::default(),
             readers: PriorityPool::new("blob-read", READ_THREAD_COUNT)?,
             content_writers: start_writers("blob-content")?,
@@ -77,21 +88,39 @@ impl BlobQueue {
 
     /// Runs `operation` after the earlier operations on `name`.
     pub(super) fn submit_operation(self: &Arc<Self>, name: BlobName, operation: BlobOperation) {
-        if let BlobOperation::Write { id, data, .. } = &operation {
-            let queued_bytes = &self.get_writers(name).queued_bytes;
-            if queued_bytes.load(Ordering::Relaxed) > MAX_QUEUED_BYTES {
-                let cause = format!("more than {MAX_QUEUED_BYTES} bytes wait for the disk");
-                return (self.sink)(StorageEvent::Written(*id, Err(WriteError::Failed(cause))));
-            }
-            queued_bytes.fetch_add(data.len(), Ordering::Relaxed);
+        self.update_queue(name, |queue| queue.operations.push_back(operation));
+    }
+
+    /// Writes a blob, which takes effect after the earlier operations on `name`.
+    pub(super) fn submit_write(
+        self: &Arc<Self>,
+        id: WriteId,
+        name: BlobName,
+        data: Bytes,
+        priority: u8,
+    ) {
+        let writers = self.get_writers(name);
+        if writers.queued_bytes.load(Ordering::Relaxed) > MAX_QUEUED_BYTES {
+            let cause = format!("more than {MAX_QUEUED_BYTES} bytes wait for the disk");
+            return (self.sink)(StorageEvent::Written(id, Err(WriteError::Failed(cause))));
         }
-        match self.waiting.lock().entry(name) {
-            Entry::Occupied(mut entry) => entry.get_mut().push_back(operation),
-            Entry::Vacant(entry) => {
-                entry.insert(VecDeque::new());
-                self.start_operation(name, operation);
-            }
-        }
+        writers
+            .queued_bytes
+            .fetch_add(data.len(), Ordering::Relaxed);
+        let sequence = self.write_count.fetch_add(1, Ordering::Relaxed);
+        self.submit_operation(name, BlobOperation::Stage(sequence));
+        let this = Arc::clone(self);
+        // Deletions go first, because they free the space that writes may need.
+        writers.pool.spawn_task(1 + u64::from(priority), move || {
+            let staged = this.files.stage_blob(name, sequence, &data);
+            (this.get_writers(name).queued_bytes).fetch_sub(data.len(), Ordering::Relaxed);
+            this.update_queue(name, |queue| {
+                let operation = (queue.operations.iter_mut()).find(
+                    |other| matches!(other, BlobOperation::Stage(other) if *other == sequence),
+                );
+                *operation.expect("the write is queued") = BlobOperation::Publish(id, staged);
+            });
+        });
     }
 
     /// Tests in the background whether a blob could be written, and repeats failed deletions.
@@ -108,44 +137,60 @@ impl BlobQueue {
         let names = (self.files).list_failed_deletions(*previous, MAX_REPEATED_DELETION_COUNT);
         *previous = names.get(MAX_REPEATED_DELETION_COUNT - 1).copied();
         for name in names {
-            if let Entry::Vacant(entry) = self.waiting.lock().entry(name) {
-                entry.insert(VecDeque::new());
-                self.start_operation(name, BlobOperation::RepeatDeletion);
-            }
+            self.update_queue(name, |queue| {
+                if !queue.is_running && queue.operations.is_empty() {
+                    queue.operations.push_back(BlobOperation::RepeatDeletion);
+                }
+            });
         }
     }
 
-    fn start_operation(self: &Arc<Self>, name: BlobName, operation: BlobOperation) {
-        let (pool, priority) = match operation {
-            BlobOperation::Read => (&self.readers, 0),
-            // Deletions go first, because they free the space that writes may need.
-            BlobOperation::Delete | BlobOperation::RepeatDeletion => {
-                (&self.get_writers(name).pool, 0)
-            }
-            BlobOperation::Write { priority, .. } => {
-                (&self.get_writers(name).pool, 1 + u64::from(priority))
-            }
-        };
-        let queue = Arc::clone(self);
-        pool.spawn_task(priority, move || {
-            queue.run_operation(name, operation);
-            let mut waiting = queue.waiting.lock();
-            match waiting.get_mut(&name).and_then(VecDeque::pop_front) {
-                Some(next_operation) => queue.start_operation(name, next_operation),
-                None => drop(waiting.remove(&name)),
-            }
-        });
+    /// Applies `change` to the queue of `name`, and starts its first operation if that has become possible.
+    fn update_queue(self: &Arc<Self>, name: BlobName, change: impl FnOnce(&mut NameQueue)) {
+        let mut next_operation = self.take_operation(name, change);
+        // Only a storage thread can find a staged write at the head of a queue.
+        while let Some(operation @ BlobOperation::Publish(..)) = next_operation {
+            self.run_operation(name, operation);
+            next_operation = self.take_operation(name, NameQueue::finish_operation);
+        }
+        if let Some(operation) = next_operation {
+            let pool = match operation {
+                BlobOperation::Read => &self.readers,
+                _ => &self.get_writers(name).pool,
+            };
+            let this = Arc::clone(self);
+            pool.spawn_task(0, move || {
+                this.run_operation(name, operation);
+                this.update_queue(name, NameQueue::finish_operation);
+            });
+        }
+    }
+
+    /// Applies `change` to the queue of `name`, and returns the operation that the caller has to run.
+    fn take_operation(
+        &self,
+        name: BlobName,
+        change: impl FnOnce(&mut NameQueue),
+    ) -> Option<BlobOperation> {
+        let mut queues = self.queues.lock();
+        let queue = queues.entry(name).or_default();
+        change(queue);
+        let operation = (queue.operations)
+            .pop_front_if(|first| !queue.is_running && !matches!(first, BlobOperation::Stage(_)));
+        queue.is_running |= operation.is_some();
+        if !queue.is_running && queue.operations.is_empty() {
+            queues.remove(&name);
+        }
+        operation
     }
 
     fn run_operation(&self, name: BlobName, operation: BlobOperation) {
         match operation {
-            BlobOperation::Write { id, data, .. } => {
-                let result = self.files.write_blob(name, &data);
-                self.get_writers(name)
-                    .queued_bytes
-                    .fetch_sub(data.len(), Ordering::Relaxed);
-                (self.sink)(StorageEvent::Written(id, result));
-            }
+            BlobOperation::Stage(_) => unreachable!("a write stays queued until it is staged"),
+            BlobOperation::Publish(id, staged) => (self.sink)(StorageEvent::Written(
+                id,
+                self.files.publish_blob(name, staged),
+            )),
             BlobOperation::Read => {
                 (self.sink)(StorageEvent::Read(name, self.files.read_blob(name)))
             }

@@ -37,7 +37,7 @@ impl Compaction {
                     .inspect_err(|_| drop(file.set_len(0)))?;
             }
             Ok(Tail {
-                file,
+                file: file.into(),
                 chain,
                 used_bytes: content.len() as u64,
             })

@@ -69,6 +69,14 @@ pub(super) fn is_missing(path: &Path, error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound && path.parent().is_some_and(Path::is_dir)
 }
 
+/// Removes the file at `path`, unless it is known to be missing.
+pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if is_missing(path, &error) => Ok(()),
+        result => result,
+    }
+}
+
 /// Atomically replaces `path` with the concatenation of `pieces`, and returns the open file.
 ///
 /// The replacement is durable after [`sync_parent`]. On an error `path` is unchanged.

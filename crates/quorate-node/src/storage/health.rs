@@ -34,6 +34,12 @@ pub(super) struct DiskOperation<'a> {
     started_at: Instant,
 }
 
+impl DiskOperation<'_> {
+    pub(super) fn get_duration(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+}
+
 impl Drop for DiskOperation<'_> {
     fn drop(&mut self) {
         let mut start_times = self.health.operation_start_times.lock();

@@ -12,7 +12,9 @@ mod frame;
 mod health;
 mod record_log;
 mod record_store;
+mod record_writer;
 mod state_file;
+mod sync_pool;
 #[cfg(test)]
 mod tests;
 
@@ -34,7 +36,8 @@ use quorate_component::storage::{
     WriteError, WriteId,
 };
 use quorate_types::ids::Digest;
-use record_store::{RecordCommand, RecordStore, RecordWriter};
+use record_store::RecordStore;
+use record_writer::{RecordCommand, RecordWriter};
 use serde::{Deserialize, Serialize};
 
 /// The version of the record log and of the state file. It stands for all data of a party, so it must
@@ -140,8 +143,12 @@ impl Storage {
         stored.blobs = blob_names;
         record_store.compare_stamp(&listing, &mut stored);
         let storage = Self {
-            records: RecordWriter::start_thread(record_store, Arc::clone(&sink))
-                .with_path(directory)?,
+            records: RecordWriter::start_thread(
+                record_store,
+                Arc::clone(&statistics),
+                Arc::clone(&sink),
+            )
+            .with_path(directory)?,
             blobs: BlobQueue::start_threads(blob_files, sink).with_path(directory)?,
             statistics,
             _directory_lock: directory_lock,
@@ -184,8 +191,7 @@ impl Storage {
 
     /// Creates or atomically replaces a blob.
     pub fn write_blob(&self, id: WriteId, name: BlobName, data: Bytes, priority: u8) {
-        self.blobs
-            .submit_operation(name, BlobOperation::Write { id, data, priority });
+        self.blobs.submit_write(id, name, data, priority);
     }
 
     /// Reads and verifies a blob.

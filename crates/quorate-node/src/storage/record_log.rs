@@ -33,6 +33,15 @@ pub(super) struct LogPosition {
     pub sequence: u64,
 }
 
+/// A commit whose frame is written.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AppendedCommit {
+    /// The position of the frame before it.
+    pub previous_position: LogPosition,
+    pub position: LogPosition,
+    pub changes: RecordChanges,
+}
+
 /// The records and their file.
 pub(super) struct RecordLog {
     path: PathBuf,
@@ -45,13 +54,15 @@ pub(super) struct RecordLog {
     deferred_commits: Vec<(LogPosition, RecordChanges)>,
     live_bytes: u64,
     position: LogPosition,
+    /// The position of the last frame, while it is not known to be durable.
+    unsynced_position: Option<LogPosition>,
     /// `None` if the file must be rewritten from `records` before the next commit.
     tail: Option<Tail>,
 }
 
 /// Where the next frame goes.
 pub(super) struct Tail {
-    pub file: File,
+    pub file: Arc<File>,
     pub chain: Checksum,
     pub used_bytes: u64,
 }
@@ -77,6 +88,7 @@ impl RecordLog {
             deferred_commits: Vec::new(),
             live_bytes: 0,
             position: LogPosition::default(),
+            unsynced_position: None,
             tail: None,
         };
         if let Some((version, mut chain)) = header {
@@ -89,7 +101,7 @@ impl RecordLog {
                 .with_path(&log.path)?;
             log.tail = if version == FORMAT_VERSION {
                 Some(Tail {
-                    file,
+                    file: file.into(),
                     chain,
                     used_bytes: (content.len() - input.len()) as u64,
                 })
@@ -118,6 +130,23 @@ impl RecordLog {
         position: LogPosition,
         changes: RecordChanges,
     ) -> io::Result<()> {
+        let (commit, file) = self.append_commit(position, changes)?;
+        self.finish_commit(commit, file.sync_data())
+    }
+
+    /// Opens the log for the sync of a further commit. Returns `None` if the file has to be replaced first,
+    /// which needs all commits to be finished.
+    pub(super) fn open_sync_handle(&self) -> Option<File> {
+        let is_oversized = self.tail.as_ref()?.used_bytes > self.get_limit_bytes();
+        (!is_oversized).then(|| File::open(&self.path).ok())?
+    }
+
+    /// Writes the frame of `changes`, and returns the file to sync before [`Self::finish_commit`].
+    pub(super) fn append_commit(
+        &mut self,
+        position: LogPosition,
+        changes: RecordChanges,
+    ) -> io::Result<(AppendedCommit, Arc<File>)> {
         let tail = match self.tail.take() {
             Some(tail) => tail,
             None => match self.finish_compaction() {
@@ -135,15 +164,35 @@ impl RecordLog {
             self.tail = Some(tail);
             return Err(error);
         }
-        // After a failed `fdatasync` the kernel may drop the dirty pages and report the next call as
-        // a success. An error here therefore leaves `self.tail` empty, and the file is rewritten.
-        tail.file.sync_data()?;
         self.count_written_bytes(encoded.len());
+        let file = Arc::clone(&tail.file);
         self.tail = Some(Tail {
             chain,
             used_bytes: end_bytes,
             ..tail
         });
+        let commit = AppendedCommit {
+            previous_position: (self.unsynced_position.replace(position)).unwrap_or(self.position),
+            position,
+            changes,
+        };
+        Ok((commit, file))
+    }
+
+    /// Applies the oldest unfinished commit if `sync_result` is a success, and no commit before it has failed.
+    pub(super) fn finish_commit(
+        &mut self,
+        commit: AppendedCommit,
+        sync_result: io::Result<()>,
+    ) -> io::Result<()> {
+        let (position, changes) = (commit.position, commit.changes);
+        self.unsynced_position.take_if(|last| *last == position);
+        if commit.previous_position != self.position {
+            return Err(io::Error::other("an overlapping commit has failed"));
+        }
+        // After a failed `fdatasync` the kernel may drop the dirty pages and report the next call as
+        // a success, so the file is rewritten.
+        sync_result.inspect_err(|_| self.tail = None)?;
         self.position = position;
         match self.compaction {
             Some(_) => self.deferred_commits.push((position, changes)),
@@ -153,9 +202,10 @@ impl RecordLog {
     }
 
     /// Starts to rewrite the file without superseded records if they dominate it, or completes that
-    /// rewrite. It waits for the rewrite only if the file has reached twice its limit meanwhile.
+    /// rewrite. It waits for the rewrite only if the file has reached twice its limit meanwhile. All commits
+    /// must be finished.
     pub(super) fn compact_if_needed(&mut self) -> io::Result<()> {
-        let limit_bytes = 2 * self.live_bytes + COMPACTION_SLACK_BYTES;
+        let limit_bytes = self.get_limit_bytes();
         let used_bytes = self.tail.as_ref().map_or(0, |tail| tail.used_bytes);
         match &self.compaction {
             Some(compaction) if compaction.is_finished() || used_bytes > 2 * limit_bytes => {
@@ -169,6 +219,10 @@ impl RecordLog {
             _ => {}
         }
         Ok(())
+    }
+
+    fn get_limit_bytes(&self) -> u64 {
+        2 * self.live_bytes + COMPACTION_SLACK_BYTES
     }
 
     /// Completes the compaction in progress, if any, and continues in its file.
@@ -228,7 +282,7 @@ impl RecordLog {
         let file = files::replace_file(&self.path, &[&content])?;
         self.count_written_bytes(content.len());
         Ok(Tail {
-            file,
+            file: file.into(),
             chain,
             used_bytes: content.len() as u64,
         })

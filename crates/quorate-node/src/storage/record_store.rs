@@ -1,43 +1,57 @@
-//! Group commit of records, and detection of a log that lacks acknowledged commits.
+//! Commits of records, and detection of a log that lacks acknowledged commits.
 //!
-//! A commit goes to the log first and to the write counter second, and is acknowledged after both.
-//! A crash in between leaves the log ahead of the counter, which is harmless. A log behind the
-//! counter was lost, restored or corrupted. Without a counter nothing is known, which is damage too.
+//! The write counter names only commits that are durable in the log. A log behind the counter was
+//! therefore lost, restored or corrupted. Without a counter nothing is known, which is damage too.
+//!
+//! A commit is acknowledged once it is durable in the log, and the state file durably counts it or has a
+//! copy of it. The copy lets both files be synced at once. A start appends the copies that the log lacks.
 
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flume::{Receiver, RecvTimeoutError, Sender};
-use quorate_component::storage::{DiskCondition, StoredState, UNCHECKED_FILES_KEY, WriteId};
+use quorate_component::storage::{DiskCondition, StoredState, UNCHECKED_FILES_KEY};
 use quorate_types::ids::Digest;
 
 use super::data_stamp::{DataStamp, DirectoryId, SnapshotListing};
-use super::error::{StorageError, WithPath, to_write_error};
-use super::record_log::{LogPosition, RecordLog};
-use super::state_file::{PartyState, SLOT_SIZE_BYTES, StateFile};
-use super::{EventSink, RecordChanges, StorageConfig, StorageEvent, StorageStatistics};
+use super::error::{StorageError, WithPath};
+use super::record_log::{AppendedCommit, LogPosition, RecordLog};
+use super::state_file::{MAX_PENDING_COMMIT_COUNT, PartyState, StateFile};
+use super::sync_pool::{PendingSync, SyncPool};
+use super::{RecordChanges, StorageConfig, StorageStatistics};
 use crate::clock::read_wall_time;
 
-const LOG_FILE_NAME: &str = "records.log";
-/// Submitting blocks while this many commands wait for the disk.
-const MAX_QUEUED_COMMAND_COUNT: usize = 16_384;
-/// Without a command for this long, a probe shows whether the disk has begun to hang or to fail.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const LOG_FILE_NAME: &str = "records.log";
 
-/// A request to the writer thread.
-pub(super) enum RecordCommand {
-    Write(WriteId, RecordChanges),
-    MarkIntact,
+/// The log and the state file, opened for one commit. The kernel reports a write error once per open
+/// file, so commits that overlap must not share them.
+pub(super) type SyncHandles = (Arc<File>, Arc<File>);
+
+/// A commit whose syncs are in progress.
+pub(super) struct PendingCommit {
+    commit: AppendedCommit,
+    is_marked_intact: bool,
+    log_sync: PendingSync,
+    /// The sync of the copy in the state file, if the commit has one.
+    copy_sync: Option<PendingSync>,
+}
+
+impl PendingCommit {
+    /// Returns whether the syncs have ended, after waiting at most `timeout` for each.
+    pub(super) fn wait_for_syncs(&mut self, timeout: Duration) -> bool {
+        (self.copy_sync.iter_mut().chain([&mut self.log_sync]))
+            .all(|sync| sync.wait_for_end(timeout))
+    }
 }
 
 /// The record log and the state file.
 pub(super) struct RecordStore {
-    log: RecordLog,
+    pub log: RecordLog,
     state_file: StateFile,
+    sync_pool: SyncPool,
     state: PartyState,
     sequence: u64,
     /// Whether neither file had any content when the store was opened.
@@ -57,7 +71,7 @@ impl RecordStore {
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, StoredState), StorageError> {
         let (directory, state_path) = (&config.data_directory, &config.state_file);
-        let (mut state_file, loaded) = StateFile::open_file(state_path, owner)?;
+        let (mut state_file, mut loaded, copies) = StateFile::open_file(state_path, owner)?;
         let canonical_directory = directory.canonicalize().with_path(directory)?;
         if state_path
             .canonicalize()
@@ -66,11 +80,14 @@ impl RecordStore {
         {
             return Err(StorageError::StateInsideData(state_path.clone()));
         }
-        let log = RecordLog::open_file(
+        let mut log = RecordLog::open_file(
             directory.join(LOG_FILE_NAME),
             owner,
             Arc::clone(&statistics),
         )?;
+        if let Some(state) = loaded.as_mut() {
+            append_copies(&mut log, state, copies);
+        }
         let state = derive_start_state(loaded, log.get_position());
         state_file.write_all_slots(state).with_path(state_path)?;
         statistics
@@ -93,6 +110,7 @@ impl RecordStore {
             is_restored: false,
             log,
             state_file,
+            sync_pool: SyncPool::new(2 * MAX_PENDING_COMMIT_COUNT).with_path(directory)?,
             state,
             sequence: 0,
             statistics,
@@ -118,73 +136,29 @@ impl RecordStore {
 
     /// Durably applies `changes`, and declares the records complete.
     pub(super) fn mark_intact(&mut self, changes: RecordChanges) -> io::Result<()> {
-        self.commit_changes(changes, true)
+        let commit = self.start_commit(changes, true, None)?;
+        self.finish_commit(commit)
     }
 
-    fn run_commands(mut self, commands: &Receiver<RecordCommand>, sink: &EventSink) {
-        let statistics = Arc::clone(&self.statistics);
-        let mut is_marked_intact = false;
-        loop {
-            let first = match commands.recv_timeout(IDLE_PROBE_INTERVAL) {
-                Ok(command) => Some(command),
-                Err(RecvTimeoutError::Timeout) => None,
-                Err(RecvTimeoutError::Disconnected) => return,
-            };
-            let _operation = statistics.health.start_operation();
-            if self.log.is_replaced() {
-                let change = format!("replaced, changed or deleted `{LOG_FILE_NAME}`");
-                statistics.health.record_foreign_change(&change);
-            }
-            // After an error, only a commit shows whether the disk accepts writes again.
-            if first.is_none()
-                && !statistics.health.has_commit_error()
-                && self.probe_files().is_ok()
-            {
-                continue;
-            }
-            let (mut ids, mut changes) = (Vec::new(), Vec::new());
-            for command in first
-                .into_iter()
-                .chain(commands.try_iter().take(commands.len()))
-            {
-                match command {
-                    RecordCommand::Write(id, command_changes) => {
-                        ids.push(id);
-                        changes.extend(command_changes);
-                    }
-                    // It stays set, so that every later commit repeats it if this one fails.
-                    RecordCommand::MarkIntact => is_marked_intact = true,
-                }
-            }
-            let result = self
-                .commit_changes(changes, is_marked_intact)
-                .map_err(|error| {
-                    tracing::warn!(%error, write_count = ids.len(), "record commit failed");
-                    self.statistics
-                        .failed_write_count
-                        .fetch_add(ids.len() as u64, Ordering::Relaxed);
-                    to_write_error(&error)
-                });
-            self.statistics.health.record_commit(&result);
-            for id in ids {
-                sink(StorageEvent::Written(id, result.clone()));
-            }
-            if let Err(error) = self.log.compact_if_needed() {
-                tracing::warn!(%error, "record log compaction failed");
-            }
-        }
-    }
-
-    fn probe_files(&self) -> io::Result<()> {
+    /// Tests whether the volumes of both files accept writes.
+    pub(super) fn probe_files(&self) -> io::Result<()> {
         self.log.probe_file()?;
         self.state_file.probe_file()
     }
 
-    fn commit_changes(
+    /// Returns the handles for a commit that overlaps the pending ones, or `None` if it has to wait for them.
+    pub(super) fn open_sync_handles(&self) -> Option<SyncHandles> {
+        let log = self.log.open_sync_handle()?;
+        Some((log.into(), self.state_file.open_sync_handle().ok()?.into()))
+    }
+
+    /// Writes `changes` and starts their syncs. While another commit is pending, it needs `handles`.
+    pub(super) fn start_commit(
         &mut self,
         mut changes: RecordChanges,
         is_marked_intact: bool,
-    ) -> io::Result<()> {
+        handles: Option<SyncHandles>,
+    ) -> io::Result<PendingCommit> {
         if self.is_restored {
             changes.insert(0, (UNCHECKED_FILES_KEY.into(), Some(Bytes::new())));
         }
@@ -193,26 +167,83 @@ impl RecordStore {
             incarnation: self.state.incarnation,
             sequence: self.sequence,
         };
-        self.log.commit_changes(position, changes)?;
+        let (commit, log_file) = self.log.append_commit(position, changes)?;
+        // Failing commits would overwrite all earlier copies.
+        let may_copy = !(self.is_restored
+            || self.state.is_damaged
+            || self.statistics.health.has_commit_error());
+        let state_file = may_copy.then(|| {
+            self.renew_stamp();
+            self.state_file.write_copy(self.state, &commit)
+        });
+        let start_sync = |handle: Option<Arc<File>>, file| {
+            (self.sync_pool).start_sync(move || handle.unwrap_or(file).sync_data())
+        };
+        let (log_handle, state_handle) = handles.unzip();
+        Ok(PendingCommit {
+            commit,
+            is_marked_intact,
+            log_sync: start_sync(log_handle, log_file),
+            copy_sync: (state_file.flatten()).map(|file| start_sync(state_handle, file)),
+        })
+    }
+
+    /// Waits until the oldest pending commit may be acknowledged.
+    pub(super) fn finish_commit(&mut self, pending: PendingCommit) -> io::Result<()> {
+        let position = pending.commit.position;
+        let copy_result = pending.copy_sync.map(PendingSync::wait_for_result);
+        (self.log).finish_commit(pending.commit, pending.log_sync.wait_for_result())?;
         self.is_restored = false;
+        self.renew_stamp();
+        self.state.position = position;
+        self.state.is_damaged &= !pending.is_marked_intact;
+        // A copy is useless if that of a failed commit before it is missing.
+        if matches!(copy_result, Some(Ok(()))) && !self.statistics.health.has_commit_error() {
+            self.state_file.write_unsynced_state(self.state);
+        } else {
+            self.state_file.write_state(self.state)?;
+        }
+
+        let statistics = &self.statistics;
+        (statistics.is_damaged).store(self.state.is_damaged, Ordering::Relaxed);
+        statistics.commit_count.fetch_add(1, Ordering::Relaxed);
+        let written_bytes = self.state_file.take_written_bytes();
+        (statistics.written_bytes).fetch_add(written_bytes, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn renew_stamp(&mut self) {
         if let Some(directory) = self.directory {
             self.state_file.stamp = Some(DataStamp {
                 directory,
                 committed_at: read_wall_time(),
             });
         }
-        self.state.position = position;
-        self.state.is_damaged &= !is_marked_intact;
-        self.state_file.write_state(self.state)?;
+    }
+}
 
-        self.statistics
-            .is_damaged
-            .store(self.state.is_damaged, Ordering::Relaxed);
-        self.statistics.commit_count.fetch_add(1, Ordering::Relaxed);
-        self.statistics
-            .written_bytes
-            .fetch_add(SLOT_SIZE_BYTES as u64, Ordering::Relaxed);
-        Ok(())
+/// Returns whether a log at `log_position` has every commit that `state` counts.
+fn is_complete(state: PartyState, log_position: LogPosition) -> bool {
+    // Only a crash of the last run leaves the log ahead. A log of another incarnation is a backup, even
+    // if a wrong clock has made its incarnation greater.
+    log_position == state.position
+        || (log_position > state.position && log_position.incarnation == state.incarnation)
+}
+
+/// Appends the `copies` that continue a complete `log`. The counter of `state` includes them, so the
+/// log is damaged if it does not accept one.
+fn append_copies(log: &mut RecordLog, state: &mut PartyState, copies: Vec<AppendedCommit>) {
+    // A commit that has failed has the same predecessor as the next one.
+    while is_complete(*state, log.get_position())
+        && let Some(copy) = (copies.iter())
+            .filter(|copy| copy.previous_position == log.get_position())
+            .filter(|copy| copy.position.incarnation == state.incarnation)
+            .max_by_key(|copy| copy.position)
+    {
+        state.position = copy.position;
+        if let Err(error) = log.commit_changes(copy.position, copy.changes.clone()) {
+            tracing::warn!(%error, "cannot append the last commit to the record log");
+        }
     }
 }
 
@@ -220,50 +251,9 @@ fn derive_start_state(loaded: Option<PartyState>, log_position: LogPosition) -> 
     let previous = loaded.unwrap_or_default();
     // The clock keeps incarnations increasing when the state file is lost together with the data.
     let clock_ms = read_wall_time().as_millis();
-    // Only a crash of the last run leaves the log ahead. A log of another incarnation is a backup, even
-    // if a wrong clock has made its incarnation greater.
-    let is_complete = log_position == previous.position
-        || (log_position > previous.position && log_position.incarnation == previous.incarnation);
     PartyState {
         incarnation: (previous.incarnation.max(log_position.incarnation) + 1).max(clock_ms as u64),
         position: previous.position.max(log_position),
-        is_damaged: previous.is_damaged || loaded.is_none() || !is_complete,
-    }
-}
-
-/// The thread that owns the [`RecordStore`]. Dropping it completes the queued commands.
-pub(super) struct RecordWriter {
-    running: Option<(Sender<RecordCommand>, JoinHandle<()>)>,
-}
-
-impl RecordWriter {
-    /// Starts the thread.
-    pub(super) fn start_thread(store: RecordStore, sink: EventSink) -> io::Result<Self> {
-        let (sender, receiver) = flume::bounded(MAX_QUEUED_COMMAND_COUNT);
-        let thread = std::thread::Builder::new()
-            .name("records".to_owned())
-            .spawn(move || store.run_commands(&receiver, &sink))?;
-        Ok(Self {
-            running: Some((sender, thread)),
-        })
-    }
-
-    /// Queues `command` for the next group commit.
-    pub(super) fn submit_command(&self, command: RecordCommand) {
-        if let Some((sender, _)) = &self.running {
-            sender
-                .send(command)
-                .expect("the writer thread runs until the sender is dropped");
-        }
-    }
-}
-
-impl Drop for RecordWriter {
-    fn drop(&mut self) {
-        if let Some((sender, thread)) = self.running.take() {
-            drop(sender);
-            // The panic hook has already reported a panic of the thread.
-            let _ = thread.join();
-        }
+        is_damaged: previous.is_damaged || loaded.is_none() || !is_complete(previous, log_position),
     }
 }

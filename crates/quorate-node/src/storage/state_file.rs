@@ -1,30 +1,39 @@
 //! The state file, which is kept outside the data directory.
 //!
-//! It has two slots that are overwritten alternately, so a torn write leaves the previous state.
+//! It has two slots that are overwritten alternately, so a torn write leaves the previous state. While
+//! the party runs, a slot that is never synced follows, and then a ring of slots that also hold a commit.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::data_stamp::DataStamp;
 use super::error::{StorageError, WithPath};
-use super::record_log::LogPosition;
+use super::record_log::{AppendedCommit, LogPosition};
 use super::{files, frame};
 
 /// Each slot has a page of its own.
 pub(super) const SLOT_SIZE_BYTES: usize = 4096;
 const SLOT_COUNT: usize = 2;
+pub(super) const UNSYNCED_SLOT_OFFSET: usize = SLOT_COUNT * SLOT_SIZE_BYTES;
+/// The number of commits that may overlap.
+pub(super) const MAX_PENDING_COMMIT_COUNT: usize = 8;
+/// With this many, a copy is overwritten only after the counter in a durable slot has reached it.
+const COPY_SLOT_COUNT: usize = 2 * MAX_PENDING_COMMIT_COUNT;
+/// Only the pages in use are written.
+pub(super) const COPY_SLOT_SIZE_BYTES: usize = 128 << 10;
 
 /// What must survive the loss of the data directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct PartyState {
     /// The incarnation of the latest start.
     pub incarnation: u64,
-    /// The write counter: no commit after this position was acknowledged.
+    /// The write counter: the log was durable up to this position.
     pub position: LogPosition,
     /// Whether the party has yet to recover from a lost, restored or corrupted disk.
     pub is_damaged: bool,
@@ -32,45 +41,58 @@ pub(super) struct PartyState {
 
 /// The open and locked state file.
 pub(super) struct StateFile {
-    file: File,
+    file: Arc<File>,
+    path: PathBuf,
     owner: Digest,
     write_count: u64,
+    next_slot_index: usize,
+    copy_count: usize,
+    /// The size of the content of each slot of the ring.
+    copy_sizes_bytes: [usize; COPY_SLOT_COUNT],
+    written_bytes: u64,
     /// It follows the state in each slot. Earlier releases wrote none.
     pub stamp: Option<DataStamp>,
 }
 
 impl StateFile {
-    /// Opens or creates the file at `path`, and returns the content of its latest valid slot.
+    /// Opens or creates the file at `path`, and returns the state in its latest valid slot and all copies of commits.
     pub(super) fn open_file(
         path: &Path,
         owner: Digest,
-    ) -> Result<(Self, Option<PartyState>), StorageError> {
+    ) -> Result<(Self, Option<PartyState>, Vec<AppendedCommit>), StorageError> {
         let mut file = files::open_private_file(path).with_path(path)?;
         files::lock_file(&file, path)?;
         files::sync_parent(path).with_path(path)?;
         let mut content = Vec::new();
         file.read_to_end(&mut content).with_path(path)?;
 
-        let mut slots: Vec<(u64, PartyState, Option<DataStamp>)> = Vec::new();
-        for mut slot in content.chunks(SLOT_SIZE_BYTES) {
+        let mut slots: Vec<(u64, usize, PartyState, Option<DataStamp>)> = Vec::new();
+        let mut copies = Vec::new();
+        let offsets = ((0..=UNSYNCED_SLOT_OFFSET).step_by(SLOT_SIZE_BYTES))
+            .chain((0..COPY_SLOT_COUNT).map(get_copy_offset));
+        for offset in offsets {
+            let mut slot = content.get(offset..).unwrap_or_default();
             if let Some((_, mut chain)) = frame::decode_header(&mut slot, owner, path)?
                 && let Some((write_count, state)) = frame::decode_frame(&mut slot, &mut chain)
             {
-                slots.push((
-                    write_count,
-                    state,
-                    frame::decode_frame(&mut slot, &mut chain),
-                ));
+                let stamp = frame::decode_frame(&mut slot, &mut chain);
+                slots.push((write_count, offset, state, stamp));
+                copies.extend(frame::decode_frame::<AppendedCommit>(&mut slot, &mut chain));
             }
         }
         let latest = slots.into_iter().max_by_key(|slot| slot.0);
         let state_file = Self {
-            file,
+            file: file.into(),
+            path: path.to_owned(),
             owner,
+            next_slot_index: usize::from(latest.is_some_and(|(_, offset, ..)| offset == 0)),
+            copy_count: 0,
+            copy_sizes_bytes: [0; COPY_SLOT_COUNT],
+            written_bytes: 0,
             write_count: latest.map_or(0, |(write_count, ..)| write_count),
             stamp: latest.and_then(|(.., stamp)| stamp),
         };
-        Ok((state_file, latest.map(|(_, state, _)| state)))
+        Ok((state_file, latest.map(|(.., state, _)| state), copies))
     }
 
     /// Durably overwrites the older slot.
@@ -78,18 +100,77 @@ impl StateFile {
     /// After an error the next call writes the same slot in full, so nothing depends on a page that
     /// the kernel dropped when `fdatasync` failed.
     pub(super) fn write_state(&mut self, state: PartyState) -> io::Result<()> {
+        let slot = self.encode_slot(state, None);
+        self.write_slot(
+            slot,
+            SLOT_SIZE_BYTES,
+            self.next_slot_index * SLOT_SIZE_BYTES,
+        )?;
+        self.file.sync_data()?;
+        self.next_slot_index = (self.next_slot_index + 1) % SLOT_COUNT;
+        Ok(())
+    }
+
+    /// Lets a start detect a log without the commits of `state`, instead of completing it from their copies.
+    /// The blobs may then be from a backup too. A failure or a power loss only leaves an earlier counter.
+    pub(super) fn write_unsynced_state(&mut self, state: PartyState) {
+        let slot = self.encode_slot(state, None);
+        let _ = self.write_slot(slot, SLOT_SIZE_BYTES, UNSYNCED_SLOT_OFFSET);
+    }
+
+    /// Writes `state` with a copy of the later `commit`, and returns the file to sync. Returns `None` if the
+    /// copy does not fit a slot or the disk.
+    pub(super) fn write_copy(
+        &mut self,
+        state: PartyState,
+        commit: &AppendedCommit,
+    ) -> Option<Arc<File>> {
+        let slot = self.encode_slot(state, Some(commit));
+        if self.stamp.is_none() || slot.len() > COPY_SLOT_SIZE_BYTES {
+            return None;
+        }
+        let index = self.copy_count % COPY_SLOT_COUNT;
+        // No part of the previous copy stays, since its records may be deleted later.
+        let previous_bytes = std::mem::replace(&mut self.copy_sizes_bytes[index], slot.len());
+        let size_bytes = (slot.len().max(previous_bytes)).next_multiple_of(SLOT_SIZE_BYTES);
+        self.write_slot(slot, size_bytes, get_copy_offset(index))
+            .ok()?;
+        self.copy_count += 1;
+        Some(Arc::clone(&self.file))
+    }
+
+    /// Opens the file for the sync of a further copy.
+    pub(super) fn open_sync_handle(&self) -> io::Result<File> {
+        File::open(&self.path)
+    }
+
+    fn encode_slot(&mut self, state: PartyState, commit: Option<&AppendedCommit>) -> Vec<u8> {
+        self.write_count += 1;
         let (mut slot, mut chain) = frame::encode_header(self.owner);
-        frame::encode_frame(&mut slot, &mut chain, &(self.write_count + 1, state));
+        frame::encode_frame(&mut slot, &mut chain, &(self.write_count, state));
         if let Some(stamp) = &self.stamp {
             frame::encode_frame(&mut slot, &mut chain, stamp);
         }
-        slot.resize(SLOT_SIZE_BYTES, 0);
-        let slot_index = self.write_count % SLOT_COUNT as u64;
-        self.file
-            .write_all_at(&slot, slot_index * SLOT_SIZE_BYTES as u64)?;
-        self.file.sync_data()?;
-        self.write_count += 1;
-        Ok(())
+        if let Some(commit) = commit {
+            frame::encode_frame(&mut slot, &mut chain, commit);
+        }
+        slot
+    }
+
+    fn write_slot(
+        &mut self,
+        mut slot: Vec<u8>,
+        size_bytes: usize,
+        offset: usize,
+    ) -> io::Result<()> {
+        slot.resize(size_bytes, 0);
+        self.written_bytes += size_bytes as u64;
+        self.file.write_all_at(&slot, offset as u64)
+    }
+
+    /// Returns the number of bytes written since the previous call.
+    pub(super) fn take_written_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.written_bytes)
     }
 
     /// Tests whether the file's volume accepts writes.
@@ -97,8 +178,13 @@ impl StateFile {
         files::probe_file(&self.file)
     }
 
-    /// Writes `state` to every slot, so that it survives the corruption of one.
+    /// Writes `state` to both alternating slots, so that it survives the corruption of one, and removes the others.
     pub(super) fn write_all_slots(&mut self, state: PartyState) -> io::Result<()> {
-        (0..SLOT_COUNT).try_for_each(|_| self.write_state(state))
+        (0..SLOT_COUNT).try_for_each(|_| self.write_state(state))?;
+        self.file.set_len(UNSYNCED_SLOT_OFFSET as u64)
     }
+}
+
+fn get_copy_offset(index: usize) -> usize {
+    UNSYNCED_SLOT_OFFSET + SLOT_SIZE_BYTES + index * COPY_SLOT_SIZE_BYTES
 }

@@ -262,7 +262,7 @@ fn parties_that_hold_the_preparation_fetch_smaller_snapshots() -> TestResult {
     let restarted_bytes = measure_catch_up_bytes(FaultKind::Kill)?;
     // Both fetch the same values. The prepared variables have more than 10 bytes per row.
     assert!(resumed_bytes > 0);
-    assert!(resumed_bytes + 4 * 10 * 1000 < restarted_bytes);
+    assert!(resumed_bytes + 4 * 10 * 1000 < restarted_bytes, "resumed_bytes={resumed_bytes}, restarted_bytes={restarted_bytes}");
     Ok(())
 }
 

@@ -36,8 +36,8 @@ pub struct Committee {
     party: PartyId,
     /// The number of members that should be serving.
     size: usize,
-    /// The value of `size` once a due job waits for the work, and the links have room for it.
-    due_size: usize,
+    /// The `size` of a preparation once a due job waits for it, and the links have room.
+    full_size: usize,
     /// When each member was first known to be one.
     joined_at: Vec<Option<Timestamp>>,
     handoff_counts: Vec<u32>,
@@ -63,18 +63,18 @@ impl Committee {
             Program::ReportSet(_) => false,
         };
         // A handoff would take several times as long as a job of one stage.
-        let due_size = match has_one_stage {
+        let full_size = match has_one_stage {
             true => party_count,
             false => context.engine.committee_size,
         };
         let size = match assignment.is_preparation() {
             true => context.parameters.get_quorum_size(),
-            false => due_size,
+            false => full_size,
         };
         Self {
             party: context.party,
             size,
-            due_size,
+            full_size,
             joined_at: vec![None; party_count],
             handoff_counts: vec![0; party_count],
             is_handoff_counted: false,
@@ -179,8 +179,10 @@ impl Committee {
         }
         if job.is_locating_fault {
             self.size = party_count;
-        } else if self.size < self.due_size && !job.is_background && !are_links_saturated(context) {
-            self.size = self.due_size;
+        } else if self.size < self.full_size
+            // Chosen members could need a relay although another quorum does not.
+            && (context.peer_view.has_cut_links || !(job.is_background || are_links_saturated(context))) {
+            self.size = self.full_size;
         }
         let leading_layer = job.get_leading_layer(context.responsive_peers);
         if leading_layer != self.leading_layer.0 {

@@ -335,7 +335,7 @@ fn the_log_and_state_formats_match_their_snapshots() {
     )
     .unwrap();
     fs::remove_file(&disk.config.state_file).unwrap();
-    let (mut state_file, _) = StateFile::open_file(&disk.config.state_file, OWNER).unwrap();
+    let (mut state_file, ..) = StateFile::open_file(&disk.config.state_file, OWNER).unwrap();
     state_file
         .write_state(PartyState {
             incarnation: 4,

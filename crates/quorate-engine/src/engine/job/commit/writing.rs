@@ -102,9 +102,14 @@ impl Commit {
         let is_stored = self.is_on_disk(position);
         let is_disk_free =
             self.write.is_none() && !(self.is_reading && self.slots.allows_rollback());
+        // Recipients wait for the result, so its write overlaps that of an earlier snapshot, whose outcome
+        // is then ignored. The disk applies them in order.
+        let supersedes_write = position.is_result
+            && !self.slots.allows_rollback()
+            && self.write.is_some_and(|(_, other, _)| !other.is_result);
         let is_withheld = position.is_result && !job.may_release;
         if !(is_stored || is_withheld || job.assignment.is_preparation())
-            && is_disk_free
+            && (is_disk_free || supersedes_write)
             && now >= self.next_write_at
             && let Some(data) = certified.disk_form.clone()
         {
