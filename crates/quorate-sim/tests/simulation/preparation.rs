@@ -88,6 +88,40 @@ fn a_job_is_prepared_before_its_first_input_and_is_then_shorter() -> TestResult 
     Ok(())
 }
 
+/// Returns the parties that have opened a layer.
+fn find_computing_parties(simulation: &Simulation) -> PartySet {
+    let has_opened = |&party: &_| {
+        (simulation.get_statistics(party)).is_some_and(|party| party.engine.opened_bytes > 0)
+    };
+    PartySet::with_all(PARTY_COUNT).iter().filter(has_opened).collect()
+}
+
+#[test]
+fn only_a_quorum_computes_a_preparation_and_all_parties_compute_its_job() -> TestResult {
+    let mut simulation = start_job(build_delayed_job("job", LATE_DELAY), 1)?;
+    wait_for_preparations(&mut simulation, 11)?;
+    assert_eq!(find_computing_parties(&simulation).len(), 7);
+    finish_job(&mut simulation)?;
+    assert_eq!(find_computing_parties(&simulation).len(), 11);
+    Ok(())
+}
+
+#[test]
+fn the_standbys_take_over_a_preparation_when_four_members_freeze() -> TestResult {
+    let mut simulation = start_job(build_delayed_job("job", 2 * LATE_DELAY), 1)?;
+    simulation.run_until("a quorum opens a layer", TIMEOUT, |simulation| {
+        find_computing_parties(simulation).len() == 7
+    })?;
+    let members = find_computing_parties(&simulation).iter().take(4).collect();
+    let frozen_at = simulation.get_time();
+    simulation.start_fault(FaultKind::Freeze, members);
+    wait_for_preparations(&mut simulation, 7)?;
+    let duration = simulation.get_time() - frozen_at;
+    assert!(duration < Duration::from_secs(3), "duration={duration:?}");
+    finish_job(&mut simulation)?;
+    Ok(())
+}
+
 #[test]
 fn a_job_with_an_absent_bank_reads_the_same_preparation() -> TestResult {
     let mut job = build_job(Duration::ZERO);
@@ -241,6 +275,10 @@ fn measure_catch_up_bytes(outage: FaultKind) -> TestResult<u64> {
     let outage = simulation.start_fault(outage, select_parties(7..11));
     let count_hops =
         |simulation: &Simulation| sum_statistics(simulation, |engine| engine.hop_count);
+    let count_bytes =
+        |simulation: &Simulation| sum_statistics(simulation, |engine| engine.catch_up_sent_bytes);
+    // The parties outside the preparation's committee have fetched its result.
+    let prepared_bytes = count_bytes(&simulation);
     let prepared_hop_count = count_hops(&simulation);
     simulation.run_until("7 parties open 6 layers", TIMEOUT, |simulation| {
         count_hops(simulation) >= prepared_hop_count + 7 * 6
@@ -250,7 +288,7 @@ fn measure_catch_up_bytes(outage: FaultKind) -> TestResult<u64> {
     simulation.run_until("the job ends", TIMEOUT, |simulation| {
         simulation.count_results() > 0
     })?;
-    let size_bytes = sum_statistics(&simulation, |engine| engine.catch_up_sent_bytes);
+    let size_bytes = count_bytes(&simulation) - prepared_bytes;
     finish_job(&mut simulation)?;
     Ok(size_bytes)
 }

@@ -8,10 +8,10 @@ use quorate_types::ids::PlanDigest;
 
 use super::*;
 
-const CHECKPOINT: BlobName = BlobName::Checkpoint(PlanDigest(Digest([1; 32])));
+pub(super) const CHECKPOINT: BlobName = BlobName::Checkpoint(PlanDigest(Digest([1; 32])));
 
 impl OpenDisk {
-    fn write_blob(&self, name: BlobName, data: &[u8]) -> Result<(), WriteError> {
+    pub(super) fn write_blob(&self, name: BlobName, data: &[u8]) -> Result<(), WriteError> {
         self.storage
             .write_blob(WriteId(2), name, Bytes::copy_from_slice(data), 0);
         match self.receive_event() {
@@ -20,7 +20,7 @@ impl OpenDisk {
         }
     }
 
-    fn read_blob(&self, name: BlobName) -> ReadResult {
+    pub(super) fn read_blob(&self, name: BlobName) -> ReadResult {
         self.storage.read_blob(name);
         match self.receive_event() {
             StorageEvent::Read(read_name, data) if read_name == name => data,
@@ -33,7 +33,7 @@ fn get_content_name(data: &[u8]) -> BlobName {
     BlobName::Content(Digest::from_bytes(data))
 }
 
-fn get_blob_path(disk: &Disk, name: BlobName) -> PathBuf {
+pub(super) fn get_blob_path(disk: &Disk, name: BlobName) -> PathBuf {
     disk.config.data_directory.join(match name {
         BlobName::Content(digest) => format!("content/{digest}"),
         BlobName::Checkpoint(digest) => format!("checkpoints/{digest}"),

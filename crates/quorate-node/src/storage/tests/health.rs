@@ -11,7 +11,7 @@ use quorate_types::ids::PlanDigest;
 
 use super::*;
 
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+pub(super) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !condition() {
         assert!(Instant::now() < deadline, "timeout: {description}");

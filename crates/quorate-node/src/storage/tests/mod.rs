@@ -2,6 +2,7 @@
 
 mod blobs;
 mod health;
+mod overlapping_syncs;
 mod records;
 mod restored_files;
 mod versions;

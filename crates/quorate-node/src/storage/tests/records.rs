@@ -183,6 +183,8 @@ fn the_state_file_survives_one_corrupted_slot_but_not_two() {
     for (slot_indices, expected) in [(&[0][..], Intact), (&[1], Intact), (&[0, 1], Damaged)] {
         let disk = Disk::new();
         disk.open_storage().write_record("vote", "a");
+        // A start leaves two slots.
+        drop(disk.open_storage());
         for slot_index in slot_indices {
             flip_bit(&disk.config.state_file, slot_index * SLOT_SIZE_BYTES + 90);
         }
