@@ -45,6 +45,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         | Scenario::HourlyFaults
         | Scenario::HourlyCold
         | Scenario::SlowBank
+        | Scenario::SlowDisk
         | Scenario::Overload
         | Scenario::HourlySet => hourly::run_hourly(&options).await?,
         Scenario::Retention => retention::run_retention(&options).await?,

@@ -18,7 +18,7 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub rounds: Option<u64>,
     /// The `quorate` executable [default: the one beside this program]. Only `hourly`,
-    /// `hourly-faults`, `hourly-cold` and `slow-bank` can run that of another release
+    /// `hourly-faults`, `hourly-cold`, `slow-bank` and `slow-disk` can run that of another release
     #[arg(long, value_name = "FILE")]
     pub executable: Option<PathBuf>,
     /// Time from the jobs' creation to the first submission
@@ -95,6 +95,8 @@ pub enum Scenario {
     HourlyCold,
     /// `hourly` with one job, and one bank on a slow link
     SlowBank,
+    /// `hourly` with one job, slow syncs at one party, and n-(2t+1) other parties killed
+    SlowDisk,
     /// `slow-bank` at its first cap, whose one job has 30 reports
     HourlySet,
     /// The submissions of 10 jobs at 16 parties, and then ten times as many within the same time

@@ -6,6 +6,7 @@ mod cost;
 mod options;
 mod overload;
 mod round;
+mod slow_disk;
 
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -32,7 +33,12 @@ async fn run_rounds(options: &Options) -> anyhow::Result<Measurement> {
         "`job create` has no equivalent of --shuffle-stages or --radix-select"
     );
     let has_slow_bank = matches!(options.scenario, Scenario::SlowBank | Scenario::HourlySet);
-    let default_job_count = if has_slow_bank { 1 } else { BURST_JOB_COUNT };
+    let has_slow_disk = options.scenario == Scenario::SlowDisk;
+    let default_job_count = if has_slow_bank || has_slow_disk {
+        1
+    } else {
+        BURST_JOB_COUNT
+    };
     let job_count = options.jobs.map_or(default_job_count, usize::from);
     let round_count = options.rounds.unwrap_or(if job_count == 1 { 3 } else { 1 });
     let mut measurement = Measurement::default();
@@ -44,6 +50,8 @@ async fn run_rounds(options: &Options) -> anyhow::Result<Measurement> {
         }
         let round = if has_slow_bank {
             run_slow_bank(options, job_count, seed).await?
+        } else if has_slow_disk && !options.skip_reference {
+            run_with_reference(options, job_count, seed).await?
         } else {
             run_round(options, job_count, None, seed).await?
         };
@@ -55,6 +63,28 @@ async fn run_rounds(options: &Options) -> anyhow::Result<Measurement> {
         measurement.merge_round(round);
     }
     Ok(measurement)
+}
+
+/// Runs the same links and data as `hourly`, and then with the scenario's faults.
+async fn run_with_reference(
+    options: &Options,
+    job_count: usize,
+    seed: u64,
+) -> anyhow::Result<Measurement> {
+    let healthy_options = Options {
+        scenario: Scenario::Hourly,
+        ..options.clone()
+    };
+    let reference = run_round(&healthy_options, job_count, None, seed).await?;
+    let mut round = run_round(options, job_count, None, seed).await?;
+    let reference_seconds = reference.get_longest_seconds(WAIT);
+    round.add_to_mean("no_fault_wait_seconds", [reference_seconds]);
+    round.add_to_mean(
+        "wait_slowdown",
+        [round.get_longest_seconds(WAIT) / reference_seconds],
+    );
+    round.merge_failures(reference);
+    Ok(round)
 }
 
 /// Runs the same links and data without a slow bank, and with each of its caps.

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-/// The options of `hourly`, `hourly-faults`, `hourly-cold` and `slow-bank`.
+/// The options of `hourly`, `hourly-faults`, `hourly-cold`, `slow-bank` and `slow-disk`.
 #[derive(Clone, clap::Args)]
-#[command(next_help_heading = "Options of hourly, hourly-faults, hourly-cold and slow-bank")]
+#[command(
+    next_help_heading = "Options of hourly, hourly-faults, hourly-cold, slow-bank and slow-disk"
+)]
 pub struct HourlyOptions {
     /// Makes each job a series, and measures its second occurrence
     #[arg(long)]
@@ -21,4 +23,7 @@ pub struct HourlyOptions {
     /// The caps of the slow bank in `slow-bank`; the other figures are those of the first
     #[arg(long, value_name = "B", value_delimiter = ',', default_value = "10,1")]
     pub slow_bank_mbit: Vec<f64>,
+    /// What `slow-disk` adds to each sync
+    #[arg(long, value_name = "DURATION", default_value = "500ms", value_parser = humantime::parse_duration)]
+    pub sync_delay: Duration,
 }

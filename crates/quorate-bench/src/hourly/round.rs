@@ -13,12 +13,13 @@ use tokio::time::{sleep, sleep_until};
 use super::batch::{Batch, BatchShape};
 use super::commands::CommandCluster;
 use super::cost::CostSample;
+use super::slow_disk;
 use crate::faults::{Faults, SLOW_LINK_MBIT, change_party_links, draw_fault_targets, get_slack};
 use crate::floors;
 use crate::measurement::Measurement;
 use crate::options::{Options, Scenario};
 use crate::scenarios::BURST_JOB_COUNT;
-use crate::testbed::copy_logs;
+use crate::testbed::{copy_logs, find_executable};
 use crate::workload::TOP_COUNT;
 
 /// The faults of `hourly-faults` start this long before the submissions.
@@ -82,6 +83,13 @@ impl Round<'_> {
         if let Some(cap_mbit) = slow_bank_mbit {
             change_party_links(&cluster, targets[0], LinkChange::BandwidthMbit(cap_mbit))?;
             self.measure_slow_link_floor(cap_mbit);
+        }
+        if self.options.scenario == Scenario::SlowDisk {
+            let (executable, delay) = (
+                find_executable(self.options)?,
+                self.options.hourly.sync_delay,
+            );
+            block_in_place(|| slow_disk::start_faults(&cluster, &executable, &targets, delay))?;
         }
         let faults = if self.options.scenario == Scenario::HourlyFaults {
             self.measure_slow_link_floor(SLOW_LINK_MBIT);

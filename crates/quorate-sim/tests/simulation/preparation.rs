@@ -93,7 +93,10 @@ fn find_computing_parties(simulation: &Simulation) -> PartySet {
     let has_opened = |&party: &_| {
         (simulation.get_statistics(party)).is_some_and(|party| party.engine.opened_bytes > 0)
     };
-    PartySet::with_all(PARTY_COUNT).iter().filter(has_opened).collect()
+    PartySet::with_all(PARTY_COUNT)
+        .iter()
+        .filter(has_opened)
+        .collect()
 }
 
 #[test]
@@ -300,7 +303,10 @@ fn parties_that_hold_the_preparation_fetch_smaller_snapshots() -> TestResult {
     let restarted_bytes = measure_catch_up_bytes(FaultKind::Kill)?;
     // Both fetch the same values. The prepared variables have more than 10 bytes per row.
     assert!(resumed_bytes > 0);
-    assert!(resumed_bytes + 4 * 10 * 1000 < restarted_bytes, "resumed_bytes={resumed_bytes}, restarted_bytes={restarted_bytes}");
+    assert!(
+        resumed_bytes + 4 * 10 * 1000 < restarted_bytes,
+        "resumed_bytes={resumed_bytes}, restarted_bytes={restarted_bytes}"
+    );
     Ok(())
 }
 

@@ -181,7 +181,8 @@ impl Committee {
             self.size = party_count;
         } else if self.size < self.full_size
             // Chosen members could need a relay although another quorum does not.
-            && (context.peer_view.has_cut_links || !(job.is_background || are_links_saturated(context))) {
+            && (context.peer_view.has_cut_links || !(job.is_background || are_links_saturated(context)))
+        {
             self.size = self.full_size;
         }
         let leading_layer = job.get_leading_layer(context.responsive_peers);

@@ -23,7 +23,10 @@ fn open_store(disk: &Disk) -> RecordStore {
 }
 
 fn start_vote(store: &mut RecordStore, value: String) -> PendingCommit {
-    let (changes, handles) = (vec![("vote".into(), Some(value.into()))], store.open_sync_handles());
+    let (changes, handles) = (
+        vec![("vote".into(), Some(value.into()))],
+        store.open_sync_handles(),
+    );
     store.start_commit(changes, false, handles).unwrap()
 }
 
@@ -55,7 +58,10 @@ fn commits_that_reach_only_the_state_file_are_appended_at_the_next_start() {
         drop(open_after_power_loss(&disk, &log[..size_bytes], &state));
         // The second start has no copies.
         let run = disk.open_storage();
-        assert_eq!((run.stored.condition, run.get_record("vote")), (Intact, Some("c")));
+        assert_eq!(
+            (run.stored.condition, run.get_record("vote")),
+            (Intact, Some("c"))
+        );
     }
     let run = open_after_power_loss(&disk, &log[..durable_bytes - 1], &state);
     assert_eq!(run.stored.condition, Damaged);
@@ -66,7 +72,9 @@ fn a_power_loss_that_tears_all_pending_copies_hides_no_loss_of_an_acknowledged_c
     let disk = Disk::new();
     let mut store = open_store(&disk);
     let start_votes = |store: &mut RecordStore, round| {
-        let values = (0..MAX_PENDING_COMMIT_COUNT).rev().map(|index| format!("{round}.{index}"));
+        let values = (0..MAX_PENDING_COMMIT_COUNT)
+            .rev()
+            .map(|index| format!("{round}.{index}"));
         Vec::from_iter(values.map(|value| start_vote(store, value)))
     };
     for round in 0..3 {
@@ -84,10 +92,15 @@ fn a_power_loss_that_tears_all_pending_copies_hides_no_loss_of_an_acknowledged_c
     let [log, mut state] = read_files(&disk);
     let find_value = |content: &[u8], value: &str| {
         let pattern = format!("vote\x01\x03{value}");
-        (content.windows(pattern.len())).position(|window| window == pattern.as_bytes()).unwrap()
+        (content.windows(pattern.len()))
+            .position(|window| window == pattern.as_bytes())
+            .unwrap()
     };
     let last_index = MAX_PENDING_COMMIT_COUNT - 1;
-    for value in (0..last_index).map(|index| format!("3.{index}")).chain(["4.0".into()]) {
+    for value in (0..last_index)
+        .map(|index| format!("3.{index}"))
+        .chain(["4.0".into()])
+    {
         let offset = find_value(&state, &value);
         state[offset] ^= 1;
     }
@@ -95,7 +108,10 @@ fn a_power_loss_that_tears_all_pending_copies_hides_no_loss_of_an_acknowledged_c
     for size_bytes in (0..=find_value(&log, &expected)).rev().step_by(50) {
         let run = open_after_power_loss(&disk, &log[..size_bytes], &state);
         let is_detected = run.stored.condition == Damaged;
-        assert!(is_detected || run.get_record("vote") == Some(&expected), "size_bytes={size_bytes}");
+        assert!(
+            is_detected || run.get_record("vote") == Some(&expected),
+            "size_bytes={size_bytes}"
+        );
     }
 }
 
@@ -118,8 +134,13 @@ fn a_failed_sync_also_fails_the_commits_that_overlap_it() {
     let open_log = || RecordLog::open_file(path.clone(), OWNER, Arc::default()).unwrap();
     let mut log = open_log();
     let append_commit = |log: &mut RecordLog, key: u8| {
-        let position = LogPosition { incarnation: 1, sequence: key.into() };
-        log.append_commit(position, vec![(vec![key], Some(Bytes::new()))]).unwrap().0
+        let position = LogPosition {
+            incarnation: 1,
+            sequence: key.into(),
+        };
+        log.append_commit(position, vec![(vec![key], Some(Bytes::new()))])
+            .unwrap()
+            .0
     };
     let commits = [1, 2, 3].map(|key| append_commit(&mut log, key));
     let results = [Ok(()), Err(io::Error::other("EIO")), Ok(())];
@@ -142,7 +163,10 @@ fn a_start_repeats_the_renames_of_whole_files_in_the_order_of_their_writes() {
     run.write_blob(CHECKPOINT, b"first").unwrap();
     drop(run);
     flip_bit(&path.with_extension("11.tmp"), 41);
-    assert_eq!(disk.open_storage().read_blob(CHECKPOINT), Ok("third".into()));
+    assert_eq!(
+        disk.open_storage().read_blob(CHECKPOINT),
+        Ok("third".into())
+    );
     assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);
 }
 
@@ -156,10 +180,21 @@ fn a_write_is_staged_while_an_earlier_one_hangs_and_is_acknowledged_after_it() {
     rustix::fs::mkfifoat(rustix::fs::CWD, &fifo_path, rustix::fs::Mode::RWXU).unwrap();
     (run.storage).write_blob(WriteId(0), CHECKPOINT, vec![0; SIZE_BYTES].into(), 0);
     (run.storage).write_blob(WriteId(1), CHECKPOINT, "result".into(), 0);
-    wait_until("the second write is staged", || path.with_extension("1.tmp").exists());
+    wait_until("the second write is staged", || {
+        path.with_extension("1.tmp").exists()
+    });
     assert!(!path.exists() && run.events.try_recv().is_err());
-    (fs::File::open(fifo_path).unwrap().read_to_end(&mut Vec::new())).unwrap();
-    assert!(matches!(run.receive_event(), StorageEvent::Written(WriteId(0), Err(_))));
-    assert_eq!(run.receive_event(), StorageEvent::Written(WriteId(1), Ok(())));
+    (fs::File::open(fifo_path)
+        .unwrap()
+        .read_to_end(&mut Vec::new()))
+    .unwrap();
+    assert!(matches!(
+        run.receive_event(),
+        StorageEvent::Written(WriteId(0), Err(_))
+    ));
+    assert_eq!(
+        run.receive_event(),
+        StorageEvent::Written(WriteId(1), Ok(()))
+    );
     assert_eq!(run.read_blob(CHECKPOINT), Ok("result".into()));
 }
