@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use quorate_engine::engine::EngineStatistics;
+use quorate_engine::engine::{self, Body, EngineStatistics};
 use quorate_math::SharingParameters;
+use quorate_protocol::message::Message;
 use quorate_sim::checker::measure_job_times;
 use quorate_sim::history::{EventKind, FaultKind, InputSeed};
 use quorate_sim::oracle::ReportShape;
@@ -313,7 +314,6 @@ fn parties_that_hold_the_preparation_fetch_smaller_snapshots() -> TestResult {
 #[test]
 #[ignore = "second tier"]
 fn a_preparation_that_meets_corruption_is_replaced_before_its_job_is_due() -> TestResult {
-    let mut failed_count = 0;
     for seed in 0..6 {
         let mut simulation = start_job(build_job(3 * LATE_DELAY), seed)?;
         simulation.start_fault(FaultKind::Kill, select_parties(7..11));
@@ -321,14 +321,28 @@ fn a_preparation_that_meets_corruption_is_replaced_before_its_job_is_due() -> Te
             sum_statistics(simulation, |engine| engine.opened_bytes) > 0
         })?;
         let corruption = simulation.start_fault(FaultKind::CorruptedMemory, select_parties(0..3));
+        // The random bit flips often miss the few pieces of a preparation.
+        let mut first_plan = None;
+        simulation.set_message_filter(move |sender, message| {
+            if let Message::Engine(engine::Message::Job {
+                plan,
+                body: Body::Piece(..),
+                payload,
+                ..
+            }) = message
+                && sender.0 == 0
+                && first_plan.get_or_insert(*plan) == plan
+            {
+                *payload = [&[payload[0] ^ 1], &payload[1..]].concat().into();
+            }
+        });
         simulation.run_for(LATE_DELAY / 2);
         simulation.end_fault(corruption);
         let has_stopped = sum_statistics(&simulation, |engine| engine.stopped_attempt_count) > 0;
         wait_for_preparations(&mut simulation, 7)?;
         assert_eq!(count_submissions(&simulation), 10);
         finish_job(&mut simulation)?;
-        failed_count += usize::from(has_stopped);
+        assert!(has_stopped, "seed={seed}");
     }
-    assert!(failed_count > 0);
     Ok(())
 }
