@@ -35,6 +35,8 @@ from quorate.records import (
     Report,
     ReportChanges,
     ReportRow,
+    RosterChange,
+    RosterStatus,
     RowChange,
 )
 
@@ -62,6 +64,8 @@ __all__ = [
     "Report",
     "ReportChanges",
     "ReportRow",
+    "RosterChange",
+    "RosterStatus",
     "RowChange",
     "SkippedIdsWarning",
     "UnfinishedError",

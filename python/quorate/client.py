@@ -37,10 +37,13 @@ from quorate.records import (
     JobOptions,
     JobStatus,
     ProgramResult,
+    ProposalOptions,
     Report,
     ReportChanges,
     ReportOptions,
     ReportRow,
+    RosterChange,
+    RosterStatus,
     RowChange,
 )
 
@@ -78,7 +81,7 @@ class Client:
 
     @property
     def banks(self) -> list[str]:
-        """The names of all banks, in the order of the roster."""
+        """The banks of the last known roster, in its order. `get_roster_status` updates it."""
         return self._get_client().get_banks()
 
     def create_report(
@@ -340,6 +343,40 @@ class Client:
         """Returns who is responsive, the slack, and which parties can stop."""
         status = self._get_client().get_cluster_status(self._format_timeout(timeout))
         return cast("ClusterStatus", json.loads(status))
+
+    def get_roster_status(
+        self, *, wait: bool = False, timeout: Duration | None = None
+    ) -> RosterStatus:
+        """Returns the members and the pending changes; with `wait`, once one is in effect."""
+        status = self._get_client().get_roster_status(wait, self._format_timeout(timeout))
+        return cast("RosterStatus", json.loads(status))
+
+    def propose_roster_change(
+        self, *, timeout: Duration | None = None, **options: Unpack[ProposalOptions]
+    ) -> RosterChange:
+        """Proposes a change of the members, in place of this organization's pending proposal."""
+        files = {"add": options.get("add", []), "rekey": options.get("rekey", [])}
+        if any(isinstance(paths, str | os.PathLike) for paths in files.values()):
+            raise InvalidInputError("add and rekey must be lists of paths")
+        try:
+            texts = {name: [Path(path).read_text() for path in files[name]] for name in files}
+        except (OSError, UnicodeError) as error:
+            raise InvalidInputError(f"cannot read a member file: {error}") from None
+        encoded = json.dumps({**options, **texts})
+        change = self._get_client().propose_roster_change(encoded, self._format_timeout(timeout))
+        return cast("RosterChange", json.loads(change))
+
+    def approve_roster_change(
+        self, fingerprint: str, *, timeout: Duration | None = None
+    ) -> list[RosterChange]:
+        """Approves a roster and updates the policy. Returns the changes not approved before."""
+        client = self._get_client()
+        changes = client.approve_roster_change(fingerprint, self._format_timeout(timeout))
+        return cast("list[RosterChange]", json.loads(changes))
+
+    def withdraw_roster_change(self, *, timeout: Duration | None = None) -> None:
+        """Withdraws this organization's pending proposal."""
+        self._get_client().withdraw_roster_change(self._format_timeout(timeout))
 
     def _get_client(self) -> _native.Client:
         if self._client is None:

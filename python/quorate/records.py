@@ -116,6 +116,46 @@ class JobStatus(TypedDict):
     has_quorum: bool
 
 
+class ProposalOptions(TypedDict, total=False):
+    """The options of `quorate roster propose`. `add` and `rekey` are paths of member files."""
+
+    add: Sequence[str | os.PathLike[str]]
+    rekey: Sequence[str | os.PathLike[str]]
+    remove: list[str]
+    remove_party: list[str]
+    threshold: int
+
+
+class RosterChange(TypedDict):
+    """What one version of the roster changes, and what that lets others learn."""
+
+    version: int
+    fingerprint: str
+    changes: list[str]
+    disclosures: list[str]
+
+
+class PendingChange(RosterChange):
+    """A proposal. `missing_approval_count` of the members in `waiting_for` have yet to approve."""
+
+    proposed_by: list[str]
+    approved_by: list[str]
+    missing_approval_count: int
+    waiting_for: list[str]
+
+
+class RosterStatus(TypedDict):
+    """The current members, and the changes that are pending or lack this member's approval."""
+
+    version: int
+    fingerprint: str
+    threshold: int
+    members: list[dict[str, Any]]
+    pending_changes: list[PendingChange]
+    unapproved_changes: list[RosterChange]
+    has_quorum: bool
+
+
 class ClusterStatus(TypedDict):
     """The health of the cluster, with one entry of `parties` per bank."""
 
@@ -123,6 +163,7 @@ class ClusterStatus(TypedDict):
     ready_count: int
     slack: int
     parties: list[dict[str, Any]]
+    roster: RosterStatus
 
 
 class Counterparty(NamedTuple):

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use quorate_client::{
-    AuditDocument, ClientError, InputValues, Job, JobId, JobOptions, JobParameters, JobResult,
-    ListOptions, NetworkClient, ResultCursor, SubmissionQueue, compute_program_digest,
+    AuditDocument, ChangeSummary, ClientError, InputValues, Job, JobId, JobOptions, JobParameters,
+    JobResult, ListOptions, NetworkClient, ResultCursor, SubmissionQueue, compute_program_digest,
+    parse_fingerprint,
 };
 use quorate_files::{CsvColumns, format_amount};
 use quorate_types::time::Timestamp;
@@ -82,6 +83,51 @@ impl Client {
                 client.get_cluster_status(deadline).await
             })?,
         )
+    }
+
+    fn get_roster_status(&self, python: Python<'_>, wait: bool, timeout: &str) -> PyResult<String> {
+        encode_json(&self.run_operation(
+            python,
+            timeout,
+            async move |client, deadline| match wait {
+                true => client.wait_for_pending_changes(deadline).await,
+                false => client.get_roster_status(deadline).await,
+            },
+        )?)
+    }
+
+    fn propose_roster_change(
+        &self,
+        python: Python<'_>,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let options = decode_options(options)?;
+        encode_json(&ChangeSummary::new(&self.run_operation(
+            python,
+            timeout,
+            async move |client, deadline| client.propose_from_options(&options, deadline).await,
+        )?))
+    }
+
+    fn approve_roster_change(
+        &self,
+        python: Python<'_>,
+        fingerprint: &str,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let fingerprint = parse_fingerprint(fingerprint).map_err(convert_client_error)?;
+        encode_json(
+            &self.run_operation(python, timeout, async move |client, deadline| {
+                client.approve_roster_change(fingerprint, deadline).await
+            })?,
+        )
+    }
+
+    fn withdraw_roster_change(&self, python: Python<'_>, timeout: &str) -> PyResult<()> {
+        self.run_operation(python, timeout, async |client, deadline| {
+            client.withdraw_roster_change(deadline).await
+        })
     }
 
     fn list_jobs(&self, python: Python<'_>, options: &str, timeout: &str) -> PyResult<String> {

@@ -44,6 +44,11 @@ pub fn format_banks(names: &[String]) -> String {
     }
 }
 
+/// Returns the names of the banks that have not been removed, in roster order.
+pub fn list_current_banks(roster: &Roster) -> Vec<String> {
+    get_bank_names(roster, roster.get_banks().iter().map(BankId::to_index))
+}
+
 /// Returns `names` separated by commas, or a dash if there are none.
 pub fn format_list(names: &[String]) -> String {
     if names.is_empty() {

@@ -207,6 +207,19 @@ impl Policy {
         }
     }
 
+    /// Returns the policy with the current clients that changes have added to `roster` as further recipients.
+    pub fn with_added_clients(mut self, roster: &Roster) -> Self {
+        for name in roster
+            .iter_links(0)
+            .flat_map(|link| link.change.added_clients.keys())
+        {
+            if roster.find_by_name(name).is_some() && !self.recipients.contains(name) {
+                self.recipients.push(name.clone());
+            }
+        }
+        self
+    }
+
     /// Returns the fewest inputs that a job with `supplier_count` suppliers must require.
     pub fn get_min_bank_count(&self, supplier_count: usize) -> usize {
         self.min_bank_count

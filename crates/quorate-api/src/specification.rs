@@ -13,7 +13,7 @@ use std::time::Duration;
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_circuit::report::ReportView;
-use quorate_types::ids::{BankSet, Digest, JobDigest, MemberId};
+use quorate_types::ids::{BankId, BankSet, Digest, JobDigest, MemberId};
 use quorate_types::roster::Roster;
 use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
@@ -30,7 +30,7 @@ use crate::job_id::JobId;
 use crate::limits::{
     MAX_COUNTERPARTY_LIST_BYTES, MAX_DURATION, MAX_PROGRAM_BYTES, MAX_RECIPIENT_COUNT, MIN_PERIOD,
 };
-use crate::names::{get_bank_names, get_member_name};
+use crate::names::{get_bank_name, get_member_name, list_current_banks};
 
 /// The parameters of a job. Creating a job again with an equal specification is a success.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -247,8 +247,8 @@ impl Specification {
             .validate_parameters()
             .and_then(|()| program.validate_cluster(cluster, roster.get_bank_count()))
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
-        if let Program::Custom(custom) = &program {
-            check_bank_names(custom, roster)?;
+        if let Program::Custom(custom) = &mut program {
+            assign_bank_indices(custom, roster)?;
         }
         if let Program::ReportSet(set) = &program {
             (set.reports.iter()).try_for_each(|report| self.check_report(roster, report))?;
@@ -293,23 +293,33 @@ pub fn find_suppliers(program: &Program, roster: &Roster) -> BankSet {
     match program {
         Program::Report(_) | Program::ReportSet(_) => roster.get_banks(),
         Program::Custom(custom) => (roster.get_banks().iter())
-            .filter(|bank| bank.to_index() < custom.get_definition().banks.len())
-            .filter(|bank| custom.iter_inputs(bank.to_index()).next().is_some())
+            .filter(|bank| {
+                (custom.find_bank(&get_bank_name(roster, *bank)))
+                    .is_some_and(|index| custom.iter_inputs(index).next().is_some())
+            })
             .collect(),
     }
 }
 
-/// A program addresses inputs by index, so its banks must be those of a version of the roster, in the same order.
-fn check_bank_names(program: &CustomProgram, roster: &Roster) -> Result<(), SpecificationError> {
-    let expected = get_bank_names(roster, 0..roster.get_bank_count());
+/// Gives the banks of `program` their indices in `roster`. They must be those of one of its versions, in the same order.
+fn assign_bank_indices(
+    program: &mut CustomProgram,
+    roster: &Roster,
+) -> Result<(), SpecificationError> {
     let actual = &program.get_definition().banks;
-    let first_count = roster.get_ancestor(0).map(|first| first.get_bank_count());
-    if expected.starts_with(actual) && first_count <= Some(actual.len()) {
-        return Ok(());
+    let mut versions = std::iter::successors(Some(roster.clone()), Roster::get_parent);
+    let Some(version) = versions.find(|version| list_current_banks(version) == *actual) else {
+        let expected = list_current_banks(roster);
+        return Err(SpecificationError::Program(format!(
+            "its banks are {actual:?}, expected the roster's {expected:?}"
+        )));
+    };
+    if version.get_bank_count() > actual.len() {
+        let indices = version.get_banks().iter().map(BankId::to_index).collect();
+        *program = CustomProgram::with_bank_indices(program.get_definition().clone(), indices)
+            .map_err(|error| SpecificationError::Program(error.to_string()))?;
     }
-    Err(SpecificationError::Program(format!(
-        "its banks are {actual:?}, expected the roster's {expected:?}"
-    )))
+    Ok(())
 }
 
 fn is_view_allowed(

@@ -12,6 +12,7 @@ use quorate_api::request::{Request, RequestBody, Response};
 use quorate_transport::membership::{ConfigError, read_toml_file};
 use quorate_transport::{ClientEndpoint, ClientEvent, Dialing};
 use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
 use quorate_types::ids::PartySet;
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -33,11 +34,21 @@ const DEALT_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A client with one persistent connection to each party. Clones share the connections.
 pub type NetworkClient = Client<NetworkEnvironment>;
 
-pub(crate) fn connect_client(path: &Path, dialing: Dialing) -> Result<NetworkClient, ClientError> {
+/// With `next_identity`, the connections prove that key, which the roster file does not have yet.
+pub(crate) fn connect_client(
+    path: &Path,
+    dialing: Dialing,
+    next_identity: Option<&Identity>,
+) -> Result<NetworkClient, ClientError> {
     let config: ClientConfig = read_toml_file(path)?;
-    let membership = config
+    let mut membership = config
         .membership
         .load_membership(path.parent().unwrap_or(path))?;
+    if let Some(identity) = next_identity {
+        membership.transport.signing_key = identity.get_signing_key().clone();
+        (membership.transport.member_keys)
+            .insert(membership.member, identity.get_public_keys().signing_key);
+    }
     let (endpoint, events) = ClientEndpoint::start_dialing(membership.transport, dialing)?;
     let (endpoint, channels) = (Arc::new(endpoint), Arc::new(ChannelTable::default()));
     tokio::spawn(route_events(events, channels.clone()));

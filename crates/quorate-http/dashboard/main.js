@@ -2,11 +2,12 @@
 
 import { deleteToken, fetchJson, hasToken, saveToken } from "./api.js";
 import { renderCluster } from "./cluster.js";
-import { formatCount, setText } from "./dom.js";
+import { setText } from "./dom.js";
 import { renderOwnInputs } from "./inputs.js";
 import { JobHistory } from "./job_history.js";
 import { renderJobs } from "./jobs.js";
 import { renderSelectedJob, renderUnknownJob } from "./report.js";
+import { renderRoster, renderRosterHeading } from "./roster.js";
 import { JobSelection } from "./selection.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
@@ -46,6 +47,7 @@ async function pollResource(fetchResource, errorId, render) {
 function pollCluster(organization) {
   pollResource(() => fetchJson("cluster"), "cluster-error", (status) => {
     renderCluster(status, organization);
+    renderRoster(status?.roster);
     const message = "There is no quorum. Jobs are paused, inputs cannot be saved and reports cannot be loaded.";
     setText("quorum-error", status?.slack < 0 ? message : "");
   });
@@ -96,9 +98,7 @@ function showDashboard(organization) {
   const { name, banks, parties, threshold, roster_fingerprint: fingerprint } = organization;
   document.title = `${name} · Quorate`;
   setText("organization", name);
-  const bankCount = banks.length === parties.length ? "" : `${formatCount(banks.length, "bank")} · `;
-  const size = bankCount + formatCount(parties.length, "party", "parties");
-  setText("roster", `${size} · t = ${threshold} · roster ${fingerprint.slice(0, 16)}`);
+  renderRosterHeading(banks.length, parties.length, threshold, fingerprint);
   document.getElementById("sign-in").hidden = true;
   document.getElementById("sign-out").hidden = false;
   document.querySelector("main").hidden = false;

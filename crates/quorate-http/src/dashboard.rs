@@ -15,7 +15,7 @@ macro_rules! embed_file {
 }
 
 /// The path, the content type and the content of each file.
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 14] = [
     (
         "/",
         "text/html; charset=utf-8",
@@ -31,6 +31,7 @@ const FILES: [(&str, &str, &str); 13] = [
     embed_file!("banks.js", SCRIPT_TYPE),
     embed_file!("dom.js", SCRIPT_TYPE),
     embed_file!("cluster.js", SCRIPT_TYPE),
+    embed_file!("roster.js", SCRIPT_TYPE),
     embed_file!("jobs.js", SCRIPT_TYPE),
     embed_file!("report.js", SCRIPT_TYPE),
 ];

@@ -55,7 +55,7 @@ impl ErrorCode {
 
     fn from_refusal(refusal: &Refusal) -> Self {
         match refusal {
-            Refusal::UnknownJob(_) => Self::NotFound,
+            Refusal::UnknownJob(_) | Refusal::UnknownRoster(_) => Self::NotFound,
             Refusal::DeletedJob(_) => Self::Deleted,
             Refusal::BankAsCreator
             | Refusal::NotCreator(_)
@@ -73,6 +73,9 @@ impl ErrorCode {
             | Refusal::JobClosed(_)
             | Refusal::AlreadySubmitted(_)
             | Refusal::AlreadyDue(_)
+            | Refusal::JoinedLater(_)
+            | Refusal::RosterChange(_)
+            | Refusal::RemovedBanks(_)
             | Refusal::TooManyRevisions
             | Refusal::TooManyUploads => Self::Conflict,
             Refusal::Specification(_) | Refusal::UnprovenRange(_) => Self::InvalidInput,
@@ -124,7 +127,9 @@ impl From<ClientError> for ApiError {
             }
             ClientError::JobFailed(..) => ErrorCode::JobFailed,
             ClientError::Unfinished(_) => ErrorCode::Unfinished,
-            ClientError::Timeout { .. } | ClientError::LocalTimeout(_) => ErrorCode::Timeout,
+            ClientError::Timeout { .. }
+            | ClientError::LocalTimeout(_)
+            | ClientError::PendingChange(..) => ErrorCode::Timeout,
             ClientError::ConnectionRefused(_) => ErrorCode::ClusterRefused,
             _ if error.get_exit_status() == 2 => ErrorCode::InvalidInput,
             _ => ErrorCode::Internal,

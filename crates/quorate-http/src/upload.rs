@@ -206,6 +206,10 @@ impl Upload {
         CustomProgram::from_json(&self.bytes).map_err(build_body_error)
     }
 
+    pub(crate) fn parse_proposal(&self) -> Result<quorate_client::ProposalOptions, ApiError> {
+        serde_json::from_slice(&self.bytes).map_err(build_body_error)
+    }
+
     fn parse_json<'a, T: Deserialize<'a>>(&'a self) -> Result<Vec<T>, ApiError> {
         serde_json::from_slice(&self.bytes).map_err(build_body_error)
     }

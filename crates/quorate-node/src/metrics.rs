@@ -122,6 +122,26 @@ impl Snapshot {
                 "Events that wait for the event loop",
                 self.queued_event_count as f64,
             ),
+            (
+                "roster_version",
+                "Changes of the roster since the first one",
+                self.roster.get_version().into(),
+            ),
+            (
+                "member_count",
+                "Members of the roster",
+                self.roster.iter_members().count() as f64,
+            ),
+            (
+                "bank_count",
+                "Banks of the roster",
+                self.roster.get_banks().len() as f64,
+            ),
+            (
+                "roster_proposal_count",
+                "Pending proposals to change the roster",
+                self.party.roster_proposal_count as f64,
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }

@@ -179,6 +179,28 @@ pub fn collect_member_keys(roster: &Roster) -> BTreeMap<MemberId, [u8; 32]> {
         .collect()
 }
 
+impl MemberFile {
+    /// Parses the `text` of the file at `path`, and checks its address.
+    pub fn parse_text(path: &Path, text: &str) -> Result<Self, ConfigError> {
+        let file: Self = parse_toml(path, text)?;
+        if let Some(address) = &file.address {
+            parse_address(address).map_err(|cause| ConfigError::new(path, cause))?;
+        }
+        Ok(file)
+    }
+
+    /// Reads the files at `paths`.
+    pub fn read_files(paths: &[PathBuf]) -> Result<Vec<Self>, ConfigError> {
+        let read_file = |path: &PathBuf| {
+            Self::parse_text(
+                path,
+                &fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?,
+            )
+        };
+        paths.iter().map(read_file).collect()
+    }
+}
+
 impl RosterFile {
     /// Moves on to `chain` with the addresses of its new parties, if it continues this roster. Returns whether it does.
     pub fn advance_to(&mut self, chain: &Roster) -> bool {

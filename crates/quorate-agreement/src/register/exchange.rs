@@ -30,6 +30,8 @@ impl Registers {
         }
         self.retirement
             .record_peer_epochs(from, message.usable_epochs);
+        self.value_versions
+            .record_peer_version(from, message.roster_version);
         if message.is_sealed {
             self.seal.sealed_peers.insert(from);
         }
@@ -118,6 +120,7 @@ impl Registers {
             self.discard_votes(peer);
             self.continuity.discard_peer(peer);
             self.retirement.discard_peer(peer);
+            self.value_versions.discard_peer(peer);
             self.removals.support.discard_party(peer);
             self.catch_up.unanswered_requests.remove(&peer);
             self.discard_sync_answer(context, peer);
@@ -135,6 +138,7 @@ impl Registers {
             vector,
             usable_epochs: self.retirement.usable_epochs.clone(),
             is_sealed: self.is_sealed(),
+            roster_version: self.value_versions.get_own_version(),
             body: Box::new(body),
         }
     }

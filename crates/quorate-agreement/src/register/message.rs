@@ -38,6 +38,7 @@ pub struct Message {
     pub(super) usable_epochs: UsableEpochs,
     pub(super) is_sealed: bool,
     pub(super) body: Box<Body>,
+    pub(super) roster_version: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,6 +27,7 @@ mod sync;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod value_versions;
 mod vote;
 mod vote_batch;
 mod vote_delay;
@@ -62,6 +63,8 @@ pub use self::retirement::UsableEpochs;
 use self::seal::Seal;
 pub use self::seal::SealRules;
 use self::sync::SyncProgress;
+use self::value_versions::ValueVersions;
+pub use self::value_versions::VersionedValues;
 use self::vote::{Proposal, ProposalKind};
 use self::vote_delay::VoteDelay;
 pub use self::voting::MAX_UNDECIDED_COUNT;
@@ -139,6 +142,7 @@ pub struct Registers {
     vote_delay: VoteDelay,
     continuity: Continuity,
     retirement: Retirement,
+    value_versions: ValueVersions,
     removals: Removals,
     seal: Seal,
     events: VecDeque<RegisterEvent>,
@@ -173,6 +177,7 @@ impl Registers {
             writer: Writer::default(),
             continuity: Continuity::new(context, quorums, entropy),
             retirement: Retirement::default(),
+            value_versions: ValueVersions::default(),
             removals: Removals::new(roster, identity, rules),
             seal: Seal::default(),
             events: VecDeque::new(),

@@ -204,10 +204,14 @@ impl Registers {
                 instance.advance_vote(
                     &self.quorums,
                     self.incarnation.nonce,
-                    &|value| self.retirement.replace_retired_epoch(&key, value),
+                    &|value| {
+                        let value = self.retirement.replace_retired_epoch(&key, value);
+                        self.value_versions.raise_version(&key, value)
+                    },
                     &|party, value| {
                         self.seal.refuses_value(party, &key, value)
                             || self.retirement.has_peer_retired(party, &key, value)
+                            || self.value_versions.refuses_value(party, &key, value)
                     },
                 );
                 if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters)) {

@@ -125,10 +125,12 @@ impl<'a> Lowering<'a> {
             Operation::Input(ref input) => self.lower_input(input),
             Operation::Presence => {
                 let (field, bank_count) = (self.interface.field, shape[0]);
+                let banks = self.interface.bank_indices.clone();
                 self.planner
                     .add_source(bank_count, true, move |builder, context| {
-                        let flags = (0..bank_count)
-                            .map(|bank| context.included_banks.contains(&bank).into());
+                        let flags = banks
+                            .iter()
+                            .map(|bank| context.included_banks.contains(bank).into());
                         builder.create_literal(field.encode_elements(&Vec::from_iter(flags)).into())
                     })
             }
@@ -249,7 +251,12 @@ impl<'a> Lowering<'a> {
             encode_integer(input.default.unwrap_or(0)),
         );
         let mut parts = Vec::new();
-        for (bank, operations) in self.interface.bank_inputs.iter().enumerate() {
+        for (&bank, operations) in self
+            .interface
+            .bank_indices
+            .iter()
+            .zip(&self.interface.bank_inputs)
+        {
             if let Ok(part) = operations.binary_search(&self.vectors.len()) {
                 parts.push(
                     self.planner

@@ -50,7 +50,9 @@ pub(super) struct Interface {
     pub field: Field,
     /// Per operation, the type of its array.
     pub types: Vec<ArrayType>,
-    /// Per bank, the indices of the operations that are its inputs.
+    /// Per bank of the definition, its index in a job, in ascending order. Removed banks leave gaps.
+    pub bank_indices: Vec<usize>,
+    /// Per bank of the definition, the indices of the operations that are its inputs.
     pub bank_inputs: Vec<Vec<usize>>,
     /// In ascending order. The index of a recipient is the index of its view.
     pub recipients: Vec<String>,
@@ -60,7 +62,22 @@ impl TryFrom<Definition> for CustomProgram {
     type Error = ProgramError;
 
     fn try_from(definition: Definition) -> Result<Self, ProgramError> {
-        let interface = Interface::new(definition)?;
+        let bank_indices = Vec::from_iter(0..definition.banks.len());
+        Self::with_bank_indices(definition, bank_indices)
+    }
+}
+
+impl CustomProgram {
+    /// Validates `definition` for a job in which its banks have the ascending `bank_indices`. All methods
+    /// take a bank by that index.
+    pub fn with_bank_indices(
+        definition: Definition,
+        bank_indices: Vec<usize>,
+    ) -> Result<Self, ProgramError> {
+        let interface = Interface {
+            bank_indices,
+            ..Interface::new(definition)?
+        };
         let plan = Arc::new(plan_stages(&interface)?);
         Ok(Self {
             interface: Arc::new(interface),
@@ -68,9 +85,12 @@ impl TryFrom<Definition> for CustomProgram {
             filtered_plan: None,
         })
     }
-}
 
-impl CustomProgram {
+    /// Yields the index and the name of each bank.
+    pub(super) fn iter_banks(&self) -> impl Iterator<Item = (usize, &String)> {
+        (self.interface.bank_indices.iter().copied()).zip(&self.get_definition().banks)
+    }
+
     /// Returns the banks, the operations and the outputs.
     pub fn get_definition(&self) -> &Definition {
         &self.interface.definition
@@ -121,10 +141,8 @@ impl CustomProgram {
 
     /// Returns the zero-based index of the bank with this `name`.
     pub fn find_bank(&self, name: &str) -> Option<usize> {
-        self.get_definition()
-            .banks
-            .iter()
-            .position(|bank| bank == name)
+        self.iter_banks()
+            .find_map(|(index, bank)| (bank == name).then_some(index))
     }
 
     /// Yields the inputs that the zero-based `bank` supplies, in the order of their declaration.
@@ -203,7 +221,7 @@ impl CustomProgram {
         &self,
         is_included: impl Fn(usize) -> bool,
     ) -> Result<(), ProgramError> {
-        for (bank, name) in self.get_definition().banks.iter().enumerate() {
+        for (bank, name) in self.iter_banks() {
             if let Some(input) = self.iter_inputs(bank).find(|input| input.default.is_none())
                 && !is_included(bank)
             {
@@ -271,6 +289,7 @@ impl Interface {
                 Field::Prime
             },
             types: table.types,
+            bank_indices: Vec::from_iter(0..banks.len()),
             bank_inputs,
             recipients: recipients.into_iter().cloned().collect(),
             definition,
@@ -282,7 +301,11 @@ impl Interface {
     }
 
     pub fn iter_inputs(&self, bank: usize) -> impl Iterator<Item = &Input> {
-        let indices = self.bank_inputs.get(bank).into_iter().flatten();
+        let position = self.bank_indices.binary_search(&bank).ok();
+        let indices = position
+            .and_then(|position| self.bank_inputs.get(position))
+            .into_iter()
+            .flatten();
         indices.filter_map(|&index| match &self.definition.operations[index] {
             Operation::Input(input) => Some(input),
             _ => None,

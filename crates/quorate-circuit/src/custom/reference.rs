@@ -37,7 +37,7 @@ impl CustomProgram {
         check_cleartext(self.get_types(), &last_readers)
             .map_err(ProgramError::InvalidParameters)?;
         let mut evaluator = Evaluator {
-            banks: &definition.banks,
+            banks: self.iter_banks().collect(),
             types: self.get_types(),
             inputs,
             arrays: Vec::new(),
@@ -59,7 +59,7 @@ impl CustomProgram {
 }
 
 struct Evaluator<'a> {
-    banks: &'a [String],
+    banks: Vec<(usize, &'a String)>,
     types: &'a [ArrayType],
     inputs: &'a BTreeMap<usize, BankInput>,
     arrays: Vec<Vec<i64>>,
@@ -194,7 +194,7 @@ impl Evaluator<'_> {
 
     fn read_input(&self, input: &Input) -> Vec<i64> {
         let mut values = Vec::new();
-        for (bank, name) in self.banks.iter().enumerate() {
+        for &(bank, name) in &self.banks {
             if input.bank.as_ref().is_none_or(|supplier| supplier == name) {
                 match self.inputs.get(&bank) {
                     Some(arrays) => values.extend(&arrays[&input.name]),

@@ -112,9 +112,7 @@ impl CustomProgram {
     pub(super) fn find_invalid_bank(&self, view: usize, integers: &[i64]) -> Option<&String> {
         let index = (integers.len() == self.get_failure_length(view))
             .then(|| MAX_MAGNITUDE - integers[0])?;
-        self.get_definition()
-            .banks
-            .get(usize::try_from(index).ok()?)
+        (self.iter_banks()).find_map(|(bank, name)| (bank as i64 == index).then_some(name))
     }
 
     /// Returns the length of a view that names a bank. It differs from that of the outputs.

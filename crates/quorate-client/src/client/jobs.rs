@@ -60,7 +60,10 @@ impl<E: Environment> Client<E> {
                 .create_under_roster(parameters, roster.clone(), deadline)
                 .await;
             let may_name_new_member = match &outcome {
-                Err(ClientError::UnknownRecipient(_)) => true,
+                Err(
+                    ClientError::UnknownRecipient(_)
+                    | ClientError::Specification(SpecificationError::BankCount(_)),
+                ) => true,
                 Err(ClientError::Specification(SpecificationError::Program(_))) => {
                     parameters.counterparties.is_none()
                 }

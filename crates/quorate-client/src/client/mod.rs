@@ -184,9 +184,9 @@ impl<E: Environment> Client<E> {
         (self.roster.get_member(self.member)).map_or("", |member| &member.name)
     }
 
-    /// Returns the names of all banks, removed ones included, in roster order.
+    /// Returns the names of the current banks, in roster order.
     pub fn get_bank_names(&self) -> Vec<String> {
-        get_bank_names(&self.roster, 0..self.roster.get_bank_count())
+        quorate_api::names::list_current_banks(&self.roster)
     }
 
     /// Checks `job` against this bank's policy, as every submission does.
@@ -247,13 +247,13 @@ impl<E: Environment> Client<E> {
 impl NetworkClient {
     /// Starts to connect as the `client.toml` at `path` describes. Needs a tokio runtime.
     pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
-        connect_client(path, Dialing::AllParties)
+        connect_client(path, Dialing::AllParties, None)
     }
 
     /// Like [`Self::connect_from_file`], for a process that makes one submission. It uses the open
     /// connections of the bank's own party or of the nearest one, and dials the others only if that fails it.
     pub fn connect_for_submission(path: &Path) -> Result<Self, ClientError> {
-        connect_client(path, Dialing::OwnPartyFirst)
+        connect_client(path, Dialing::OwnPartyFirst, None)
     }
 
     /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.

@@ -43,7 +43,7 @@ pub(crate) async fn restate_occurrence<E: Environment>(
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
     client.get_roster_status(deadline).await?;
-    let names = client.get_bank_names();
+    let names = get_bank_names(&client.roster, 0..client.roster.get_bank_count());
     let find_bank = |name: &String| {
         names
             .iter()

@@ -11,6 +11,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use super::chain::read_views;
+use super::options::ProposalOptions;
 use super::status::{
     ChangeSummary, RosterStatus, find_last_position, iter_proposed_rosters,
     iter_unapproved_versions,
@@ -64,6 +65,17 @@ impl<E: Environment> Client<E> {
                 return Ok(proposed);
             }
         }
+    }
+
+    /// Like [`Self::propose_roster_change`], for the change that `options` describe.
+    pub async fn propose_from_options(
+        &self,
+        options: &ProposalOptions,
+        deadline: Timestamp,
+    ) -> Result<Roster, ClientError> {
+        let (chain, _) = self.read_quorum_views(deadline).await?;
+        self.propose_roster_change(&options.build_change(&chain)?, deadline)
+            .await
     }
 
     /// Withdraws this member's pending proposal, if it has one. It fails if that has taken effect meanwhile.
@@ -168,6 +180,18 @@ impl<E: Environment> Client<E> {
             self.sleep_until(self.compute_deadline(BUSY_RETRY_DELAY).min(deadline))
                 .await;
         }
+    }
+
+    /// Returns the status once one of the changes that are pending now, if any, is in effect.
+    pub async fn wait_for_pending_changes(
+        &self,
+        deadline: Timestamp,
+    ) -> Result<RosterStatus, ClientError> {
+        let (chain, views) = self.read_quorum_views(deadline).await?;
+        let rosters = iter_proposed_rosters(&chain, &views);
+        let fingerprints = Vec::from_iter(rosters.map(|(roster, _)| roster.get_fingerprint()));
+        self.wait_for_roster(&fingerprints, deadline).await?;
+        self.get_roster_status(deadline).await
     }
 
     /// Returns the chain of a quorum, and its views.

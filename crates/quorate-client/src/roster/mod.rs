@@ -2,4 +2,6 @@
 
 pub(crate) mod chain;
 pub(crate) mod changes;
+pub(crate) mod options;
+mod rotation;
 pub(crate) mod status;

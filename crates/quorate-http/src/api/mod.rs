@@ -5,6 +5,7 @@ mod inputs;
 mod jobs;
 mod programs;
 mod results;
+mod roster;
 
 use std::sync::Arc;
 
@@ -120,6 +121,7 @@ pub(crate) fn build_router(state: ApiState, token: Token) -> Router {
     let require_token = from_fn_with_state(Arc::new(token), crate::guard::require_token);
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(cluster::build_router())
+        .merge(roster::build_router())
         .merge(jobs::build_router())
         .merge(inputs::build_router())
         .merge(results::build_router())

@@ -53,7 +53,7 @@ pub(super) struct AmendmentChain {
 }
 
 /// Appends `roster_version` to `encoded`. Version 0 is omitted, as by the releases up to 0.3.0.
-fn append_version(mut encoded: Vec<u8>, roster_version: u32) -> Vec<u8> {
+pub(super) fn append_version(mut encoded: Vec<u8>, roster_version: u32) -> Vec<u8> {
     if roster_version > 0 {
         encoded.extend(encode_value(&roster_version));
     }
@@ -64,6 +64,17 @@ fn append_version(mut encoded: Vec<u8>, roster_version: u32) -> Vec<u8> {
 fn split_version<T: DeserializeOwned>(data: &[u8]) -> Option<(T, u32)> {
     let (value, suffix) = postcard::take_from_bytes(data).ok()?;
     Some((value, postcard::from_bytes(suffix).unwrap_or_default()))
+}
+
+/// Returns the start of `value` and the version of the roster that follows it, if `key` is in an amendment chain.
+pub(super) fn split_chain_value(key: &RegisterKey, value: &[u8]) -> Option<(Vec<u8>, u32)> {
+    JobId::from_group(&key.group)?;
+    let is_in_chain = matches!(
+        JobRegister::from_index(key.index)?,
+        JobRegister::Amendment { .. }
+    );
+    let (value, roster_version) = is_in_chain.then(|| split_version::<ChainValue>(value))??;
+    Some((encode_value(&value), roster_version))
 }
 
 /// Returns the value of the closing register of `job`. Only an occurrence that is missed, or has amendments

@@ -20,7 +20,10 @@ fn is_closing_register(key: &RegisterKey) -> bool {
 }
 
 /// Returns the closing that `value` starts with, if `key` decides one, and the bytes that follow it.
-fn decode_closing<'a>(key: &RegisterKey, value: &'a [u8]) -> Option<(Closing, &'a [u8])> {
+pub(super) fn decode_closing<'a>(
+    key: &RegisterKey,
+    value: &'a [u8],
+) -> Option<(Closing, &'a [u8])> {
     is_closing_register(key)
         .then(|| postcard::take_from_bytes(value))?
         .ok()

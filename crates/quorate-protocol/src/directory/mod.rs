@@ -175,6 +175,9 @@ impl Directory {
         compiler_version: u32,
     ) -> Self {
         registers.set_epoch_replacer(key_retirement::replace_key_epoch);
+        registers.set_versioned_values(Box::new(roster_changes::RosterValues(
+            members.get_roster().clone(),
+        )));
         keys.restore_epochs(now, &registers);
         members.advance_chain(&mut registers);
         let decisions = registers.iter_decisions(GROUP_PREFIX);

@@ -6,16 +6,49 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use quorate_agreement::register::{RegisterKey, VersionedValues};
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{InputRecord, SlotValue};
+use quorate_api::plan::{Closing, InputRecord, SlotValue};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::ResponseBody;
 use quorate_api::roster_change::RosterRequest;
 use quorate_api::specification::JobInstance;
-use quorate_types::ids::{BankId, MemberId};
+use quorate_types::ids::{BankId, MemberId, encode_value};
+use quorate_types::roster::LiveRoster;
 
-use super::amendments::AmendmentChain;
+use super::amendments::{AmendmentChain, append_version, split_chain_value};
+use super::key_retirement::decode_closing;
 use super::{Directory, Members};
+
+/// The closings and the values of amendment chains, which name a version of this roster.
+pub(super) struct RosterValues(pub LiveRoster);
+
+impl VersionedValues for RosterValues {
+    fn get_own_version(&self) -> u32 {
+        self.0.get_version()
+    }
+
+    fn read_version(&self, key: &RegisterKey, value: &[u8]) -> Option<u32> {
+        match decode_closing(key, value) {
+            Some((closing @ Closing::Run { .. }, _)) => {
+                Some(closing.find_roster(&self.0)?.get_version())
+            }
+            _ => Some(split_chain_value(key, value)?.1),
+        }
+    }
+
+    fn write_own_version(&self, key: &RegisterKey, value: &[u8]) -> Option<Bytes> {
+        Some(Bytes::from(match decode_closing(key, value) {
+            Some((closing, suffix)) => [
+                &encode_value(&Closing::new_run(&self.0, closing.get_key_epoch()?)),
+                suffix,
+            ]
+            .concat(),
+            None => append_version(split_chain_value(key, value)?.0, self.0.get_version()),
+        }))
+    }
+}
 
 impl Directory {
     pub(crate) fn get_members(&self) -> &Members {
@@ -35,6 +68,7 @@ impl Directory {
         let previous = self.roster.get_snapshot().clone();
         self.members.advance_chain(&mut self.registers).then(|| {
             self.chain_ends.roster_version = self.roster.get_version();
+            self.registers.handle_version_change();
             self.changed_jobs.append(&mut self.early_jobs);
             self.changed_jobs.extend(self.open_jobs.iter().cloned());
             (previous.iter_members())

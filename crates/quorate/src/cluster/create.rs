@@ -64,26 +64,12 @@ impl LocalCluster {
         };
         create_toml_file(&directory.join(ROSTER_FILE_NAME), &roster_file)?;
 
-        let membership = MembershipConfig {
-            identity_file: IDENTITY_FILE_NAME.into(),
-            roster_file: Path::new("..").join(ROSTER_FILE_NAME),
-            roster_fingerprint: None,
-            links_file: links.map(|_| Path::new("..").join(LINKS_FILE_NAME)),
-            address_overrides: BTreeMap::new(),
-        };
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         for ((id, member), identity) in roster.iter_members().zip(&identities) {
             let member_directory = directory.join(&member.name);
             std::fs::create_dir_all(&member_directory).with_path(&member_directory)?;
             create_identity_file(&member_directory.join(IDENTITY_FILE_NAME), identity)?;
-            let client_config = ClientConfig {
-                membership: membership.clone(),
-                policy: Policy::new_for_local_cluster(),
-            };
-            create_toml_file(
-                &member_directory.join(CLIENT_CONFIG_FILE_NAME),
-                &client_config,
-            )?;
+            let membership = create_client_config(&member_directory, &roster, options)?;
             if let Some(index) = roster.get_party(id).map(PartyId::to_index) {
                 let party_config = NodeConfig {
                     listen_address: listen_addresses[index],
@@ -94,7 +80,7 @@ impl LocalCluster {
                         (2 * core_count / party_count).clamp(2, core_count.max(2)),
                     ),
                     io_thread_count: None,
-                    membership: membership.clone(),
+                    membership,
                     storage: StorageConfig::default(),
                     engine: EngineConfig {
                         committee_size: options.committee_size,
@@ -111,4 +97,26 @@ impl LocalCluster {
         create_toml_file(&directory.join(OPTIONS_FILE_NAME), &resolved)?;
         Self::open_cluster(directory, executable)
     }
+}
+
+/// Writes the `client.toml` of a member of `roster` into its `directory`, and returns the table `membership`.
+pub(super) fn create_client_config(
+    directory: &Path,
+    roster: &Roster,
+    options: &ClusterOptions,
+) -> Result<MembershipConfig, ClusterError> {
+    let config = ClientConfig {
+        membership: MembershipConfig {
+            identity_file: IDENTITY_FILE_NAME.into(),
+            roster_file: Path::new("..").join(ROSTER_FILE_NAME),
+            roster_fingerprint: None,
+            links_file: options
+                .has_emulation()
+                .then(|| Path::new("..").join(LINKS_FILE_NAME)),
+            address_overrides: BTreeMap::new(),
+        },
+        policy: Policy::new_for_local_cluster().with_added_clients(roster),
+    };
+    create_toml_file(&directory.join(CLIENT_CONFIG_FILE_NAME), &config)?;
+    Ok(config.membership)
 }

@@ -17,6 +17,9 @@ pub enum ClusterError {
     /// A configuration file cannot be read or written.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// A change of the members has failed.
+    #[error(transparent)]
+    Client(#[from] quorate_client::ClientError),
     /// The storage of a party cannot be created.
     #[error(transparent)]
     Bootstrap(#[from] quorate_node::NodeError),

@@ -1,7 +1,8 @@
 //! A cluster of party processes on this machine, kept in one directory.
 //!
-//! All methods block, and may be called from several threads for different parties.
+//! All methods but [`LocalCluster::change_members`] block, and may be called from several threads for different parties.
 
+mod change;
 mod create;
 mod error;
 mod member;
@@ -22,6 +23,7 @@ pub use quorate_transport::{LinkChange, LinkSelection, Links};
 use quorate_types::ids::{BankSet, MemberId, PartyId, PartySet};
 use quorate_types::roster::Roster;
 
+pub use change::MemberChanges;
 pub use error::ClusterError;
 use error::WithPath;
 pub use member::ClusterMember;
@@ -120,7 +122,8 @@ impl LocalCluster {
 
     /// Returns the member that creates jobs and receives their results.
     pub fn get_risk_desk(&self) -> MemberId {
-        MemberId(self.get_parties().len() as u16)
+        let first = self.roster.get_ancestor(0).unwrap_or(self.roster.clone());
+        MemberId(first.get_parties().len() as u16)
     }
 
     /// Returns the path of `client.toml` of a bank or the risk desk.

@@ -3,10 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quorate::cluster::{ClusterError, ClusterOptions, LinkChange, LinkSelection, LocalCluster};
+use quorate::cluster::{
+    ClusterError, ClusterOptions, LinkChange, LinkSelection, LocalCluster, MemberChanges,
+};
+use quorate_client::ChangeSummary;
 
 use super::cluster_status::StatusCommand;
-use super::print_progress;
+use super::connection::run_future;
+use super::output::{print_progress, print_result};
+use super::roster_change::format_change;
 
 /// A command of the `cluster` group.
 #[derive(clap::Subcommand)]
@@ -41,6 +46,17 @@ pub enum ClusterCommand {
         one_way: bool,
         #[command(flatten)]
         change: LinkOptions,
+    },
+    /// Change the members, for every organization whose directory exists, and wait until that is in effect
+    Change {
+        /// The cluster's directory
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        #[command(flatten)]
+        changes: MemberChanges,
+        /// Exit with status 3 after this time; repeat the command to continue
+        #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
+        timeout: Duration,
     },
     /// Stop all parties and keep their data
     Down {
@@ -127,6 +143,16 @@ impl ClusterCommand {
                     is_one_way: one_way,
                 };
                 cluster.change_links(selection, change.to_change())?;
+            }
+            Self::Change {
+                directory,
+                changes,
+                timeout,
+            } => {
+                let mut cluster = LocalCluster::open_cluster(&directory, &executable)?;
+                run_future(cluster.change_members(&changes, timeout))??;
+                print_result(&format_change(&ChangeSummary::new(cluster.get_roster())))?;
+                print_progress("The change is in effect");
             }
             Self::Down { directory } => {
                 LocalCluster::open_cluster(&directory, &executable)?.stop_cluster()?;

@@ -9,6 +9,7 @@ use quorate_client::{ClusterStatus, NetworkClient, PartyHealth};
 use super::connection::ConnectionOptions;
 use super::exit_status::{NoQuorumError, UsageError};
 use super::output::print_result;
+use super::roster_change::format_overview;
 use super::table::format_table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -164,6 +165,7 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
         }
     }
     text += &format_congestion_control_errors(status);
+    text += &format_overview(&status.roster);
     if let Some(party) = party_index.map(|index| &status.parties[index]) {
         text += &format!(
             "It is {} to stop {} now: the slack would be {}.",

@@ -134,22 +134,24 @@ impl CreateCommand {
     }
 }
 
-/// Trusts the only member that is not a bank. Among several, only `risk-desk` is trusted.
+/// Trusts the only member of the first roster that is not a bank. Among several, only `risk-desk` is trusted.
+/// Joining approves the earlier changes, so the clients that they have added are recipients too.
 fn build_policy(roster: &Roster) -> Policy {
     let mut policy = Policy {
         min_bank_count: Some(roster.get_bank_count()),
         ..Policy::default()
     };
+    let first = roster.get_ancestor(0).unwrap_or(roster.clone());
     let others = Vec::from_iter(
-        roster
+        first
             .iter_members()
-            .filter(|&(id, _)| roster.get_bank(id).is_none()),
+            .filter(|&(id, _)| first.get_bank(id).is_none()),
     );
     if let [(_, desk)] = others[..] {
         policy.creators = vec![desk.name.clone()];
         policy.recipients = vec![desk.name.clone()];
     }
-    policy
+    policy.with_added_clients(roster)
 }
 
 fn write_config_file(path: &Path, content: &impl Serialize) -> Result<(), ConfigError> {

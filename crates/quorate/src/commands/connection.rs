@@ -75,12 +75,7 @@ fn run_with_client<T>(
     timeout: Duration,
     operation: impl AsyncFnOnce(&NetworkClient, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
-    quorate_node::disable_huge_pages();
-    // Without worker threads, none can be in a handshake at exit; see `stop_runtime`.
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    let result = runtime.block_on(async {
+    run_future(async {
         let client = connect()?.with_elapsed_time(crate::STARTED_AT.elapsed());
         let deadline = client.compute_deadline(timeout);
         let result = operation(&client, deadline).await;
@@ -89,10 +84,20 @@ fn run_with_client<T>(
             .run_local_step("closing", deadline, client.clone().close())
             .await;
         result
-    });
+    })?
+}
+
+/// Runs `future` on this thread.
+pub fn run_future<T>(future: impl Future<Output = T>) -> std::io::Result<T> {
+    quorate_node::disable_huge_pages();
+    // Without worker threads, none can be in a handshake at exit; see `stop_runtime`.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(future);
     // A name lookup that is still running must not delay the exit.
     runtime.shutdown_background();
-    result
+    Ok(result)
 }
 
 /// Joins the worker threads of `runtime`. None is then in the TLS library while the exit runs its

@@ -54,6 +54,7 @@ pub fn get_exit_status(error: &anyhow::Error) -> u8 {
             }
             ClusterError::Links(LinksError::Value { .. } | LinksError::Selection) => BAD_USAGE,
             ClusterError::Timeout { .. } => TIMEOUT,
+            ClusterError::Client(error) => error.get_exit_status(),
             _ => FAILURE,
         };
     }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use quorate_client::{ChangeSummary, NetworkClient};
 use quorate_transport::membership::{
     ConfigError, IDENTITY_FILE_NAME, MemberFile, create_identity_file, create_toml_file,
     parse_address, read_identity_file,
@@ -10,8 +11,10 @@ use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
 use quorate_types::roster::Member;
 
+use super::connection::{ConnectionOptions, run_future};
 use super::exit_status::UsageError;
 use super::output::{print_progress, print_result};
+use super::roster_change::{format_change, print_next_step};
 
 /// A command of the `key` group.
 #[derive(clap::Subcommand)]
@@ -25,6 +28,11 @@ pub enum KeyCommand {
         /// Where the files are written
         #[arg(long, value_name = "DIR", default_value = ".")]
         directory: PathBuf,
+    },
+    /// Replace this organization's key; a party's new key then waits for approvals
+    Rotate {
+        #[command(flatten)]
+        connection: ConnectionOptions,
     },
 }
 
@@ -46,11 +54,14 @@ pub struct RoleOptions {
 impl KeyCommand {
     /// Runs the command. An existing key is kept, so that a lost member file can be written again.
     pub fn run_command(self) -> anyhow::Result<()> {
-        let Self::Generate {
-            name,
-            role,
-            directory,
-        } = self;
+        let (name, role, directory) = match self {
+            Self::Generate {
+                name,
+                role,
+                directory,
+            } => (name, role, directory),
+            Self::Rotate { connection } => return rotate_key(&connection),
+        };
         let identity_path = directory.join(IDENTITY_FILE_NAME);
         let is_new = !identity_path.exists();
         let identity = if is_new {
@@ -84,4 +95,13 @@ impl KeyCommand {
         ));
         Ok(print_result(&format!("key fingerprint: {fingerprint}"))?)
     }
+}
+
+fn rotate_key(options: &ConnectionOptions) -> anyhow::Result<()> {
+    let roster = run_future(NetworkClient::rotate_key(&options.config, options.timeout))??;
+    let summary = ChangeSummary::new(&roster);
+    print_result(&format_change(&summary))?;
+    let is_pending = roster.get_certified_ancestor() != roster;
+    print_next_step(&summary, summary.version - u32::from(is_pending));
+    Ok(())
 }

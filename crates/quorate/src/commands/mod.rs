@@ -22,6 +22,7 @@ mod party;
 mod program;
 mod progress_line;
 mod roster;
+mod roster_change;
 mod serve;
 mod table;
 
@@ -36,10 +37,10 @@ pub enum Command {
     /// Show a cluster's health, or control a cluster of processes on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
-    /// Generate an organization's keys
+    /// Generate or rotate an organization's keys
     #[command(subcommand)]
     Key(key::KeyCommand),
-    /// Assemble and compare the list of organizations
+    /// Assemble, compare and change the list of organizations
     #[command(subcommand)]
     Roster(roster::RosterCommand),
     /// Write an organization's configuration files

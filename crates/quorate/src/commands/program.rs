@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use quorate_api::names::{format_list, get_bank_names};
+use quorate_api::names::{format_list, list_current_banks};
 use quorate_circuit::custom::{
     BooleanCircuit, CustomProgram, Input, Notation, Output, ProgramBuilder,
 };
@@ -146,7 +146,7 @@ impl ImportCommand {
             );
         }
         let RosterFile { roster, .. } = read_toml_file(&self.roster)?;
-        let builder = ProgramBuilder::new(get_bank_names(&roster, 0..roster.get_bank_count()));
+        let builder = ProgramBuilder::new(list_current_banks(&roster));
         Ok(self
             .build_program(builder, circuit)
             .map_err(UsageError::new)?)

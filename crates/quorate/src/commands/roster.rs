@@ -1,17 +1,17 @@
 //! `quorate roster`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use quorate_math::SharingParameters;
 use quorate_transport::membership::{
-    ConfigError, MemberFile, ROSTER_FILE_NAME, RosterFile, create_toml_file, parse_address,
-    read_toml_file,
+    MemberFile, ROSTER_FILE_NAME, RosterFile, create_toml_file, read_toml_file,
 };
 use quorate_types::ids::MemberId;
 use quorate_types::roster::{Roles, Roster};
 
 use super::exit_status::UsageError;
 use super::output::print_result;
+use super::roster_change::{ChangeCommand, format_role};
 use super::table::format_table;
 
 /// A command of the `roster` group.
@@ -35,6 +35,8 @@ pub enum RosterCommand {
         #[arg(default_value = ROSTER_FILE_NAME)]
         file: PathBuf,
     },
+    #[command(flatten)]
+    Change(ChangeCommand),
 }
 
 impl RosterCommand {
@@ -51,6 +53,7 @@ impl RosterCommand {
                 roster_file
             }
             Self::Show { file } => read_toml_file(&file)?,
+            Self::Change(command) => return command.run_command(),
         };
         Ok(print_result(&format_roster(&roster_file))?)
     }
@@ -58,8 +61,7 @@ impl RosterCommand {
 
 /// Sorts the members, so that everyone who has the same files gets the same fingerprint.
 fn assemble_roster(paths: &[PathBuf], threshold: Option<usize>) -> anyhow::Result<RosterFile> {
-    let files = paths.iter().map(|path| read_member_file(path));
-    let mut files = files.collect::<Result<Vec<_>, _>>()?;
+    let mut files = MemberFile::read_files(paths)?;
     let is_bank = |file: &MemberFile| file.is_bank || file.address.is_some();
     files.sort_by_cached_key(|file| {
         (
@@ -100,23 +102,13 @@ fn assemble_roster(paths: &[PathBuf], threshold: Option<usize>) -> anyhow::Resul
     })
 }
 
-fn read_member_file(path: &Path) -> Result<MemberFile, ConfigError> {
-    let file: MemberFile = read_toml_file(path)?;
-    if let Some(address) = &file.address {
-        parse_address(address).map_err(|cause| ConfigError::new(path, cause))?;
-    }
-    Ok(file)
-}
-
 fn format_roster(RosterFile { roster, addresses }: &RosterFile) -> String {
     let parameters = roster.get_parameters();
     let rows = roster.iter_members().map(|(id, member)| {
-        let role = match (roster.get_bank(id), roster.get_party(id)) {
-            (Some(_), Some(_)) => "bank",
-            (Some(_), None) => "bank, no party",
-            (None, Some(_)) => "party",
-            (None, None) => "no party",
-        };
+        let role = format_role(
+            roster.get_bank(id).is_some(),
+            roster.get_party(id).is_some(),
+        );
         [
             member.name.clone(),
             role.to_owned(),
@@ -128,7 +120,7 @@ fn format_roster(RosterFile { roster, addresses }: &RosterFile) -> String {
     format!(
         "{}\n{} banks, {} parties, threshold {}, quorum {}\nroster fingerprint: {}",
         format_table(["name", "role", "address", "key fingerprint"], rows),
-        roster.get_bank_count(),
+        roster.get_banks().len(),
         parameters.party_count,
         parameters.threshold,
         parameters.get_quorum_size(),

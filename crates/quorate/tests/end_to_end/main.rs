@@ -22,6 +22,7 @@ mod http_refusals;
 mod http_server;
 mod input_options;
 mod lifecycle;
+mod members;
 mod network;
 mod options;
 mod overflow;

@@ -1,6 +1,7 @@
 //! Changes of the members that hold no shares, with default policies.
 
 mod agreement;
+mod programs;
 mod series;
 
 use std::collections::BTreeMap;
@@ -109,7 +110,12 @@ async fn change_roster(cluster: &Cluster, change: RosterChange) -> Roster {
         .propose_roster_change(&change, deadline)
         .await
         .unwrap();
-    approve_roster(cluster, &roster, 0..3).await;
+    approve_roster(
+        cluster,
+        &roster,
+        0..roster.get_parameters().get_quorum_size(),
+    )
+    .await;
     proposer
         .wait_for_roster(&[roster.get_fingerprint()], deadline)
         .await

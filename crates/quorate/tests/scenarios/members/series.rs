@@ -8,6 +8,8 @@ use quorate_client::{
     AmendmentOptions, AuditDocument, ClientError, InputUsage, Job, RestatementOptions, Series,
 };
 
+use quorate_math::SharingParameters;
+
 use super::*;
 use crate::cluster::{build_parameters, get_refusal, get_total, sleep_seconds};
 use crate::series::{PERIOD, wait_for_occurrence};
@@ -18,8 +20,13 @@ async fn start_series(cluster: &Cluster, max_input_age: Duration) -> Job {
     parameters.deadline = PERIOD / 2;
     parameters.series = Some(Series::new(PERIOD, max_input_age).with_start_at_creation());
     let series = cluster.create_job(&parameters).await.unwrap();
-    cluster.submit_inputs(&series, 0..5, 100).await;
-    assert_eq!(cluster.wait_for_total(&series).await, 500);
+    cluster
+        .submit_inputs(&series, 0..cluster.banks.len(), 100)
+        .await;
+    assert_eq!(
+        cluster.wait_for_total(&series).await,
+        100 * cluster.banks.len() as i128
+    );
     series
 }
 
@@ -249,4 +256,55 @@ async fn a_carried_input_accepts_a_supervisor_only_after_its_bank_has_approved()
         .cancel_job(&"hourly".parse().unwrap(), cluster.get_deadline())
         .await
         .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn parties_that_have_missed_a_change_cannot_close_an_occurrence_under_the_old_roster() {
+    for (is_removal, expected_total) in [(true, 404), (false, 505)] {
+        let (parameters, random) = (
+            SharingParameters::new(8, 2).unwrap(),
+            &mut ChaCha20Rng::seed_from_u64(0),
+        );
+        let (roster, identities) = Roster::generate_with_banks(parameters, 9, random);
+        let mut cluster =
+            Cluster::start_roster(roster, identities, DirectoryConfig::default()).await;
+        let series = start_series(&cluster, 100 * PERIOD).await;
+        let second = wait_for_occurrence(&cluster, &series, 2).await;
+        cluster.submit_inputs(&second, 0..4, 1).await;
+        let is_cut = |sender, receiver, _: &_| (sender < 5) != (receiver < 5);
+        let change = if is_removal {
+            build_removal("bank-09")
+        } else {
+            build_addition("bank-10", 1)
+        };
+        let roster = cluster
+            .run_with_drops(is_cut, change_roster(&cluster, change))
+            .await;
+        cluster.banks.extend(
+            (!is_removal).then(|| connect_client(&cluster, &roster, derive_identity(1), &[])),
+        );
+        // The t+1 other parties propose the closing, or the end of the next amendment chain, on their own.
+        cluster.stop_parties(0..5);
+        let job = series
+            .with_occurrence(if is_removal { 2 } else { 3 })
+            .unwrap();
+        let time = if is_removal {
+            job.instance.get_deadline()
+        } else {
+            job.instance.get_opening_time()
+        };
+        let now = cluster.lock_world().now;
+        cluster
+            .run_with_drops(
+                is_cut,
+                tokio::time::sleep(time - now + Duration::from_millis(100)),
+            )
+            .await;
+        cluster.start_parties(0..5);
+        cluster
+            .submit_inputs(&job, [0, 1, 2, 9].into_iter().filter(|_| !is_removal), 1)
+            .await;
+        assert_eq!(cluster.wait_for_total(&job).await, expected_total);
+        cluster.stop_parties(0..8);
+    }
 }

@@ -1,0 +1,99 @@
+//! The options of a proposal, as the command line, HTTP and Python take them.
+
+use std::path::Path;
+
+use quorate_transport::membership::MemberFile;
+use quorate_types::ids::Digest;
+use quorate_types::roster::{Roster, RosterChange, RosterError};
+use serde::{Deserialize, Deserializer, de};
+
+use crate::error::ClientError;
+
+/// The options of `quorate roster propose`.
+#[derive(Clone, Debug, Default, Deserialize, utoipa::ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProposalOptions {
+    /// The text of each new member's file. With an address, that of an existing bank adds its party.
+    #[serde(deserialize_with = "parse_member_files")]
+    #[schema(value_type = Vec<String>)]
+    pub add: Vec<MemberFile>,
+    /// The text of each member file that has the new key of an existing member.
+    #[serde(deserialize_with = "parse_member_files")]
+    #[schema(value_type = Vec<String>)]
+    pub rekey: Vec<MemberFile>,
+    /// The members that leave.
+    pub remove: Vec<String>,
+    /// The banks that stop running a party, and still submit.
+    pub remove_party: Vec<String>,
+    /// The new t.
+    pub threshold: Option<usize>,
+}
+
+impl ProposalOptions {
+    /// Returns the change of `roster`. It stays the same after it has taken effect.
+    pub(super) fn build_change(&self, roster: &Roster) -> Result<RosterChange, RosterError> {
+        let mut change = RosterChange {
+            threshold: self.threshold,
+            removed_members: self.remove.iter().cloned().collect(),
+            removed_parties: self.remove_party.iter().cloned().collect(),
+            ..RosterChange::default()
+        };
+        let mut names = std::collections::BTreeSet::new();
+        if let Some(file) =
+            (self.add.iter().chain(&self.rekey)).find(|file| !names.insert(&file.member.name))
+        {
+            return Err(RosterError::Duplicate(file.member.name.clone()));
+        }
+        for MemberFile { member, .. } in &self.rekey {
+            change
+                .replaced_keys
+                .insert(member.name.clone(), member.keys);
+        }
+        for MemberFile {
+            address,
+            is_bank,
+            member,
+        } in &self.add
+        {
+            let name = member.name.clone();
+            change
+                .added_parties
+                .extend(address.clone().map(|address| (name.clone(), address)));
+            let has_joined_without_party = (roster.find_by_name(&name))
+                .filter(|&id| roster.get_member(id) == Some(member))
+                .and_then(|id| {
+                    Some(
+                        roster
+                            .get_ancestor(roster.get_joining_version(id)?)?
+                            .get_party(id),
+                    )
+                })
+                .is_some_and(|party| party.is_none());
+            match address {
+                Some(_) if has_joined_without_party => None,
+                None if !is_bank => change.added_clients.insert(name, member.keys),
+                _ => change.added_banks.insert(name, member.keys),
+            };
+        }
+        Ok(change)
+    }
+}
+
+fn parse_member_files<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<MemberFile>, D::Error> {
+    let parse_file = |text: String| {
+        MemberFile::parse_text(Path::new("member file"), &text).map_err(de::Error::custom)
+    };
+    Vec::deserialize(deserializer)?
+        .into_iter()
+        .map(parse_file)
+        .collect()
+}
+
+/// Parses the hexadecimal fingerprint of a roster.
+pub fn parse_fingerprint(text: &str) -> Result<Digest, ClientError> {
+    (text.trim().parse()).map_err(|_| {
+        ClientError::InvalidOption("fingerprint", "expected 64 hexadecimal digits".to_owned())
+    })
+}

@@ -1,0 +1,116 @@
+//! Replaces the organization's key. The new key is on disk before it is proposed, and replaces the old one
+//! only once it is in effect, so the step can be repeated after a crash.
+
+use std::path::Path;
+use std::time::Duration;
+
+use quorate_api::refusal::Refusal;
+use quorate_transport::Dialing;
+use quorate_transport::membership::{
+    ConfigError, create_identity_file, get_next_identity_path, promote_next_identity,
+    read_identity_file,
+};
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::roster::{Roster, RosterChange};
+use quorate_types::time::Timestamp;
+
+use crate::error::ClientError;
+use crate::host::environment::Environment;
+use crate::network::{NetworkClient, connect_client};
+use crate::requests::exchange::BUSY_RETRY_DELAY;
+use crate::state::status::GRACE_PERIOD;
+
+impl NetworkClient {
+    /// Replaces the key of the `client.toml` at `path`, and returns the roster with the new key. That is in
+    /// effect, unless the organization runs a party: it then waits for approvals like any other change.
+    pub async fn rotate_key(path: &Path, timeout: Duration) -> Result<Roster, ClientError> {
+        let client = Self::connect_from_file(path)?;
+        let identity_path = &client.environment.files.identity_path;
+        let next_path = get_next_identity_path(identity_path);
+        let is_new = !next_path.exists();
+        if is_new {
+            create_identity_file(&next_path, &Identity::generate_keys(&mut Entropy::System))?;
+        }
+        let (next, deadline) = (
+            read_identity_file(&next_path)?,
+            client.compute_deadline(timeout),
+        );
+        let roster = match client.propose_rotation(&next, deadline).await {
+            Err(refusal @ ClientError::ConnectionRefused(_)) => {
+                fetch_chain_as(path, &next, deadline)
+                    .await?
+                    .ok_or(refusal)?
+            }
+            Err(refusal @ ClientError::Refused(Refusal::RosterChange(_))) if is_new => {
+                std::fs::remove_file(&next_path)
+                    .map_err(|error| ConfigError::new(&next_path, error))?;
+                return Err(refusal);
+            }
+            outcome => outcome?,
+        };
+        if roster.get_party(client.member).is_none() {
+            client.environment.files.store_chain(&roster)?;
+            promote_next_identity(identity_path, &roster)?;
+        }
+        Ok(roster)
+    }
+
+    async fn propose_rotation(
+        &self,
+        next: &Identity,
+        deadline: Timestamp,
+    ) -> Result<Roster, ClientError> {
+        let change = RosterChange {
+            replaced_keys: [(self.get_name().to_owned(), next.get_public_keys())].into(),
+            ..RosterChange::default()
+        };
+        loop {
+            let roster = self.propose_roster_change(&change, deadline).await?;
+            if roster.get_party(self.member).is_some() {
+                return Ok(roster);
+            }
+            match self
+                .wait_for_roster(&[roster.get_fingerprint()], deadline)
+                .await
+            {
+                // Another change has won the version.
+                Err(ClientError::Refused(Refusal::UnknownRoster(_))) => {}
+                outcome => return outcome.map(|()| self.get_chain()),
+            }
+        }
+    }
+}
+
+/// Returns the chain, if the parties accept `next` in place of the key that the `client.toml` at `path` has.
+async fn fetch_chain_as(
+    path: &Path,
+    next: &Identity,
+    deadline: Timestamp,
+) -> Result<Option<Roster>, ClientError> {
+    let mut retry_until = None;
+    loop {
+        let client = connect_client(path, Dialing::AllParties, Some(next))?;
+        // Some parties may not have applied the change yet.
+        let retry_until = *retry_until.get_or_insert(client.compute_scaled_deadline(GRACE_PERIOD));
+        match client.get_roster_status(deadline).await {
+            Ok(_)
+                if client
+                    .get_chain()
+                    .find_by_keys(&next.get_public_keys())
+                    .is_some() =>
+            {
+                return Ok(Some(client.get_chain()));
+            }
+            Err(ClientError::ConnectionRefused(_))
+                if client.environment.get_time() >= retry_until =>
+            {
+                return Ok(None);
+            }
+            Ok(_) | Err(ClientError::ConnectionRefused(_)) => {
+                tokio::time::sleep(BUSY_RETRY_DELAY).await
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
