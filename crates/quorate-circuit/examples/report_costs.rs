@@ -46,7 +46,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut context = ProgramContext::with_banks(threshold, 0..bank_count);
     if parameters.algorithm == TopKAlgorithm::FilterFirst {
         let cluster = SharingParameters::new(bank_count, threshold)?;
-        context = program.create_context(cluster.with_dealt_randomness()?, cluster.party_count);
+        context = program.create_context(cluster, cluster.party_count);
     }
     let (mut rng, mut evaluator) = (ChaCha8Rng::seed_from_u64(1), CleartextEvaluator::default());
     for bank in 0..bank_count {
@@ -61,7 +61,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     for &dealer in &context.dealers {
         let start = Instant::now();
-        let parts = parameters.draw_dealer_parts(threshold, &mut rng);
+        let parts = program.draw_dealer_parts(threshold, context.is_dealt, &mut rng);
         if dealer == 0 {
             let size_bytes: usize = parts.iter().map(|part| part.len()).sum();
             println!(
@@ -71,7 +71,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         evaluator.set_bundle(
             InputSource::Dealer(dealer),
-            &parameters.get_dealer_layout(threshold),
+            &program.get_dealer_layout(threshold, context.is_dealt),
             &parts,
         );
     }

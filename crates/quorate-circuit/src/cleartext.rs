@@ -47,11 +47,11 @@ pub fn evaluate_cleartext<Part: AsRef<[u8]>>(
         evaluator.set_bundle(InputSource::Bank(bank), &layout, parts);
     }
     let (layout, mut rng) = (
-        program.get_dealer_layout(context.threshold),
+        program.get_dealer_layout(context.threshold, context.is_dealt),
         StdRng::seed_from_u64(0),
     );
     for &dealer in &context.dealers {
-        let parts = program.draw_dealer_parts(context.threshold, &mut rng);
+        let parts = program.draw_dealer_parts(context.threshold, context.is_dealt, &mut rng);
         evaluator.set_bundle(InputSource::Dealer(dealer), &layout, &parts);
     }
     loop {

@@ -108,10 +108,11 @@ impl<'a> ConvertedReport<'a> {
     }
 
     /// Returns the mask of the conversion, which follows the report's own parts in each bundle.
-    pub(crate) fn get_mask(&self, threshold: usize) -> DealtMask {
+    pub(crate) fn get_mask(&self, threshold: usize, is_dealt: bool) -> DealtMask {
         DealtMask {
             length: self.encoding.row_count,
-            first_part: self.report.get_dealer_layout(threshold).len(),
+            first_part: (self.report.find_bundle_layout(threshold, is_dealt))
+                .map_or(0, |layout| layout.list_parts().len()),
         }
     }
 
@@ -121,7 +122,10 @@ impl<'a> ConvertedReport<'a> {
         context: &ProgramContext,
         revealed: &[Bytes],
     ) -> Result<Step, ProgramError> {
-        let (mask, dealers) = (self.get_mask(context.threshold), self.get_dealers(context)?);
+        let (mask, dealers) = (
+            self.get_mask(context.threshold, context.is_dealt),
+            self.get_dealers(context)?,
+        );
         let stage = match revealed {
             [] => build_checksum_stage(mask, dealers),
             [_] => self.build_sum_stage(mask, dealers),
@@ -140,7 +144,10 @@ impl<'a> ConvertedReport<'a> {
         &self,
         context: &ProgramContext,
     ) -> Result<CostEstimate, ProgramError> {
-        let (mask, dealers) = (self.get_mask(context.threshold), self.get_dealers(context)?);
+        let (mask, dealers) = (
+            self.get_mask(context.threshold, context.is_dealt),
+            self.get_dealers(context)?,
+        );
         let context = self.build_report_context(context, &vec![0; mask.length])?;
         let mut cost = crate::report::estimate_cost(self.report, &context)?;
         cost.add_stage(&build_checksum_stage(mask, dealers));
@@ -179,7 +186,10 @@ impl<'a> ConvertedReport<'a> {
         context: &ProgramContext,
         masked_sums: &[u64],
     ) -> Result<ProgramContext, ProgramError> {
-        let (mask, dealers) = (self.get_mask(context.threshold), self.get_dealers(context)?);
+        let (mask, dealers) = (
+            self.get_mask(context.threshold, context.is_dealt),
+            self.get_dealers(context)?,
+        );
         let offset = (self.report.converted_banks.len() as u64 * self.encoding.get_offset()) as i64;
         let sums = DerivedInput {
             masked: encode_integers(masked_sums.iter().map(|&sum| sum as i64 - offset)).into(),

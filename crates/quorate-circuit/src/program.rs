@@ -1,6 +1,5 @@
 //! Programs: what a job computes, as a deterministic sequence of stages.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -15,8 +14,8 @@ use zeroize::Zeroizing;
 use crate::custom::{CustomProgram, FilteredPlan};
 use crate::dealt_mask::draw_integers;
 use crate::migration::ConvertedReport;
-use crate::report::filter_first::{self, FilteredReport};
-use crate::report::{self, ReportParameters, ReportSet, RowMap};
+use crate::report::filter_first::{self, Dimensions, FilterFirst, FilteredReport};
+use crate::report::{self, BundleLayout, ReportParameters, ReportSet, RowMap};
 use crate::stage::{InputId, Stage, Step};
 
 /// What a job computes.
@@ -252,6 +251,12 @@ pub enum ProgramError {
         /// Zero-based index of the stage.
         stage_index: usize,
     },
+    /// The filter has left too few or too many rows. The next attempt draws another sample.
+    #[error("{survivor_count} rows rank above the sample's pivot, so the job needs another sample")]
+    UnusableSample {
+        /// The number of rows above the pivot, which does not depend on the inputs.
+        survivor_count: usize,
+    },
     /// A release is requested before the last stage.
     #[error("the checkpoint is not a result")]
     Unfinished,
@@ -303,9 +308,9 @@ impl Program {
             )));
         }
         match self.get_filter_first_report() {
-            Some(_) if !cluster.is_dealt => Err(ProgramError::InvalidParameters(
-                "algorithm is FilterFirst, which needs a cluster with dealt randomness".into(),
-            )),
+            Some(report) => (report.get_filter_first_dimensions()?)
+                .get_bundle_layout(cluster.threshold, cluster.is_dealt)
+                .map(drop),
             _ => Ok(()),
         }
     }
@@ -346,18 +351,18 @@ impl Program {
                 report.count_dealers(cluster.threshold, cluster.is_dealt)
             }
             Self::Report(report) => report.count_dealers(cluster.threshold, cluster.is_dealt),
-            _ => (self.get_filtered_plan())
-                .map_or(0, |_| filter_first::count_dealers(cluster.threshold)),
+            _ => (self.get_filtered_plan()).map_or(0, |_| {
+                filter_first::count_dealers(cluster.threshold, cluster.is_dealt)
+            }),
         }
     }
 
-    /// Returns the parts of a dealer's bundle in a cluster with `threshold`.
-    pub fn get_dealer_layout(&self, threshold: usize) -> Vec<InputPart> {
-        let mut parts = (self.get_bundle_parameters()).map_or(Vec::new(), |parameters| {
-            parameters.get_dealer_layout(threshold)
-        });
+    /// Returns the parts of a dealer's bundle in a cluster with `threshold`, and with or without dealt randomness.
+    pub fn get_dealer_layout(&self, threshold: usize, is_dealt: bool) -> Vec<InputPart> {
+        let layout = self.find_bundle_layout(threshold, is_dealt);
+        let mut parts = layout.map_or(Vec::new(), |layout| layout.list_parts());
         if let Some(report) = self.get_converted_report() {
-            parts.extend(report.get_mask(threshold).get_parts());
+            parts.extend(report.get_mask(threshold, is_dealt).get_parts());
         }
         parts
     }
@@ -366,9 +371,10 @@ impl Program {
     pub fn draw_dealer_parts(
         &self,
         threshold: usize,
+        is_dealt: bool,
         rng: &mut impl CryptoRng,
     ) -> Vec<Zeroizing<Vec<u8>>> {
-        self.build_dealer_parts(threshold, rng, draw_integers)
+        self.build_dealer_parts(threshold, is_dealt, rng, draw_integers)
     }
 
     /// Like [`Self::draw_dealer_parts`], but `fill_integers` writes the uniform elements of the prime
@@ -376,14 +382,14 @@ impl Program {
     pub fn build_dealer_parts<Generator: CryptoRng>(
         &self,
         threshold: usize,
+        is_dealt: bool,
         rng: &mut Generator,
         fill_integers: impl FnOnce(&mut Generator, &mut [u8]),
     ) -> Vec<Zeroizing<Vec<u8>>> {
-        let mut parts = (self.get_bundle_parameters()).map_or(Vec::new(), |parameters| {
-            parameters.build_dealer_parts(threshold, rng, fill_integers)
-        });
+        let layout = self.find_bundle_layout(threshold, is_dealt);
+        let mut parts = layout.map_or(Vec::new(), |layout| layout.build_parts(rng, fill_integers));
         if let Some(report) = self.get_converted_report() {
-            let mask = report.get_mask(threshold);
+            let mask = report.get_mask(threshold, is_dealt);
             parts.extend(mask.build_parts(|integers| draw_integers(rng, integers)));
         }
         parts
@@ -398,25 +404,39 @@ impl Program {
         if let Self::Custom(program) = self {
             return program.needs_dealers(context, revealed);
         }
-        if self.get_filter_first_report().is_some() {
-            return revealed.len() < filter_first::DEALER_STAGE_COUNT;
+        if let Some(dimensions) = self.find_filter_dimensions() {
+            return FilterFirst::new(dimensions, context)
+                .is_ok_and(|selection| revealed.len() < selection.count_dealer_stages());
         }
         (self.get_shuffle_report()).is_some_and(|parameters| {
             revealed.len() < report::count_dealer_stages(parameters, context)
         })
     }
 
-    /// Returns whether the program can run as [`Phase::Preparation`] and [`Phase::Remainder`].
+    /// Returns whether the program can run as [`Phase::Preparation`] and [`Phase::Remainder`] with PRSS.
     pub fn has_phases(&self) -> bool {
-        self.get_shuffle_report()
-            .is_some_and(ReportParameters::has_comparisons)
+        self.get_filtered_plan().is_some()
+            || self.get_filter_first_report().is_some()
+            || self
+                .get_shuffle_report()
+                .is_some_and(ReportParameters::has_comparisons)
     }
 
-    /// Returns the report whose bundles the dealers draw.
-    pub(crate) fn get_bundle_parameters(&self) -> Option<Cow<'_, ReportParameters>> {
+    fn find_bundle_layout(&self, threshold: usize, is_dealt: bool) -> Option<BundleLayout> {
         match self.get_filtered_plan() {
-            Some(plan) => Some(Cow::Owned(plan.dimensions.get_bundle_parameters())),
-            None => self.get_report().map(Cow::Borrowed),
+            Some(plan) => plan.dimensions.get_bundle_layout(threshold, is_dealt).ok(),
+            None => self.get_report()?.find_bundle_layout(threshold, is_dealt),
+        }
+    }
+
+    /// Returns the dimensions of the selection, if the program filters first.
+    fn find_filter_dimensions(&self) -> Option<Dimensions> {
+        match self.get_filtered_plan() {
+            Some(plan) => Some(plan.dimensions),
+            None => self
+                .get_filter_first_report()?
+                .get_filter_first_dimensions()
+                .ok(),
         }
     }
 
@@ -455,11 +475,12 @@ impl Program {
 
     /// Returns about the size of the result of the preparation, if every plan of the program has one.
     pub fn estimate_preparation_bytes(&self, cluster: SharingParameters) -> Option<usize> {
-        match self {
-            Self::Report(parameters) if !cluster.is_dealt => {
-                parameters.estimate_preparation_bytes(cluster.threshold)
-            }
-            _ => None,
+        match self.find_filter_dimensions() {
+            _ if cluster.is_dealt => None,
+            Some(dimensions) => dimensions.estimate_preparation_bytes().ok(),
+            None => self
+                .get_report()?
+                .estimate_preparation_bytes(cluster.threshold),
         }
     }
 

@@ -128,6 +128,8 @@ pub enum Operation {
     },
     /// The public result of the opening that a variable of the previous checkpoint keeps.
     PublicVariable(VariableId),
+    /// An [`Operation::PublicVariable`] of the binary field that must be the result of an opening of bits.
+    PublicBits(VariableId),
     /// One bit of each element of an [`Operation::PublicVariable`] of the prime field, for a stage of
     /// the binary field.
     PublicBitPlane {
@@ -175,6 +177,20 @@ pub enum Operation {
         /// Number of elements between two summands.
         inner: usize,
     },
+    /// For each list of keys and each key, the sum of the rows that have this key, as an array
+    /// `[key][list][width]` of the binary field.
+    SumByKey {
+        /// The array `[row][width]`, with at least one element.
+        source: NodeId,
+        /// The public array `[list][row]`, whose bytes are reduced modulo `radix`.
+        keys: NodeId,
+        /// The number of keys, a power of two.
+        radix: usize,
+        /// The number of elements of a row.
+        width: usize,
+    },
+    /// Eight bits per byte of a public node of the binary field, the least significant first.
+    Unpack(NodeId),
     /// A function of each element of a public node of the prime field.
     Map {
         /// The node that is read.

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use cluster::{Hooks, Party, Phase};
 use quorate_circuit::ProgramContext;
 use quorate_circuit::machine::BitShares;
-use quorate_circuit::report::ReportParameters;
+use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Stage;
 use quorate_math::SharingParameters;
 use report_job::{ReportJob, TOP_COUNT};
@@ -88,7 +88,10 @@ fn main() -> Result<(), ParseIntError> {
     for seed in 0..get_argument(3, 3)? {
         let threshold = SharingParameters::get_default_threshold(party_count);
         let context = ProgramContext::with_banks(threshold, 0..party_count);
-        let parameters = ReportParameters::new(counterparty_count, TOP_COUNT);
+        let parameters = ReportParameters {
+            algorithm: TopKAlgorithm::FilterFirst,
+            ..ReportParameters::new(counterparty_count, TOP_COUNT)
+        };
         let mut job = ReportJob::with_context(context, parameters, seed as u64);
         if get_argument(4, 1)? == 1 {
             let timer = Timer::default();

@@ -95,6 +95,11 @@ impl Builder {
         self.push_leaf(Operation::PublicVariable(variable), length, true, false)
     }
 
+    /// Like [`Self::read_published`], for published bits.
+    pub fn read_published_plane(&mut self, variable: VariableId, length: usize) -> NodeId {
+        self.push_leaf(Operation::PublicBits(variable), length, true, true)
+    }
+
     /// Returns the bit with index `bit` of each integer that a stage of the prime field has published
     /// in `variable`.
     pub fn read_published_bits(
@@ -269,6 +274,29 @@ impl Builder {
         )
     }
 
+    /// Returns the array `[key][list][width]` of [`Operation::SumByKey`], in an even layer.
+    pub fn sum_by_key(
+        &mut self,
+        source: NodeId,
+        keys: NodeId,
+        radix: usize,
+        width: usize,
+    ) -> NodeId {
+        let list_count = self.get_length(keys) * width / self.get_length(source);
+        let operation = Operation::SumByKey {
+            source: self.delay_value(source, 0),
+            keys,
+            radix,
+            width,
+        };
+        self.push_operation(operation, radix * list_count * width)
+    }
+
+    /// Like [`Self::unpack_bytes`], for a public `value`, which takes no opening.
+    pub fn unpack_public_bytes(&mut self, value: NodeId) -> NodeId {
+        self.push_operation(Operation::Unpack(value), 8 * self.get_length(value))
+    }
+
     /// Returns eight bits per byte of `value`, the least significant first. If `value` is a sum of
     /// products, the conversion shares its opening.
     pub fn unpack_bytes(&mut self, value: NodeId) -> NodeId {
@@ -309,7 +337,8 @@ impl Builder {
         mask: NodeId,
         residual: Option<NodeId>,
     ) -> NodeId {
-        let terms = vec![Term::Scaled(1, value), Term::Scaled(1, mask)];
+        let mut terms = self.list_terms(value);
+        terms.push(Term::Scaled(1, mask));
         self.push_expression(
             Expression::Publish { terms, residual },
             self.get_length(value),
@@ -454,14 +483,19 @@ impl Builder {
         self.graph.push_vertex(vertex)
     }
 
-    fn push_opening(&mut self, value: NodeId, encoding: Encoding, is_revealed: bool) -> NodeId {
-        let source = self.graph.get_vertex(value);
-        // Taking over the terms of a sum makes the layer exact before fusion.
-        let terms = match &source.expression {
+    /// Returns terms with the sum `value`. An opening that takes them over has its exact layer before fusion.
+    fn list_terms(&self, value: NodeId) -> Vec<Term> {
+        match &self.graph.get_vertex(value).expression {
             Expression::Operation(Operation::Sum(terms)) => terms.clone(),
             _ => vec![Term::Scaled(1, value)],
-        };
-        let length = source.length * get_expansion(encoding);
+        }
+    }
+
+    fn push_opening(&mut self, value: NodeId, encoding: Encoding, is_revealed: bool) -> NodeId {
+        let (terms, length) = (
+            self.list_terms(value),
+            self.get_length(value) * get_expansion(encoding),
+        );
         self.push_expression(
             Expression::Open {
                 terms,

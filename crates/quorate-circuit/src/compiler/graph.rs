@@ -103,8 +103,10 @@ pub(crate) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         Operation::Sum(terms) => visit_terms(terms, visit),
         Operation::Gather { source, .. }
         | Operation::SumAxis { source, .. }
+        | Operation::Unpack(source)
         | Operation::Map { source, .. } => visit(source),
         Operation::Translate { table, offsets, .. } => [table, offsets].into_iter().for_each(visit),
+        Operation::SumByKey { source, keys, .. } => [source, keys].into_iter().for_each(visit),
         Operation::Concatenate(parts) => parts.iter_mut().for_each(visit),
         Operation::Constant(_)
         | Operation::Literal(_)
@@ -112,6 +114,7 @@ pub(crate) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         | Operation::Variable { .. }
         | Operation::Permutation(_)
         | Operation::PublicVariable(_)
+        | Operation::PublicBits(_)
         | Operation::PublicBitPlane { .. }
         | Operation::SubsetRandomness(..)
         | Operation::PreparedMask { .. }
@@ -205,9 +208,10 @@ impl Graph {
             Expression::Delay { round_count, .. } => {
                 layer = layer.next_multiple_of(2).max(2 * round_count)
             }
-            Expression::Operation(Operation::Translate { table, .. }) => {
-                is_bits = self.get_vertex(table).is_bits
-            }
+            Expression::Operation(
+                Operation::Translate { table, .. } | Operation::SumByKey { source: table, .. },
+            ) => is_bits = self.get_vertex(table).is_bits,
+            Expression::Operation(Operation::Unpack(_)) => is_bits = true,
             Expression::Operation(_) => {
                 layer = layer.max(self.get_product_layer(terms).unwrap_or(0))
             }

@@ -84,10 +84,15 @@ impl FilteredPlan {
         revealed: &[Bytes],
     ) -> Result<Step, ProgramError> {
         let selection = FilterFirst::new(self.dimensions, context)?;
+        if let Some(step) = selection.build_preparation_step(revealed.len()) {
+            return Ok(step);
+        }
         Ok(Step::Stage(match selection.find_progress(revealed)? {
-            Progress::Unpublished => {
-                self.build_prefix_stage(&selection, context, revealed.len())?
-            }
+            Progress::Unpublished => selection.retain_preparation(self.build_prefix_stage(
+                &selection,
+                context,
+                revealed.len(),
+            )?),
             Progress::Pending(step) => selection.build_stage(&step)?,
             Progress::Selected(rows, []) => selection.build_result_stage(&rows),
             Progress::Selected(_, [output]) => {
@@ -97,6 +102,20 @@ impl FilteredPlan {
                 return Ok(self.suffix.build_step(context, outputs.len()));
             }
         }))
+    }
+
+    /// Makes a `step` before the prefix keep the variables of the preparation.
+    pub fn retain_preparation(
+        &self,
+        context: &ProgramContext,
+        step: Step,
+    ) -> Result<Step, ProgramError> {
+        Ok(match step {
+            Step::Stage(stage) => {
+                Step::Stage(FilterFirst::new(self.dimensions, context)?.retain_preparation(stage))
+            }
+            release => release,
+        })
     }
 
     /// Builds the stages that usually follow that of [`Self::build_step`], each at its largest size, up to
@@ -111,7 +130,7 @@ impl FilteredPlan {
         let mut stages = (revealed.len() + 1..self.prefix.get_stage_count())
             .map(|index| self.build_prefix_stage(&selection, context, index))
             .collect::<Result<Vec<_>, _>>()?;
-        stages.extend(selection.predict_stages(&progress)?);
+        stages.extend(selection.predict_stages(&progress, revealed.len())?);
         let output = vec![0; self.dimensions.get_result_size_bytes()];
         let last_stages = [
             selection.build_result_stage(&selection.predict_rows()),
@@ -128,6 +147,9 @@ impl FilteredPlan {
     /// Returns the cost of a usual run, with each stage at its largest size.
     pub fn estimate_cost(&self, context: &ProgramContext) -> Result<CostEstimate, ProgramError> {
         let selection = FilterFirst::new(self.dimensions, context)?;
+        if let Some(Step::Stage(stage)) = selection.build_preparation_step(0) {
+            return Ok(CostEstimate::from_iter([stage]));
+        }
         let last_stages =
             (1..self.suffix.get_stage_count()).map(|index| self.suffix.build_stage(context, index));
         Ok(
@@ -146,7 +168,7 @@ impl FilteredPlan {
 
     /// Returns about the size of the vectors of all stages.
     pub fn get_vector_bytes(&self) -> u64 {
-        let length = self.dimensions.get_bundle_parameters().counterparty_count;
+        let length = self.dimensions.get_mask_length();
         self.prefix.get_vector_bytes()
             + length as u64 * ELEMENT_VECTOR_BYTES
             + self.suffix.get_vector_bytes()

@@ -168,7 +168,11 @@ impl CustomProgram {
         self.validate_context(context)?;
         let tests = RangeTests::new(self, context);
         let Some(revealed) = tests.skip_outputs(revealed) else {
-            return Ok(tests.build_step(self, revealed));
+            let step = tests.build_step(self, revealed);
+            return match &self.filtered_plan {
+                Some(plan) => plan.retain_preparation(context, step),
+                None => Ok(step),
+            };
         };
         match &self.filtered_plan {
             Some(plan) => plan.build_step(context, revealed),
@@ -213,6 +217,9 @@ impl CustomProgram {
 
     /// Checks that `context` includes every bank that has no defaults.
     fn validate_context(&self, context: &ProgramContext) -> Result<(), ProgramError> {
+        if context.phase == crate::Phase::Preparation {
+            return Ok(());
+        }
         context.validate_banks()?;
         self.require_inputs(|bank| context.included_banks.contains(&bank))
     }

@@ -123,7 +123,7 @@ pub fn add_three_planes(builder: &mut Builder, [a, b, c]: [NodeId; 3]) -> (NodeI
 }
 
 /// Returns the image of zero under each prefix of `chain`, in `max_layer` at most if its depth allows.
-pub(super) fn compute_chain_states(
+pub(crate) fn compute_chain_states(
     builder: &mut Builder,
     chain: Vec<AffineMap>,
     max_layer: usize,

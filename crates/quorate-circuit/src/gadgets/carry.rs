@@ -10,7 +10,7 @@ use crate::stage::NodeId;
 
 /// The map `h -> factor * h + offset`.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct AffineMap {
+pub(crate) struct AffineMap {
     pub factor: NodeId,
     pub offset: NodeId,
 }

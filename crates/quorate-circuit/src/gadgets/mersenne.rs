@@ -139,6 +139,28 @@ fn compress_summands(builder: &mut Builder, mut summands: Vec<Vec<NodeId>>) -> [
     [0, 1].map(|index| std::mem::take(&mut summands[index]))
 }
 
+/// Returns the 62 planes of an integer below `1.5 * 2^61` that equals the sum of at least two `summands`
+/// modulo `p`. Each plane is the result of an opening.
+pub fn reduce_summands(builder: &mut Builder, summands: Vec<Vec<NodeId>>) -> Vec<NodeId> {
+    let [left, right] = compress_summands(builder, summands);
+    let length = builder.get_length(left[0]);
+    let mut columns = Vec::from_iter((0..TOP_BIT).map(|bit| vec![left[bit], right[bit]]));
+    // A half adder moves the carry of the top bits to bit 0. The last column is the guard bit.
+    let carry = builder.multiply_values(left[TOP_BIT], right[TOP_BIT]);
+    columns.push(vec![builder.add_values(&[left[TOP_BIT], right[TOP_BIT]])]);
+    columns.push(Vec::new());
+    let mut bits = sum_columns_with_carry(
+        builder,
+        columns,
+        Some(carry),
+        length,
+        SumReader::PlaneOpenings,
+    );
+    bits.iter_mut()
+        .for_each(|bit| *bit = builder.open_sum(*bit));
+    bits
+}
+
 /// The functions of `r` from which three rounds compute and open the bits of `x`.
 ///
 /// `r` is reduced to an integer below `1.5 * 2^61`, so that `x + r` wraps around `p` once at most.
@@ -158,22 +180,7 @@ impl ReducedMask {
         summands: Vec<Vec<NodeId>>,
         bit_count: usize,
     ) -> Self {
-        let [left, right] = compress_summands(builder, summands);
-        let length = builder.get_length(left[0]);
-        let mut columns = Vec::from_iter((0..TOP_BIT).map(|bit| vec![left[bit], right[bit]]));
-        // A half adder moves the carry of the top bits to bit 0. The last column is the guard bit.
-        let carry = builder.multiply_values(left[TOP_BIT], right[TOP_BIT]);
-        columns.push(vec![builder.add_values(&[left[TOP_BIT], right[TOP_BIT]])]);
-        columns.push(Vec::new());
-        let mut bits = sum_columns_with_carry(
-            builder,
-            columns,
-            Some(carry),
-            length,
-            SumReader::PlaneOpenings,
-        );
-        bits.iter_mut()
-            .for_each(|bit| *bit = builder.open_sum(*bit));
+        let bits = reduce_summands(builder, summands);
         let mut planes = Vec::from_iter(list_single_bits(bit_count).iter().map(|&bit| bits[bit]));
         for digit in iter_digits(bit_count) {
             planes.extend(&compute_opened_monomials(builder, &bits[digit])[1..]);

@@ -9,16 +9,18 @@ mod mersenne;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use adder::compute_chain_states;
 pub use adder::{
     SumReader, add_three_planes, divide_by_constant, sum_columns, sum_columns_with_carry,
 };
+pub(crate) use carry::AffineMap;
 pub use comparator::{
     combine_digit_orders, compare_for_product, compare_greater, extend_comparison,
 };
 pub(crate) use mersenne::decode_revealed_planes;
 pub use mersenne::{
     ReducedMask, add_modulo_prime, compress_columns_modulo_prime, compress_difference,
-    sum_columns_modulo_prime,
+    reduce_summands, sum_columns_modulo_prime,
 };
 
 use crate::Builder;
@@ -86,7 +88,8 @@ pub fn compute_monomials(builder: &mut Builder, bits: &[NodeId], length: usize) 
     })
 }
 
-fn combine_subsets(
+/// Like [`compute_monomials`], with the constant `one` and the given product.
+pub(crate) fn combine_subsets(
     one: NodeId,
     bits: &[NodeId],
     mut multiply: impl FnMut(NodeId, NodeId) -> NodeId,

@@ -43,7 +43,9 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
             Kind::Secret(Secret::Permutation(_))
             | Kind::Literal(_)
             | Kind::PublicVariable(_)
+            | Kind::PackedVariable(_)
             | Kind::PublicPlanes(_)
+            | Kind::SumByKey { .. }
             | Kind::Map(..)
             | Kind::Wire { .. }
             | Kind::Pack(_) => false,

@@ -94,6 +94,11 @@ impl Executor {
                     {
                         opened.write_elements(0, &mut buffer);
                     }
+                    (&Kind::PackedVariable(id), _)
+                        if let Some(opened) = source.get_variable(id) =>
+                    {
+                        buffer.copy_from_slice(&opened.data[..value.length]);
+                    }
                     (&Kind::PublicPlanes(id), _) if let Some(opened) = source.get_variable(id) => {
                         let integers = &opened.data[..opened.length * size_of::<u64>()];
                         split_bit_planes(&mut buffer, value.length / PRIME_BIT_COUNT, integers);

@@ -60,6 +60,8 @@ pub(super) enum Kind {
         offset_bytes: usize,
     },
     PublicVariable(VariableId),
+    /// The packed form of a public variable of bits.
+    PackedVariable(VariableId),
     /// The packed bit planes of a public variable of the prime field, each padded to whole words.
     PublicPlanes(VariableId),
     Secret(Secret),
@@ -73,6 +75,12 @@ pub(super) enum Kind {
     Map(NodeId, PublicFunction),
     /// The table and the offsets.
     Translate([NodeId; 2], Translation),
+    SumByKey {
+        /// The source and the keys.
+        operands: [NodeId; 2],
+        radix: usize,
+        width: usize,
+    },
     /// Each part with the index of its first element.
     Concatenate(Vec<(usize, NodeId)>),
     SumAxis {
@@ -89,6 +97,7 @@ impl Kind {
             | Self::Literal(_)
             | Self::Wire { .. }
             | Self::PublicVariable(_)
+            | Self::PackedVariable(_)
             | Self::PublicPlanes(_)
             | Self::Secret(_) => (&[], &[], &[]),
             Self::Unpack(source)
@@ -97,7 +106,7 @@ impl Kind {
             | Self::List(source, _)
             | Self::Map(source, _)
             | Self::SumAxis { source, .. } => (std::slice::from_ref(source), &[], &[]),
-            Self::Translate(operands, _) => (operands, &[], &[]),
+            Self::Translate(operands, _) | Self::SumByKey { operands, .. } => (operands, &[], &[]),
             Self::Sum(terms) => (&[], terms, &[]),
             Self::Concatenate(parts) => (&[], &[], parts),
         };
@@ -272,6 +281,20 @@ impl Graph {
             Operation::Variable { id, is_bits } => Kind::Secret(Secret::Variable { id, is_bits }),
             Operation::Permutation(subset) => Kind::Secret(Secret::Permutation(subset)),
             Operation::PublicVariable(id) => Kind::PublicVariable(id),
+            Operation::PublicBits(id) => {
+                Kind::Unpack(self.push_value(node.length.div_ceil(8), Kind::PackedVariable(id)))
+            }
+            Operation::Unpack(source) => Kind::Unpack(self.resolve_node(source)),
+            Operation::SumByKey {
+                source,
+                keys,
+                radix,
+                width,
+            } => Kind::SumByKey {
+                operands: [source, keys].map(|node| self.resolve_node(node)),
+                radix,
+                width,
+            },
             Operation::PublicBitPlane { id, bit } => self.lower_bit_plane(id, bit, node.length),
             Operation::SubsetRandomness(subset, vector) => {
                 Kind::Secret(Secret::SubsetRandomness(subset, vector))

@@ -15,6 +15,7 @@ mod function;
 mod gather;
 mod graph;
 mod index_list;
+mod keyed_sums;
 mod packed_reader;
 mod pass;
 mod placement;

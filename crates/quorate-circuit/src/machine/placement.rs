@@ -78,7 +78,9 @@ fn place_value(graph: &Graph, index: usize, usages: &mut [Usage]) {
     usage.is_stored |= match &value.kind {
         Kind::Secret(_)
         | Kind::PublicVariable(_)
+        | Kind::PackedVariable(_)
         | Kind::PublicPlanes(_)
+        | Kind::SumByKey { .. }
         | Kind::Translate(..)
         | Kind::SumAxis { .. } => true,
         Kind::Map(_, PublicFunction::InverseSquareRoot) => true,

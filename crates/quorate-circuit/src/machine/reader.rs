@@ -100,6 +100,11 @@ impl<'a> Reader<'a> {
             Kind::Translate(operands, ref translation) => {
                 self.write_translation(operands, translation, value.is_compact, output)
             }
+            Kind::SumByKey {
+                operands,
+                radix,
+                width,
+            } => self.write_keyed_sums(operands, radix, width, output),
             ref kind => {
                 let terms = match kind {
                     Kind::Sum(terms) => terms.as_slice(),

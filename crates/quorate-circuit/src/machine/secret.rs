@@ -146,7 +146,10 @@ pub(super) fn validate_secrets(
 ) -> Result<(), StageError> {
     for (index, node) in nodes.iter().enumerate() {
         let requires_bits = field == Field::Binary
-            && matches!(node.operation, Operation::Variable { is_bits: true, .. });
+            && matches!(
+                node.operation,
+                Operation::Variable { is_bits: true, .. } | Operation::PublicBits(_)
+            );
         let (vector, allowed_lengths, defect) = match node.operation {
             Operation::Input { source: id, offset } => (
                 source.get_input(id),
@@ -155,6 +158,7 @@ pub(super) fn validate_secrets(
             ),
             Operation::Variable { id, .. }
             | Operation::PublicVariable(id)
+            | Operation::PublicBits(id)
             | Operation::PublicBitPlane { id, .. } => (
                 source
                     .get_variable(id)

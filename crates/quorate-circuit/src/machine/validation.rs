@@ -61,6 +61,9 @@ pub enum Defect {
     /// A translation is malformed, or its offsets are secret, or the field is not binary.
     #[error("a translation needs valid parameters and public offsets over the binary field")]
     Translation,
+    /// The node with this index is secret or over the prime field, but is read as public bytes.
+    #[error("node {0} is not a public vector of the binary field")]
+    PublicBytes(u32),
     /// The opening with this index is revealed, so it has no mask.
     #[error("opening {0} is revealed and has no mask")]
     RevealedMask(u32),
@@ -199,6 +202,31 @@ impl<'a> Validator<'a> {
             | Operation::Permutation(_)
             | Operation::PreparedMask { .. } => facts.degree = 1,
             Operation::PublicVariable(_) => {}
+            Operation::PublicBits(_) if self.field == Field::Binary => {}
+            Operation::PublicBits(_) => return Err(Defect::UndefinedVector),
+            Operation::Unpack(source) => {
+                let source = self.get_public_bytes(*source)?;
+                require_length(node.length, source.length.saturating_mul(8))?;
+                facts.merge_summand(source);
+            }
+            &Operation::SumByKey {
+                source,
+                keys,
+                radix,
+                width,
+            } => {
+                let (source, keys) = (self.get_facts(source)?, self.get_public_bytes(keys)?);
+                let row_count = source.length.checked_div(width).unwrap_or(0);
+                if row_count == 0 || !radix.is_power_of_two() {
+                    return Err(Defect::UndefinedVector);
+                }
+                let list_count = keys.length / row_count;
+                require_length(source.length, row_count * width)?;
+                require_length(keys.length, list_count * row_count)?;
+                require_length(node.length, multiply_counts([radix, list_count, width]))?;
+                facts.merge_summand(source);
+                facts.merge_summand(keys);
+            }
             Operation::PublicBitPlane { bit, .. } => {
                 if self.field != Field::Binary || *bit >= PRIME_BIT_COUNT {
                     return Err(Defect::UndefinedVector);
@@ -385,6 +413,14 @@ impl<'a> Validator<'a> {
     fn get_facts(&self, node: NodeId) -> Result<Facts, Defect> {
         let facts = self.facts.get(node.0 as usize);
         facts.copied().ok_or(Defect::UndefinedNode(node.0))
+    }
+
+    fn get_public_bytes(&self, node: NodeId) -> Result<Facts, Defect> {
+        let facts = self.get_facts(node)?;
+        match facts.degree == 0 && self.field == Field::Binary {
+            true => Ok(facts),
+            false => Err(Defect::PublicBytes(node.0)),
+        }
     }
 
     fn get_opening(&self, id: OpeningId) -> Result<&Opening, Defect> {

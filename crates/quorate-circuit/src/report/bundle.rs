@@ -4,11 +4,12 @@ use rand::seq::SliceRandom;
 use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
+use super::filter_first::PreparedRanking;
 use super::layout::{Layout, SampleLayout, ShuffleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
 use super::{contributors, filter_first};
 use crate::InputPart;
-use crate::dealt_mask::{DealtMask, draw_integers};
+use crate::dealt_mask::DealtMask;
 
 impl ReportParameters {
     /// See [`crate::Program::get_dealer_count`].
@@ -17,58 +18,85 @@ impl ReportParameters {
             _ if !self.has_comparisons() => 0,
             TopKAlgorithm::Shuffle => contributors::count_dealers(threshold, is_dealt),
             TopKAlgorithm::RadixSelect => 0,
-            TopKAlgorithm::FilterFirst => filter_first::count_dealers(threshold),
+            TopKAlgorithm::FilterFirst => filter_first::count_dealers(threshold, is_dealt),
         }
     }
 
-    /// Returns the parts of a dealer's bundle in a cluster with `threshold`. The parameters must have
-    /// passed [`Self::validate_limits`].
-    pub fn get_dealer_layout(&self, threshold: usize) -> Vec<InputPart> {
-        let Some((mask, shuffle)) = self.find_bundle_layout(threshold) else {
-            return Vec::new();
-        };
-        let shuffle_parts = shuffle.iter().flat_map(ShuffleLayout::iter_parts);
-        mask.get_parts().into_iter().chain(shuffle_parts).collect()
-    }
-
-    fn find_bundle_layout(&self, threshold: usize) -> Option<(DealtMask, Option<ShuffleLayout>)> {
-        match self.algorithm {
-            TopKAlgorithm::Shuffle => {
-                let layout = Layout::new(self);
-                Some((layout.get_mask(), layout.shuffle))
-            }
-            TopKAlgorithm::RadixSelect => None,
-            TopKAlgorithm::FilterFirst => Some((
-                filter_first::get_bundle_mask(self.counterparty_count, threshold),
-                None,
-            )),
-        }
-    }
-
-    /// Draws the packed cleartext of each part of [`Self::get_dealer_layout`].
-    pub fn draw_dealer_parts(
+    /// Returns the contents of a dealer's bundle, or `None` if the algorithm has none or cannot run.
+    pub(crate) fn find_bundle_layout(
         &self,
         threshold: usize,
-        rng: &mut impl CryptoRng,
-    ) -> Vec<Zeroizing<Vec<u8>>> {
-        self.build_dealer_parts(threshold, rng, draw_integers)
+        is_dealt: bool,
+    ) -> Option<BundleLayout> {
+        match self.algorithm {
+            TopKAlgorithm::RadixSelect => None,
+            _ if self.is_filtered_first() => (self.get_filter_first_dimensions().ok()?)
+                .get_bundle_layout(threshold, is_dealt)
+                .ok(),
+            TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => {
+                let layout = Layout::new(self);
+                Some(BundleLayout {
+                    mask: layout.get_mask(),
+                    shuffle: layout.shuffle,
+                    ranking: None,
+                })
+            }
+        }
+    }
+}
+
+/// The contents of a dealer's bundle.
+pub(crate) struct BundleLayout {
+    mask: DealtMask,
+    /// The permutation of all rows.
+    shuffle: Option<ShuffleLayout>,
+    /// The permutations of a filter's survivors.
+    ranking: Option<PreparedRanking>,
+}
+
+impl BundleLayout {
+    pub(super) fn new(mask: DealtMask, ranking: Option<PreparedRanking>) -> Self {
+        Self {
+            mask,
+            shuffle: None,
+            ranking,
+        }
+    }
+
+    pub fn list_parts(&self) -> Vec<InputPart> {
+        let shuffle_parts = self.shuffle.iter().flat_map(ShuffleLayout::iter_parts);
+        let ranking_parts = self
+            .ranking
+            .iter()
+            .flat_map(PreparedRanking::iter_dealer_parts);
+        (self
+            .mask
+            .get_parts()
+            .into_iter()
+            .chain(shuffle_parts)
+            .chain(ranking_parts))
+        .collect()
     }
 
     /// See [`crate::Program::build_dealer_parts`].
-    pub(crate) fn build_dealer_parts<Generator: CryptoRng>(
+    pub fn build_parts<Generator: CryptoRng>(
         &self,
-        threshold: usize,
         rng: &mut Generator,
         fill_integers: impl FnOnce(&mut Generator, &mut [u8]),
     ) -> Vec<Zeroizing<Vec<u8>>> {
-        let Some((mask, shuffle)) = self.find_bundle_layout(threshold) else {
-            return Vec::new();
-        };
-        let mut parts = Vec::from(mask.build_parts(|integers| fill_integers(rng, integers)));
-        if let Some(shuffle) = &shuffle {
+        let mut parts = Vec::from(
+            self.mask
+                .build_parts(|integers| fill_integers(rng, integers)),
+        );
+        if let Some(shuffle) = &self.shuffle {
             parts.push(draw_shuffle(shuffle, rng));
             parts.extend((shuffle.sample.as_ref()).map(|sample| draw_sample(sample, rng)));
         }
+        parts.extend(
+            self.ranking
+                .as_ref()
+                .map(|ranking| ranking.draw_dealer_part(rng)),
+        );
         parts
     }
 }

@@ -42,13 +42,23 @@ impl ReportParameters {
     pub fn select_algorithm(&mut self, cluster: SharingParameters) {
         let is_chosen =
             self.algorithm != TopKAlgorithm::Shuffle || self.shuffle_stage_count.is_some();
-        if is_chosen || !cluster.is_dealt {
+        if is_chosen {
             return;
         }
         let filtered = Self {
             algorithm: TopKAlgorithm::FilterFirst,
             ..self.clone()
         };
+        if !cluster.is_dealt {
+            if self.has_comparisons()
+                && filtered
+                    .find_bundle_layout(cluster.threshold, false)
+                    .is_some()
+            {
+                *self = filtered;
+            }
+            return;
+        }
         if self.has_comparisons()
             && (self.get_filter_first_shape()).is_ok_and(|shape| shape.has_small_shuffle())
             && (filtered.estimate_dealt_cost(cluster))
@@ -85,11 +95,13 @@ impl ReportParameters {
         let cost = program
             .estimate_cost(&program.create_context(cluster, cluster.party_count))
             .ok()?;
-        let share_sizes =
-            (self.get_dealer_layout(cluster.threshold).into_iter()).map(|part| match part.kind {
-                InputKind::Bits => part.length,
-                InputKind::Integers => part.get_size_bytes(),
-            });
+        let share_sizes = (program
+            .get_dealer_layout(cluster.threshold, cluster.is_dealt)
+            .into_iter())
+        .map(|part| match part.kind {
+            InputKind::Bits => part.length,
+            InputKind::Integers => part.get_size_bytes(),
+        });
         let bundle_bytes = share_sizes.sum::<usize>() * program.get_dealer_count(cluster);
         let traffic_percent = match self.algorithm {
             TopKAlgorithm::Shuffle => SHUFFLE_TRAFFIC_PERCENT,
@@ -125,14 +137,14 @@ mod tests {
     }
 
     #[test]
-    fn main_job_uses_the_shuffle_with_prss_and_filter_first_with_dealt_randomness() {
+    fn main_job_filters_first_at_every_cluster_size() {
         for party_count in [4, 11, 13, 14, 16, 20, 31, 40, 64, 100] {
-            let expected = match party_count {
-                ..14 => TopKAlgorithm::Shuffle,
-                _ => TopKAlgorithm::FilterFirst,
-            };
             let choice = select_for(party_count, ReportParameters::new(40_000, 200));
-            assert_eq!(choice, (expected, None), "{party_count} parties");
+            assert_eq!(
+                choice,
+                (TopKAlgorithm::FilterFirst, None),
+                "{party_count} parties"
+            );
         }
     }
 

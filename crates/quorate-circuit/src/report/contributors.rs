@@ -6,7 +6,10 @@
 
 use quorate_math::{MAX_PRSS_PARTY_COUNT, Subset};
 
-use crate::{ProgramContext, ProgramError};
+use super::variables::MASKED_SUM;
+use crate::dealt_mask::DealtMask;
+use crate::stage::{NodeId, PRIME_BIT_COUNT, RandomVector};
+use crate::{Builder, ProgramContext, ProgramError};
 
 /// One source of randomness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +39,61 @@ pub(super) fn list_contributors(
     let key = (!context.is_dealt).then(|| Contributor::Key(Subset::from_members(dealers.clone())));
     let dealers = dealers.iter().copied().map(Contributor::Dealer);
     Ok(key.into_iter().chain(dealers).collect())
+}
+
+/// A conversion mask that is the sum of one uniform integer per contributor, each shared in both fields.
+pub(super) struct ContributedMask<'a> {
+    pub summand: DealtMask,
+    pub contributors: &'a [Contributor],
+}
+
+impl ContributedMask<'_> {
+    /// Publishes `totals` plus the first masks as [`MASKED_SUM`], if the dealers' integers match their checksums.
+    pub fn publish_totals(&self, builder: &mut Builder, totals: NodeId) {
+        let (mask, residual) = self.read_integers(builder);
+        let mask = builder.gather_strided(mask, 0, &[(builder.get_length(totals), 1)]);
+        let published = builder.publish_if_zero(totals, mask, residual);
+        builder.store_published(MASKED_SUM, published);
+    }
+
+    /// Returns the masks from `start` on in the prime field, and asserts the dealers' checksums.
+    pub fn read_spare_mask(&self, builder: &mut Builder, start: usize) -> NodeId {
+        let (mask, residual) = self.read_integers(builder);
+        builder.assert_zero(residual);
+        builder.gather_strided(mask, start, &[(self.summand.length - start, 1)])
+    }
+
+    /// Returns the bit planes of each contributor's integers, and asserts the dealers' checksums.
+    pub fn read_summands(&self, builder: &mut Builder) -> Vec<Vec<NodeId>> {
+        let length = self.summand.length;
+        let read_summand = |&contributor: &Contributor| match contributor {
+            Contributor::Key(subset) => (0..PRIME_BIT_COUNT as u8)
+                .map(|bit| {
+                    builder.read_subset_randomness(subset, RandomVector::BitPlane(bit), length)
+                })
+                .collect(),
+            Contributor::Dealer(dealer) => self.summand.read_planes(builder, dealer),
+        };
+        self.contributors.iter().map(read_summand).collect()
+    }
+
+    /// Returns the mask in the prime field, and the residual of the dealers' checksums.
+    fn read_integers(&self, builder: &mut Builder) -> (NodeId, NodeId) {
+        let (length, mut summands, mut dealers) = (self.summand.length, Vec::new(), Vec::new());
+        for &contributor in self.contributors {
+            match contributor {
+                Contributor::Key(subset) => summands.push(builder.read_subset_randomness(
+                    subset,
+                    RandomVector::Integers,
+                    length,
+                )),
+                Contributor::Dealer(dealer) => dealers.push(dealer),
+            }
+        }
+        let dealt = self.summand.read_integers(builder, &dealers);
+        summands.push(dealt.sum);
+        (builder.add_values(&summands), dealt.residual)
+    }
 }
 
 #[cfg(test)]

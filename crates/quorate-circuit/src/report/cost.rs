@@ -236,8 +236,8 @@ mod tests {
             .count();
         let mean_bytes = costs.iter().map(|cost| cost.opened_bytes).sum::<u64>() / run_count;
         let layout = Layout::new(parameters);
-        let bundle_bytes: usize = parameters
-            .get_dealer_layout(3)
+        let bundle_bytes: usize = crate::Program::Report(parameters.clone())
+            .get_dealer_layout(3, false)
             .iter()
             .map(|part| part.get_size_bytes())
             .sum();

@@ -45,6 +45,7 @@ pub use parameters::{
 pub use row_map::RowMap;
 pub use set::{MAX_REPORT_COUNT, ReportSet, SetReport};
 
+pub(crate) use bundle::BundleLayout;
 pub(crate) use contributors::count_dealers;
 pub(crate) use cost::estimate_reveals;
 pub(crate) use stages::count_dealer_stages;

@@ -17,6 +17,8 @@ impl Namespace {
     pub const SAMPLE_PAIRS: Self = Self::from_root(1);
     /// The selection among the survivors.
     pub const SURVIVORS: Self = Self::from_root(2);
+    /// The conversion, the sample and the filter.
+    pub const FILTER: Self = Self::from_root(3);
 
     /// Root 0 holds the variables of `variables.rs`.
     const fn from_root(index: u32) -> Self {

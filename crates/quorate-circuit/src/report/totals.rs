@@ -6,13 +6,13 @@
 //! so the keys have a total order. A total has all bits of its field element, so one that is too large or
 //! negative ranks above every total in range.
 
-use super::contributors::Contributor;
+use super::contributors::{ContributedMask, Contributor};
 use super::input::{list_read_banks, read_amounts};
 use super::layout::Layout;
 use super::variables::{MASKED_SUM, VariableArray};
 use crate::gadgets::{ReducedMask, SumReader, compress_difference, sum_columns_with_carry};
 use crate::integer::combine_values;
-use crate::stage::{NodeId, PRIME_BIT_COUNT, RandomVector, VariableId};
+use crate::stage::{NodeId, PRIME_BIT_COUNT, VariableId};
 use crate::{Builder, Phase, ProgramContext};
 
 /// The circuits from the inputs of one plan to its totals.
@@ -61,27 +61,13 @@ impl<'a> Totals<'a> {
 
     /// Publishes [`MASKED_SUM`], if the dealers' integers match their checksums.
     pub fn publish_masked_sum(&self, builder: &mut Builder) {
-        let length = self.layout.counterparty_count;
-        let mut masks = Vec::new();
-        for &contributor in self.contributors {
-            if let Contributor::Key(subset) = contributor {
-                masks.push(builder.read_subset_randomness(subset, RandomVector::Integers, length));
-            }
-        }
-        let dealt = self
-            .layout
-            .get_mask()
-            .read_integers(builder, &self.context.dealers);
-        masks.push(dealt.sum);
-        let mask = builder.add_values(&masks);
         let sum = self.sum_ring_inputs(builder, self.get_ring_offset());
-        let published = builder.publish_if_zero(sum, mask, dealt.residual);
-        builder.store_published(MASKED_SUM, published);
+        self.get_mask().publish_totals(builder, sum);
     }
 
     /// Stores the reduced conversion mask.
     pub fn prepare_mask(&self, builder: &mut Builder) {
-        let summands = self.read_mask_summands(builder);
+        let summands = self.get_mask().read_summands(builder);
         let mask = ReducedMask::add_summands(builder, summands, PRIME_BIT_COUNT);
         for (variable, plane) in self.iter_prepared_variables().zip(mask.planes) {
             builder.store_variable(variable, plane);
@@ -101,7 +87,7 @@ impl<'a> Totals<'a> {
             (0..PRIME_BIT_COUNT).map(|bit| builder.read_published_bits(MASKED_SUM, bit, length)),
         );
         if self.context.phase == Phase::Whole {
-            let summands = self.read_mask_summands(builder);
+            let summands = self.get_mask().read_summands(builder);
             let (addends, carry) = compress_difference(builder, masked, summands);
             let columns = (0..PRIME_BIT_COUNT).map(|bit| vec![addends[0][bit], addends[1][bit]]);
             return sum_columns_with_carry(builder, columns.collect(), Some(carry), length, reader);
@@ -115,17 +101,10 @@ impl<'a> Totals<'a> {
         mask.subtract_from(builder, &masked)
     }
 
-    /// Returns the bit planes of each contributor's integers, and asserts the dealers' checksums.
-    fn read_mask_summands(&self, builder: &mut Builder) -> Vec<Vec<NodeId>> {
-        let length = self.layout.counterparty_count;
-        let read_summand = |&contributor: &Contributor| match contributor {
-            Contributor::Key(subset) => (0..PRIME_BIT_COUNT as u8)
-                .map(|bit| {
-                    builder.read_subset_randomness(subset, RandomVector::BitPlane(bit), length)
-                })
-                .collect(),
-            Contributor::Dealer(dealer) => self.layout.get_mask().read_planes(builder, dealer),
-        };
-        self.contributors.iter().map(read_summand).collect()
+    fn get_mask(&self) -> ContributedMask<'_> {
+        ContributedMask {
+            summand: self.layout.get_mask(),
+            contributors: self.contributors,
+        }
     }
 }

@@ -7,7 +7,6 @@ use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::custom::{Array, generate_input, generate_program};
 use quorate_circuit::stage::{InputSource, Step};
 use quorate_circuit::{Program, ProgramError};
-use quorate_math::SharingParameters;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -36,17 +35,18 @@ fn collect_outputs(mask_seed: u32) -> TestResult<(Program, Vec<Bytes>)> {
     let custom = (example.build_program(&[mask])?.to_filtered()).ok_or("it cannot filter")?;
     let parts = custom.encode_input(0, &custom.flatten_input(0, &example.arrays)?)?;
     let (program, context) = (Program::Custom(custom), create_context(vec![0]));
-    let (mut evaluator, cluster) = (CleartextEvaluator::default(), SharingParameters::new(4, 1)?);
+    let mut evaluator = CleartextEvaluator::default();
     evaluator.set_mask_seed(mask_seed);
     evaluator.set_bundle(InputSource::Bank(0), &program.get_input_layout(0), &parts);
     for &dealer in &context.dealers {
         let parts = program.draw_dealer_parts(
-            cluster.threshold,
+            context.threshold,
+            context.is_dealt,
             &mut ChaCha8Rng::seed_from_u64(dealer as u64),
         );
         evaluator.set_bundle(
             InputSource::Dealer(dealer),
-            &program.get_dealer_layout(cluster.threshold),
+            &program.get_dealer_layout(context.threshold, context.is_dealt),
             &parts,
         );
     }

@@ -25,6 +25,7 @@ const BANKS: [&str; 3] = ["bank-01", "bank-02", "bank-03"];
 fn create_context(included_banks: Vec<usize>) -> ProgramContext {
     ProgramContext {
         party_count: BANKS.len(),
+        is_dealt: true,
         dealers: vec![0, 2],
         ..ProgramContext::with_banks(1, included_banks)
     }
@@ -46,6 +47,14 @@ fn evaluate_both_ways(
     }
     let context = create_context(inputs.keys().copied().collect());
     let views = evaluate_cleartext(&Program::Custom(program.clone()), &context, &parts)?;
+    if Program::Custom(program.clone()).has_phases() {
+        let context = ProgramContext {
+            is_dealt: false,
+            dealers: vec![1],
+            ..context
+        };
+        assert!(evaluate_cleartext(&Program::Custom(program.clone()), &context, &parts)? == views);
+    }
     assert_eq!(views.len(), program.get_recipients().len());
     for (view, elements) in views.iter().enumerate() {
         let mut expected = expected.clone();

@@ -29,7 +29,7 @@ fn create_job(parameters: ReportParameters, dealers: &[usize]) -> TestResult<Job
 
 /// Asserts that, with the bits at `indices` of a part of [`DEALER`] flipped, a check fails before any
 /// stage has revealed anything.
-fn assert_flips_are_caught(job: &mut Job, part: usize, indices: &[usize]) -> TestResult {
+pub fn assert_flips_are_caught(job: &mut Job, part: usize, indices: &[usize]) -> TestResult {
     let flip_bits = |job: &mut Job| {
         for index in indices {
             job.get_part_mut(DEALER, part)[index / 8] ^= 1 << (index % 8);
@@ -122,8 +122,8 @@ fn a_flipped_bit_in_any_part_of_a_bundle_fails_the_check() -> TestResult {
         // With a multiple of 128 rows, the planes of the mask have no padding.
         let mut job = create_job(ReportParameters::new(20_480, 20), dealers)?;
         for (part, layout) in job
-            .parameters
-            .get_dealer_layout(job.context.threshold)
+            .get_program()
+            .get_dealer_layout(job.context.threshold, job.context.is_dealt)
             .iter()
             .enumerate()
         {

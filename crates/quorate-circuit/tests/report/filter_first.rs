@@ -18,7 +18,7 @@ const CONVERSION_STAGE: usize = 1;
 const SAMPLE_STAGE: usize = 2;
 const COUNT_STAGE: usize = 3;
 
-fn create_parameters(row_count: usize, top_count: usize) -> ReportParameters {
+pub fn create_parameters(row_count: usize, top_count: usize) -> ReportParameters {
     ReportParameters {
         algorithm: TopKAlgorithm::FilterFirst,
         ..ReportParameters::new(row_count, top_count)
@@ -238,16 +238,22 @@ fn a_flipped_bit_in_any_dealers_bundle_fails_the_check() -> TestResult {
 #[test]
 fn arbitrary_outputs_give_a_valid_step_or_an_error() -> TestResult {
     let job = create_job(create_parameters(9000, 20), 4, draw_heavy_tail, 1)?;
-    let (outputs, mut rng) = (collect_outputs(&job, 0)?, ChaCha8Rng::seed_from_u64(1));
+    assert_steps_are_valid(&job, &collect_outputs(&job, 0)?)
+}
+
+/// Replaces each of the `outputs` of `job` in turn, and builds the steps after it.
+pub fn assert_steps_are_valid(job: &Job, outputs: &[Bytes]) -> TestResult {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
     for index in 0..outputs.len() {
         let random = Vec::from_iter(outputs[index].iter().map(|_| rng.random()));
         for altered in [vec![], vec![0; random.len()], random] {
-            let mut revealed = outputs.clone();
+            let mut revealed = outputs.to_vec();
             revealed[index] = altered.into();
             for end in [index + 1, outputs.len()] {
                 match job.get_program().build_step(&job.context, &revealed[..end]) {
                     Ok(Step::Stage(stage)) => stage.validate_graph()?,
                     Ok(Step::Release(release)) => release.validate_graph()?,
+                    Err(ProgramError::UnusableSample { .. }) => assert!(!job.context.is_dealt),
                     Err(error) => assert!(matches!(error, ProgramError::InconsistentReveal { .. })),
                 }
             }
@@ -257,7 +263,7 @@ fn arbitrary_outputs_give_a_valid_step_or_an_error() -> TestResult {
 }
 
 #[test]
-fn too_many_shuffled_rows_too_few_dealers_and_prss_are_refused() -> TestResult {
+fn too_many_shuffled_rows_and_too_few_dealers_are_refused() -> TestResult {
     assert!(
         create_parameters(1_000_000, 100_000)
             .validate_limits()
@@ -267,11 +273,8 @@ fn too_many_shuffled_rows_too_few_dealers_and_prss_are_refused() -> TestResult {
     job.context.dealers.pop();
     let step = job.get_program().build_step(&job.context, &[]);
     assert!(matches!(step, Err(ProgramError::InvalidContext(_))));
+    let program = quorate_circuit::Program::Report(create_parameters(1_000_000, 40_000));
     let cluster = SharingParameters::with_default_threshold(11)?;
-    assert!(
-        job.get_program()
-            .validate_cluster(cluster, cluster.party_count)
-            .is_err()
-    );
+    assert!(program.validate_cluster(cluster, 11).is_err());
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::migration::BitEncoding;
-use quorate_circuit::report::{ReportParameters, ReportRow, ReportView};
+use quorate_circuit::report::{ReportParameters, ReportRow, ReportView, TopKAlgorithm};
 use quorate_circuit::stage::{InputSource, Step};
 use quorate_circuit::{OutputFormat, Phase, Program, ProgramContext, ProgramError};
 use quorate_math::PRIME_MODULUS;
@@ -19,6 +19,7 @@ pub struct Job {
     pub context: ProgramContext,
     amounts: Vec<Vec<i64>>,
     bit_input_banks: Vec<usize>,
+    preparation_seed: u32,
     /// The packed parts of each bank and of each dealer.
     pub bundles: BTreeMap<InputSource, Vec<Vec<u8>>>,
 }
@@ -62,6 +63,7 @@ impl Job {
             context: ProgramContext::with_banks(threshold, 0..bank_count),
             amounts,
             bit_input_banks: Vec::new(),
+            preparation_seed: 0,
             bundles,
         };
         job.set_dealers(job.context.dealers.clone(), seed);
@@ -70,15 +72,22 @@ impl Job {
 
     /// Draws a bundle for each of `dealers`. More than t of them make the randomness dealt.
     pub fn set_dealers(&mut self, dealers: Vec<usize>, seed: u64) {
+        self.context.is_dealt = dealers.len() > self.context.threshold;
+        self.draw_bundles(dealers, seed);
+    }
+
+    fn draw_bundles(&mut self, dealers: Vec<usize>, seed: u64) {
+        self.preparation_seed = seed as u32;
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         for &dealer in &dealers {
-            let parts = self
-                .get_program()
-                .draw_dealer_parts(self.context.threshold, &mut rng);
+            let parts = self.get_program().draw_dealer_parts(
+                self.context.threshold,
+                self.context.is_dealt,
+                &mut rng,
+            );
             self.bundles
                 .insert(InputSource::Dealer(dealer), copy_parts(&parts));
         }
-        self.context.is_dealt = dealers.len() > self.context.threshold;
         self.context.dealers = dealers;
     }
 
@@ -90,14 +99,13 @@ impl Job {
             self.bundles
                 .insert(InputSource::Bank(bank), copy_parts(&[part]));
         }
-        let (mut dealers, is_dealt) = (self.context.dealers.clone(), self.context.is_dealt);
+        let mut dealers = self.context.dealers.clone();
         if !banks.is_empty() && dealers.len() == self.context.threshold {
             dealers.extend((0..).find(|party| !dealers.contains(party)));
             dealers.sort_unstable();
         }
         self.bit_input_banks = banks;
-        self.set_dealers(dealers, 0);
-        self.context.is_dealt = is_dealt;
+        self.draw_bundles(dealers, 0);
         Ok(())
     }
 
@@ -266,11 +274,14 @@ impl Job {
 
     pub fn create_evaluator(&self) -> CleartextEvaluator {
         let mut evaluator = CleartextEvaluator::default();
+        if self.parameters.algorithm == TopKAlgorithm::FilterFirst {
+            evaluator.set_preparation_seed(self.preparation_seed);
+        }
         for (&source, parts) in &self.bundles {
             let layout = match source {
-                InputSource::Dealer(_) => {
-                    self.get_program().get_dealer_layout(self.context.threshold)
-                }
+                InputSource::Dealer(_) => self
+                    .get_program()
+                    .get_dealer_layout(self.context.threshold, self.context.is_dealt),
                 InputSource::Bank(bank) => self.get_program().get_input_layout(bank),
             };
             evaluator.set_bundle(source, &layout, parts);

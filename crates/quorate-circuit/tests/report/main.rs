@@ -5,6 +5,8 @@ mod filter_first;
 mod job;
 mod mapping;
 mod overflow;
+mod prepared_filter;
+mod prepared_masks;
 mod radix;
 
 use std::collections::BTreeSet;
@@ -230,7 +232,7 @@ fn the_converted_sum_is_masked_by_each_dealer_and_only_by_intact_masks() -> Test
             InputSource::Dealer(dealer),
             ChaCha8Rng::seed_from_u64(dealer as u64),
         );
-        let parts = job.get_program().draw_dealer_parts(2, &mut rng);
+        let parts = job.get_program().draw_dealer_parts(2, false, &mut rng);
         job.bundles
             .insert(source, parts.iter().map(|part| part.to_vec()).collect());
         let sum = job.collect_revealed()?.swap_remove(2);

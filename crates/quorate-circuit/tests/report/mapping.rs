@@ -38,14 +38,22 @@ pub fn build_parameters(
     }
 }
 
+/// A job that filters first has dealt randomness if `seed` is odd.
 pub fn build_job(parameters: ReportParameters, draw: Distribution, seed: u64) -> TestResult<Job> {
     let mut job = Job::new(parameters, BANK_COUNT, 3, draw, seed)?;
-    let dealers = job
-        .get_program()
-        .create_context(SharingParameters::new(BANK_COUNT, 3)?, BANK_COUNT)
-        .dealers;
-    job.set_dealers(dealers, 0);
-    job.context.is_dealt = job.parameters.algorithm == TopKAlgorithm::FilterFirst;
+    let cluster = SharingParameters::new(10, 3)?;
+    let is_dealt = seed % 2 == 1 && job.parameters.algorithm == TopKAlgorithm::FilterFirst;
+    let cluster = if is_dealt {
+        cluster.with_dealt_randomness()?
+    } else {
+        cluster
+    };
+    job.set_dealers(
+        job.get_program()
+            .create_context(cluster, BANK_COUNT)
+            .dealers,
+        0,
+    );
     Ok(job)
 }
 

@@ -131,7 +131,9 @@ fn every_kind_of_report_is_exact_or_reports_the_overflow() -> TestResult {
                 algorithm,
                 ..variant
             };
-            check_amounts(&mut build_job(parameters, draw_heavy_tail, 1)?)?;
+            for seed in [1, 2] {
+                check_amounts(&mut build_job(parameters.clone(), draw_heavy_tail, seed)?)?;
+            }
         }
     }
     Ok(())

@@ -107,15 +107,20 @@ impl BundleScheme for MaskedBundles {
         let (roster, identity, party, binding) =
             (&codec.roster, &codec.identity, codec.party, codec.binding);
         let parameters = roster.get_parameters();
-        let layout = &codec.program.get_dealer_layout(parameters.threshold);
+        let layout = &codec
+            .program
+            .get_dealer_layout(parameters.threshold, parameters.is_dealt);
         let mut omitted_bytes = 0;
         let derive_values = |keys: &PrssDealer, random: &mut _| {
-            codec
-                .program
-                .build_dealer_parts(parameters.threshold, random, |_, integers| {
+            codec.program.build_dealer_parts(
+                parameters.threshold,
+                parameters.is_dealt,
+                random,
+                |_, integers| {
                     keys.add_secret_elements(Field::Prime, 0, 0, integers);
                     omitted_bytes = integers.len();
-                })
+                },
+            )
         };
         let mut bundle = Bundle::mask_derived_values(
             roster,
@@ -139,7 +144,9 @@ impl BundleScheme for MaskedBundles {
         mut body: Bytes,
     ) -> Result<Vec<Arc<InputShares>>, BundleError> {
         let parameters = codec.roster.get_parameters();
-        let layout = codec.program.get_dealer_layout(parameters.threshold);
+        let layout = codec
+            .program
+            .get_dealer_layout(parameters.threshold, parameters.is_dealt);
         let bundle = VerifiedHeader::decode_header(
             &header,
             &codec.roster,
@@ -188,10 +195,13 @@ impl BundleScheme for DealtBundles {
         let (roster, identity, party, binding) =
             (&codec.roster, &codec.identity, codec.party, codec.binding);
         let parameters = roster.get_parameters();
-        let layout = &codec.program.get_dealer_layout(parameters.threshold);
-        let values = &codec
+        let layout = &codec
             .program
-            .draw_dealer_parts(parameters.threshold, random);
+            .get_dealer_layout(parameters.threshold, parameters.is_dealt);
+        let values =
+            &codec
+                .program
+                .draw_dealer_parts(parameters.threshold, parameters.is_dealt, random);
         let seed = Zeroizing::new(random.random());
         let deal_blobs = || {
             let random = &mut ChaCha20Rng::from_seed(*seed);
@@ -281,7 +291,10 @@ mod tests {
                 .map(create_codec),
         );
         let (offer, blobs) = codecs[0].deal_bundle(random).unwrap();
-        let (blob, layout) = (&blobs[0].1, program.get_dealer_layout(parameters.threshold));
+        let (blob, layout) = (
+            &blobs[0].1,
+            program.get_dealer_layout(parameters.threshold, parameters.is_dealt),
+        );
         let header_bytes = u32::from_le_bytes(*blob.first_chunk().unwrap()) as usize;
         assert_eq!(
             blob.len() - size_of::<u32>() - header_bytes,

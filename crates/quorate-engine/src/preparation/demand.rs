@@ -52,7 +52,7 @@ impl PreparedProgram {
         compiler_version: u32,
     ) -> Option<Self> {
         let dealer_count = Some(program.get_dealer_count(parameters)).filter(|&count| count > 0)?;
-        let layout = program.get_dealer_layout(parameters.threshold);
+        let layout = program.get_dealer_layout(parameters.threshold, parameters.is_dealt);
         let content = (compiler_version, dealer_count, &layout);
         Some(Self {
             layout_digest: Digest::from_value("quorate v4 bundle layout", &content),

@@ -45,7 +45,7 @@ fn publish_sums(
     }
     for dealer in DEALERS {
         let mut part = parameters
-            .draw_dealer_parts(sharing.threshold, rng)
+            .draw_dealer_parts(sharing.threshold, sharing.is_dealt, rng)
             .swap_remove(0);
         alter_integers(&mut part[..8 * ROW_COUNT]);
         cluster.share_part(

@@ -83,10 +83,10 @@ impl ReportJob {
             ));
         }
         for &dealer in &context.dealers {
-            let parts = program.draw_dealer_parts(sharing.threshold, &mut rng);
+            let parts = program.draw_dealer_parts(sharing.threshold, sharing.is_dealt, &mut rng);
             bundles.push((
                 InputSource::Dealer(dealer),
-                program.get_dealer_layout(sharing.threshold),
+                program.get_dealer_layout(sharing.threshold, sharing.is_dealt),
                 parts,
             ));
         }

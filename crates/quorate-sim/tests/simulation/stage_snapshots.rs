@@ -115,11 +115,11 @@ fn compute_program_digest(program: &Program, context: &ProgramContext) -> Digest
         evaluator.set_bundle(InputSource::Bank(bank), &layout, &parts);
     }
     let (layout, mut random) = (
-        program.get_dealer_layout(context.threshold),
+        program.get_dealer_layout(context.threshold, context.is_dealt),
         ChaCha8Rng::seed_from_u64(0),
     );
     for &dealer in &context.dealers {
-        let parts = program.draw_dealer_parts(context.threshold, &mut random);
+        let parts = program.draw_dealer_parts(context.threshold, context.is_dealt, &mut random);
         evaluator.set_bundle(InputSource::Dealer(dealer), &layout, &parts);
     }
     let mut digests = vec![Digest::from_value("bundles", &(&context.dealers, layout))];

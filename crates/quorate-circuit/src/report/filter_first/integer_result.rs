@@ -6,7 +6,7 @@
 
 use quorate_math::Field;
 
-use super::FilterFirst;
+use super::{FilterFirst, SelectedRows, Stages};
 use crate::gadgets::{add_modulo_prime, decode_revealed_planes};
 use crate::integer::combine_values;
 use crate::report::variables::RESULT_MASK;
@@ -15,12 +15,12 @@ use crate::{Builder, ProgramError};
 
 impl FilterFirst<'_> {
     /// Builds the stage that reveals the masked totals and indices of the selected `rows`.
-    pub fn build_result_stage(&self, rows: &[u32]) -> Stage {
+    pub fn build_result_stage(&self, rows: &SelectedRows) -> Stage {
         let (mut builder, length) = (Builder::new(Field::Binary), self.dimensions.count_results());
-        let mut indices = self.load_rows(&mut builder, rows);
-        let totals = indices.split_off(self.layout.index_bit_count);
+        let mut indices = rows.load_planes(&mut builder);
+        let totals = indices.split_off(self.dimensions.count_index_bits());
         (indices.iter_mut()).for_each(|plane| *plane = builder.complement_bits(*plane));
-        let zero = builder.create_constant(0, rows.len());
+        let zero = builder.create_constant(0, length / 2);
         let mask = builder.read_bits(RESULT_MASK, 2 * PRIME_BIT_COUNT * length);
         let columns = Vec::from_iter((0..PRIME_BIT_COUNT).map(|bit| {
             let parts = [&totals, &indices].map(|planes| planes.get(bit).copied().unwrap_or(zero));
@@ -45,7 +45,12 @@ impl FilterFirst<'_> {
         let sums = decode_revealed_planes(output, self.dimensions.count_results())
             .ok_or(ProgramError::InconsistentReveal { stage_index })?;
         let sums = builder.create_literal(Field::Prime.encode_elements(&sums).into());
-        let mask = self.get_conversion()?.read_spare_mask(builder);
+        let mask = match &self.stages {
+            Stages::Dealt(stages) => stages.get_conversion()?.read_spare_mask(builder),
+            Stages::Prepared(stages) => stages
+                .get_mask()
+                .read_spare_mask(builder, self.dimensions.shape.row_count),
+        };
         Ok(combine_values(builder, &[(1, sums), (-1, mask)], 0))
     }
 }

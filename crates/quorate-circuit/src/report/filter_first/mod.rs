@@ -1,48 +1,50 @@
-//! The top k at a cost that barely grows with t. `docs/filter-first.md` describes the algorithm.
+//! The top k without a shuffle of all rows. `docs/filter-first.md` describes the algorithm.
 //!
-//! The parties compare all rows with a secret pivot, and shuffle only those above it.
+//! The parties compare all rows with a secret pivot, and shuffle only those above it. `prepared` has the
+//! stages for PRSS, and `dealt` those for dealt randomness.
 
 mod cells;
 mod compaction;
 mod conversion;
 mod counter;
+mod dealt;
 mod extension;
 mod extraction;
 mod integer_result;
 mod pivot;
+mod prepared;
 mod progress;
 mod report;
 mod shape;
-#[allow(
-    dead_code,
-    unused_imports,
-    reason = "no report compiles these stages yet"
-)]
 mod survivors;
 
+use bytes::Bytes;
 use quorate_math::Field;
 
-use self::conversion::Conversion;
-pub(super) use self::conversion::get_bundle_mask;
+use self::dealt::{DealtStages, DealtStep};
 use self::extraction::Extraction;
+use self::prepared::{PreparedGadgets, PreparedStages, PreparedStep};
 pub(crate) use self::progress::Progress;
-use self::progress::{NextStep, PendingStage, Survivors};
-pub(crate) use self::report::{DEALER_STAGE_COUNT, FilteredReport};
-use self::shape::Filter;
+use self::progress::{NextStep, PendingStage, SelectedRows};
+pub(crate) use self::report::FilteredReport;
 pub(crate) use self::shape::{MAX_SHUFFLED_ROW_COUNT, Shape};
-use super::digits::DigitTable;
-use super::keys::{KeyTable, compare_rows, pack_keys};
+pub(super) use self::survivors::PreparedRanking;
+use super::bundle::BundleLayout;
+use super::contributors;
+use super::keys::pack_keys;
 use super::layout::Layout;
-use super::parameters::{ReportParameters, TopKAlgorithm};
-use super::query::Partitions;
-use super::variables::{DIGITS, KEY_BITS, RESULT_MASK, VariableArray};
-use crate::gadgets::{SumReader, sum_columns_modulo_prime};
-use crate::stage::{NodeId, PRIME_BIT_COUNT, Stage, VariableId};
+use super::parameters::ReportParameters;
+use crate::dealt_mask::DealtMask;
+use crate::gadgets::count_bits;
+use crate::stage::{NodeId, PRIME_BIT_COUNT, Stage, Step};
 use crate::{Builder, Phase, ProgramContext, ProgramError};
 
-/// Returns the number of dealers of the conversion mask.
-pub(crate) fn count_dealers(threshold: usize) -> usize {
-    Extraction::new(threshold).get_dealer_count()
+/// Returns the number of dealers that a selection needs.
+pub(crate) fn count_dealers(threshold: usize, is_dealt: bool) -> usize {
+    match is_dealt {
+        true => Extraction::new(threshold).get_dealer_count(),
+        false => contributors::count_dealers(threshold, is_dealt),
+    }
 }
 
 /// What the stages of a selection depend on, besides the plan.
@@ -58,12 +60,33 @@ pub(crate) struct Dimensions {
 }
 
 impl Dimensions {
-    /// Returns a report whose dealers draw the same bundles.
-    pub fn get_bundle_parameters(&self) -> ReportParameters {
-        ReportParameters {
-            algorithm: TopKAlgorithm::FilterFirst,
-            ..ReportParameters::new(self.shape.row_count + self.count_results(), 1)
-        }
+    /// Returns the contents of a dealer's bundle.
+    pub fn get_bundle_layout(
+        self,
+        threshold: usize,
+        is_dealt: bool,
+    ) -> Result<BundleLayout, ProgramError> {
+        let length = self.get_mask_length();
+        Ok(match is_dealt {
+            true => BundleLayout::new(conversion::get_bundle_mask(length, threshold), None),
+            false => BundleLayout::new(
+                DealtMask {
+                    length,
+                    first_part: 0,
+                },
+                Some(PreparedGadgets::new(self)?.ranking),
+            ),
+        })
+    }
+
+    /// Returns about the size of the result of the preparation with PRSS.
+    pub fn estimate_preparation_bytes(self) -> Result<usize, ProgramError> {
+        Ok(PreparedGadgets::new(self)?.estimate_size_bytes())
+    }
+
+    /// Returns the number of integers of the conversion mask.
+    pub fn get_mask_length(&self) -> usize {
+        self.shape.row_count + self.count_results()
     }
 
     /// Returns the size of the output of [`FilterFirst::build_result_stage`].
@@ -75,33 +98,81 @@ impl Dimensions {
     fn count_results(&self) -> usize {
         2 * self.shape.top_count * usize::from(self.has_integer_result)
     }
+
+    fn count_index_bits(&self) -> usize {
+        count_bits(self.shape.row_count as u128)
+    }
+
+    /// Returns one plane per byte of the keys of `padded_count` rows, from the bit planes of the `totals`.
+    fn pack_keys(
+        &self,
+        builder: &mut Builder,
+        totals: &[NodeId],
+        padded_count: usize,
+    ) -> Vec<NodeId> {
+        let layout = Layout::new(&ReportParameters::new(
+            self.shape.row_count,
+            self.shape.row_count,
+        ));
+        pack_keys(builder, &layout, totals, padded_count)
+    }
+}
+
+enum Stages<'a> {
+    Dealt(Box<DealtStages<'a>>),
+    Prepared(Box<PreparedStages>),
 }
 
 /// The stages of one plan from its published totals to the top rows.
 pub(crate) struct FilterFirst<'a> {
     dimensions: Dimensions,
-    shape: Shape,
-    context: &'a ProgramContext,
-    /// The layout of the keys.
-    layout: Layout,
+    phase: Phase,
+    stages: Stages<'a>,
 }
 
 impl<'a> FilterFirst<'a> {
     pub fn new(dimensions: Dimensions, context: &'a ProgramContext) -> Result<Self, ProgramError> {
-        context.validate_banks()?;
-        if context.phase != Phase::Whole {
-            return Err(ProgramError::InvalidContext(format!(
-                "phase is {:?}, expected Whole for FilterFirst",
-                context.phase
-            )));
+        let phase = context.phase;
+        if phase != Phase::Preparation {
+            context.validate_banks()?;
         }
-        let shape = dimensions.shape;
+        let stages = match context.is_dealt {
+            true if phase != Phase::Whole => {
+                return Err(ProgramError::InvalidContext(format!(
+                    "phase is {phase:?}, expected Whole with dealt randomness"
+                )));
+            }
+            true => Stages::Dealt(DealtStages::new(dimensions, context).into()),
+            false => Stages::Prepared(PreparedStages::new(dimensions, context)?.into()),
+        };
         Ok(Self {
             dimensions,
-            shape,
-            context,
-            layout: Layout::new(&ReportParameters::new(shape.row_count, shape.row_count)),
+            phase,
+            stages,
         })
+    }
+
+    /// Builds the step after `stage_count` stages of [`Phase::Preparation`], if that is the plan's phase.
+    pub fn build_preparation_step(&self, stage_count: usize) -> Option<Step> {
+        let (Stages::Prepared(stages), Phase::Preparation) = (&self.stages, self.phase) else {
+            return None;
+        };
+        let mut builder = Builder::new(Field::Binary);
+        if stage_count > 0 {
+            return Some(Step::Release(builder.compile_release(&[])));
+        }
+        stages.build_step(&mut builder, &PreparedStep::Prepare);
+        Some(Step::Stage(builder.compile_stage()))
+    }
+
+    /// Makes a `stage` before the selection keep the variables of the preparation.
+    pub fn retain_preparation(&self, mut stage: Stage) -> Stage {
+        if let (Stages::Prepared(stages), Phase::Remainder) = (&self.stages, self.phase) {
+            let mut builder = Builder::new(Field::Binary);
+            stages.retain_tables(&mut builder);
+            stage.retained.extend(builder.compile_stage().retained);
+        }
+        stage
     }
 
     /// Publishes the masked `totals`, in the last stage of the prime field.
@@ -110,194 +181,98 @@ impl<'a> FilterFirst<'a> {
         builder: &mut Builder,
         totals: NodeId,
     ) -> Result<(), ProgramError> {
-        self.get_conversion()?.publish_totals(builder, totals);
+        match &self.stages {
+            Stages::Dealt(stages) => stages.get_conversion()?.publish_totals(builder, totals),
+            Stages::Prepared(stages) => stages.get_mask().publish_totals(builder, totals),
+        }
         Ok(())
     }
 
-    /// Builds the stages of the selection that usually follow the pending one, each at its largest size.
-    pub fn predict_stages(&self, progress: &Progress) -> Result<Vec<Stage>, ProgramError> {
-        let first = match progress {
-            Progress::Unpublished => Some(NextStep::Convert),
-            Progress::Pending(PendingStage(step)) => self.predict_successor(step),
-            Progress::Selected(..) => None,
+    /// Returns the number of stages up to the first checkpoint from which another attempt may continue. An earlier
+    /// failure needs new bundles.
+    pub fn count_dealer_stages(&self) -> usize {
+        match &self.stages {
+            _ if self.phase == Phase::Preparation => 1,
+            Stages::Dealt(_) => self.dimensions.first_stage_index + 1,
+            Stages::Prepared(stages) => {
+                self.dimensions.first_stage_index + stages.count_fixed_stages()
+            }
+        }
+    }
+
+    /// Returns the state after the stages whose outputs are `revealed`.
+    pub fn find_progress<'b>(&self, revealed: &'b [Bytes]) -> Result<Progress<'b>, ProgramError> {
+        let Some(mut outputs) = revealed.get(self.dimensions.first_stage_index..) else {
+            return Ok(Progress::Unpublished);
         };
-        std::iter::successors(first, |step| self.predict_successor(step))
-            .map(|step| self.compile_stage(&step))
+        let step = match &self.stages {
+            Stages::Dealt(stages) => match stages.replay_stages(&mut outputs) {
+                Ok(rows) => return Ok(Progress::Selected(rows, outputs)),
+                Err(cause) => NextStep::Dealt(cause.into_step(revealed.len() - outputs.len())?),
+            },
+            Stages::Prepared(stages) => match stages.replay_stages(&mut outputs) {
+                Ok(rows) => return Ok(Progress::Selected(rows, outputs)),
+                Err(cause) => NextStep::Prepared(cause.into_step(revealed.len() - outputs.len())?),
+            },
+        };
+        Ok(Progress::Pending(PendingStage(step)))
+    }
+
+    /// Builds the stages of the selection that usually follow the one after `stage_count` stages, which have made
+    /// `progress`. With dealt randomness each has its largest size, and otherwise its typical size.
+    pub fn predict_stages(
+        &self,
+        progress: &Progress,
+        stage_count: usize,
+    ) -> Result<Vec<Stage>, ProgramError> {
+        let steps = match (&self.stages, progress) {
+            (_, Progress::Selected(..)) => Vec::new(),
+            (Stages::Dealt(stages), _) => {
+                let first = match progress {
+                    Progress::Pending(PendingStage(NextStep::Dealt(step))) => {
+                        stages.predict_successor(step)
+                    }
+                    _ => Some(DealtStep::Convert),
+                };
+                let steps = std::iter::successors(first, |step| stages.predict_successor(step));
+                steps.map(|step| NextStep::Dealt(step.into())).collect()
+            }
+            (Stages::Prepared(stages), _) => {
+                let started_count =
+                    (stage_count + 1).saturating_sub(self.dimensions.first_stage_index);
+                let steps = stages.list_typical_steps().into_iter().skip(started_count);
+                steps.map(|step| NextStep::Prepared(step.into())).collect()
+            }
+        };
+        steps
+            .into_iter()
+            .map(|step| self.build_stage(&PendingStage(step)))
             .collect()
     }
 
     /// Returns as many rows as will be selected.
-    pub fn predict_rows(&self) -> Vec<u32> {
-        (0..self.shape.top_count as u32).collect()
-    }
-
-    pub fn build_stage(&self, PendingStage(step): &PendingStage) -> Result<Stage, ProgramError> {
-        self.compile_stage(step)
-    }
-
-    fn compile_stage(&self, step: &NextStep) -> Result<Stage, ProgramError> {
-        let mut builder = Builder::new(Field::Binary);
-        if self.dimensions.has_integer_result && !matches!(step, NextStep::Convert) {
-            builder.retain_variable(RESULT_MASK);
+    pub fn predict_rows(&self) -> SelectedRows {
+        SelectedRows {
+            table: match &self.stages {
+                Stages::Dealt(stages) => stages.get_table(),
+                Stages::Prepared(stages) => stages.predict_table(),
+            },
+            rows: (0..self.dimensions.shape.top_count as u32).collect(),
         }
-        match step {
-            NextStep::Convert => self.convert_totals(&mut builder)?,
-            NextStep::Resample(filter) => {
-                let totals = self.retain_totals(&mut builder);
-                draw_sample(&mut builder, filter, &totals);
+    }
+
+    /// Builds a stage that [`Self::find_progress`] has returned.
+    pub fn build_stage(&self, PendingStage(step): &PendingStage) -> Result<Stage, ProgramError> {
+        let mut builder = Builder::new(Field::Binary);
+        match (&self.stages, step) {
+            (Stages::Dealt(stages), NextStep::Dealt(step)) => {
+                stages.build_step(&mut builder, step)?
             }
-            NextStep::OrderSample(filter) => {
-                let totals = self.retain_totals(&mut builder);
-                filter.sample.reveal_order(&mut builder, totals.len());
-                filter.compaction.counter.retain_masks(&mut builder);
+            (Stages::Prepared(stages), NextStep::Prepared(step)) => {
+                stages.build_step(&mut builder, step)
             }
-            NextStep::CountSurvivors {
-                filter,
-                pivot,
-                products,
-            } => {
-                self.shape.shuffle.draw_cells(&mut builder);
-                let totals = self.retain_totals(&mut builder);
-                let flags = (filter.sample).flag_greater_rows(&mut builder, &totals, *pivot);
-                filter.compaction.count_flags(&mut builder, flags, products);
-            }
-            NextStep::Shuffle { survivors, draws } => {
-                let keys = self.compute_keys(&mut builder, survivors.as_ref());
-                self.shape.shuffle.scatter_rows(&mut builder, keys, draws);
-            }
-            NextStep::Compare {
-                step,
-                partitions,
-                previous,
-            } => self.reveal_comparisons(&mut builder, *step, partitions, previous.as_ref()),
+            _ => unreachable!("a selection returns only its own steps"),
         }
         Ok(builder.compile_stage())
     }
-
-    fn convert_totals(&self, builder: &mut Builder) -> Result<(), ProgramError> {
-        let reader = match self.shape.filter {
-            Some(_) => SumReader::NextLayer,
-            None => SumReader::PlaneOpenings,
-        };
-        let (row_count, result_count) = (self.shape.row_count, self.dimensions.count_results());
-        let columns = self.get_conversion()?.add_published_totals(builder);
-        let [columns, result_mask] =
-            [(0, row_count), (row_count, result_count)].map(|(start, count)| {
-                let mut slice_plane = |&plane| builder.gather_strided(plane, start, &[(count, 1)]);
-                Vec::from_iter(
-                    columns
-                        .iter()
-                        .map(|column| Vec::from_iter(column.iter().map(&mut slice_plane))),
-                )
-            });
-        if self.dimensions.has_integer_result {
-            let mask = builder.concatenate_values(&result_mask.concat());
-            builder.store_variable(RESULT_MASK, mask);
-        }
-        let totals =
-            sum_columns_modulo_prime(builder, columns, self.dimensions.total_bit_count, reader);
-        for (variable, &plane) in self.iter_total_variables().zip(&totals) {
-            builder.store_variable(variable, plane);
-        }
-        match &self.shape.filter {
-            Some(filter) => draw_sample(builder, filter, &totals),
-            None => self.shape.shuffle.draw_cells(builder),
-        }
-        Ok(())
-    }
-
-    /// Returns the keys `[row][byte]` of the `survivors`, or else of all rows.
-    fn compute_keys(&self, builder: &mut Builder, survivors: Option<&Survivors>) -> NodeId {
-        let totals = self.read_totals(builder);
-        if let Some(survivors) = survivors {
-            let compaction = survivors.filter.compaction;
-            let planes = pack_keys(builder, &self.layout, &totals, compaction.get_row_count());
-            return compaction.compact_keys(
-                builder,
-                &planes,
-                &survivors.products,
-                &survivors.prefixes,
-            );
-        }
-        let row_count = self.shape.row_count;
-        let planes = pack_keys(builder, &self.layout, &totals, row_count);
-        let keys = builder.concatenate_values(&planes);
-        builder.gather_strided(keys, 0, &[(row_count, 1), (planes.len(), row_count)])
-    }
-
-    /// In a short list, the first stage stores one-hot digits, which save the second a round if it
-    /// compares all pairs.
-    fn reveal_comparisons(
-        &self,
-        builder: &mut Builder,
-        step: usize,
-        partitions: &Partitions,
-        previous: Option<&Partitions>,
-    ) {
-        let has_digits = self.shape.is_short() && self.shape.get_planned_step_count() > 1;
-        let first_partitions = match step {
-            0 if has_digits => Some(partitions),
-            1 if has_digits && partitions.is_sorting() => previous,
-            _ => None,
-        };
-        let digit_table = first_partitions
-            .and_then(|partitions| DigitTable::new(partitions, self.get_table().key_bit_count));
-        let results = match digit_table {
-            Some(table) if step > 0 => {
-                let digits = builder.read_bits(DIGITS, table.get_length());
-                table.compare_all_pairs(builder, digits, partitions)
-            }
-            _ => {
-                let planes = self.load_rows(builder, &partitions.rows);
-                if let Some(table) = digit_table {
-                    let digits = table.compute_digits(builder, &planes);
-                    builder.store_variable(DIGITS, digits);
-                }
-                compare_rows(builder, &planes, partitions, None)
-            }
-        };
-        builder.reveal_value(results);
-        builder.retain_variable(KEY_BITS[1]);
-    }
-
-    fn read_totals(&self, builder: &mut Builder) -> Vec<NodeId> {
-        let read_plane = |variable| builder.read_bits(variable, self.shape.row_count);
-        self.iter_total_variables().map(read_plane).collect()
-    }
-
-    /// Returns the bit planes of the totals, and keeps them for the next stage.
-    fn retain_totals(&self, builder: &mut Builder) -> Vec<NodeId> {
-        (self.iter_total_variables()).for_each(|variable| builder.retain_variable(variable));
-        self.read_totals(builder)
-    }
-
-    fn get_conversion(&self) -> Result<Conversion<'_>, ProgramError> {
-        Conversion::new(
-            self.context,
-            self.shape.row_count,
-            self.dimensions.count_results(),
-        )
-    }
-
-    fn iter_total_variables(&self) -> impl Iterator<Item = VariableId> + use<> {
-        (0..self.dimensions.total_bit_count).map(|bit| VariableArray::TotalBits.get_id(bit))
-    }
-
-    /// Returns the shape of the shuffled keys.
-    fn get_table(&self) -> KeyTable {
-        (self.shape.shuffle)
-            .get_table(self.layout.index_bit_count + self.dimensions.total_bit_count)
-    }
-
-    /// Returns the bit planes of the keys in the cells `rows`.
-    fn load_rows(&self, builder: &mut Builder, rows: &[u32]) -> Vec<NodeId> {
-        let table = self.get_table();
-        let bits = builder.read_bits(KEY_BITS[1], table.get_length());
-        table.load_rows(builder, bits, rows)
-    }
-}
-
-fn draw_sample(builder: &mut Builder, filter: &Filter, totals: &[NodeId]) {
-    filter.sample.draw_candidates(builder, totals);
-    filter.compaction.counter.draw_masks(builder);
 }

@@ -2,6 +2,8 @@
 //!
 //! An index has three digits. A draw past the last row has the total zero, and so ranks below all rows.
 
+use std::ops::RangeInclusive;
+
 use super::shape::{COMPARISON_COST, GATE_COST};
 use crate::Builder;
 use crate::gadgets::{compare_for_product, count_bits, encode_one_hot, pack_planes, sample_planes};
@@ -14,25 +16,28 @@ use crate::stage::{NodeId, Term};
 
 /// The two low digits select one candidate per value of the high digit. A candidate costs as much as
 /// `2^CANDIDATE_BIT_COUNT` values of the low digits.
-const CANDIDATE_BIT_COUNT: usize = 6;
+pub(super) const CANDIDATE_BIT_COUNT: usize = 6;
 
 /// The high digit is a quotient of a random integer with this many further bits, so that it rarely
 /// reaches its radix.
 const SPARE_BIT_COUNT: usize = 4;
+
+/// A binomial distribution whose first term underflows has a negligible mass up to this rank.
+const MAX_PIVOT_RANK: usize = 400;
 
 /// The dimensions of a sample.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sample {
     pub draw_count: usize,
     /// The least significant first.
-    digits: [Digit; 3],
+    pub digits: [Digit; 3],
 }
 
 /// A digit whose values below `radix` are equally likely. Otherwise it equals `radix`.
 #[derive(Clone, Copy, Debug)]
-struct Digit {
+pub(super) struct Digit {
     radix: usize,
-    random_bit_count: usize,
+    pub random_bit_count: usize,
 }
 
 impl Digit {
@@ -41,7 +46,7 @@ impl Digit {
     }
 
     /// Returns the bits `[row][draw]` of `predicate(row, digit)`, from the one-hot random integers.
-    fn evaluate_predicate(
+    pub fn evaluate_predicate(
         self,
         builder: &mut Builder,
         one_hot: NodeId,
@@ -59,8 +64,9 @@ impl Digit {
 }
 
 impl Sample {
-    pub fn new(row_count: usize, draw_count: usize) -> Self {
-        let low_bit_count = (count_bits(row_count as u128) + CANDIDATE_BIT_COUNT) / 2;
+    /// A value of the high digit costs as much as `2^block_bit_count` values of the low digits.
+    pub fn new(row_count: usize, draw_count: usize, block_bit_count: usize) -> Self {
+        let low_bit_count = (count_bits(row_count as u128) + block_bit_count) / 2;
         let create_digit = |bit_count: usize| Digit {
             radix: 1 << bit_count,
             random_bit_count: bit_count,
@@ -81,6 +87,67 @@ impl Sample {
     pub fn get_row_probability(&self) -> f64 {
         let bit_count: usize = self.digits.iter().map(|digit| digit.random_bit_count).sum();
         self.digits[2].get_divisor() as f64 / (1u64 << bit_count) as f64
+    }
+
+    /// Returns the least number of draws above a pivot that leaves fewer survivors than `counts` with
+    /// `probability` at most.
+    pub fn find_pivot_rank(
+        &self,
+        counts: RangeInclusive<usize>,
+        probability: f64,
+    ) -> Option<usize> {
+        if counts.start() >= counts.end() {
+            return None;
+        }
+        (self.iter_distribution(*counts.start()).take(MAX_PIVOT_RANK))
+            .position(|sum| sum >= 1.0 - probability)
+    }
+
+    /// Returns the least of `counts` that the survivors exceed with `probability` at most.
+    pub fn bound_survivors(
+        &self,
+        pivot_rank: usize,
+        counts: RangeInclusive<usize>,
+        probability: f64,
+    ) -> Option<usize> {
+        let is_bound = |count: usize| {
+            (self.iter_distribution(count + 1).nth(pivot_rank))
+                .is_some_and(|sum| sum <= probability)
+        };
+        let (mut count, mut max_count) = counts.into_inner();
+        if !is_bound(max_count) {
+            return None;
+        }
+        while count < max_count {
+            let middle = count.midpoint(max_count);
+            match is_bound(middle) {
+                true => max_count = middle,
+                false => count = middle + 1,
+            }
+        }
+        Some(count)
+    }
+
+    /// Yields the probability that at most 0, 1, .. draws hit the top `row_count` rows, all of which then survive
+    /// a pivot of that rank. It uses only operations that IEEE 754 rounds exactly, so all parties get the same values.
+    fn iter_distribution(&self, row_count: usize) -> impl Iterator<Item = f64> {
+        let (draw_count, probability) = (
+            self.draw_count,
+            row_count as f64 * self.get_row_probability(),
+        );
+        let first_mass =
+            (0..=draw_count.ilog2())
+                .rev()
+                .fold(1.0, |mass, bit| match draw_count >> bit & 1 {
+                    0 => mass * mass,
+                    _ => mass * mass * (1.0 - probability),
+                });
+        let odds = probability / (1.0 - probability);
+        (0..draw_count).scan((0.0, first_mass), move |(sum, mass), count| {
+            *sum += *mass;
+            *mass *= odds * (draw_count - count) as f64 / (count + 1) as f64;
+            Some(*sum)
+        })
     }
 
     /// Returns the traffic of the draws and of their order, in the units of [`GATE_COST`].
@@ -191,8 +258,12 @@ impl Sample {
         compare_for_product(builder, &rows[1..], &pivot[1..], rows[0])
     }
 
+    pub fn get_block_count(&self) -> usize {
+        self.digits[2].radix
+    }
+
     /// Returns the number of rows with one value of the high digit.
-    fn get_block_size(&self) -> usize {
+    pub fn get_block_size(&self) -> usize {
         self.digits[0].radix * self.digits[1].radix
     }
 

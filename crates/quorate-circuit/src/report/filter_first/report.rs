@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quorate_math::Field;
 
-use super::{Dimensions, FilterFirst, Progress};
+use super::{Dimensions, FilterFirst, Progress, SelectedRows};
 use crate::report::keys::KeyTable;
 use crate::report::layout::Layout;
 use crate::report::output_stage::OutputStage;
@@ -17,8 +17,16 @@ use crate::{Builder, CostEstimate, ProgramContext, ProgramError};
 /// The first stage publishes the masked totals.
 const CONVERSION_STAGE_INDEX: usize = 1;
 
-/// The number of stages that read the dealers' bundles.
-pub(crate) const DEALER_STAGE_COUNT: usize = CONVERSION_STAGE_INDEX + 1;
+impl ReportParameters {
+    pub(crate) fn get_filter_first_dimensions(&self) -> Result<Dimensions, ProgramError> {
+        Ok(Dimensions {
+            shape: self.get_filter_first_shape()?,
+            total_bit_count: PRIME_BIT_COUNT,
+            first_stage_index: CONVERSION_STAGE_INDEX,
+            has_integer_result: false,
+        })
+    }
+}
 
 /// A report with comparisons, and the banks of one plan.
 pub(crate) struct FilteredReport<'a> {
@@ -33,23 +41,19 @@ impl<'a> FilteredReport<'a> {
         parameters: &'a ReportParameters,
         context: &'a ProgramContext,
     ) -> Result<Self, ProgramError> {
-        let layout = Layout::new(parameters);
-        let dimensions = Dimensions {
-            shape: parameters.get_filter_first_shape()?,
-            total_bit_count: PRIME_BIT_COUNT,
-            first_stage_index: CONVERSION_STAGE_INDEX,
-            has_integer_result: false,
-        };
         Ok(Self {
             parameters,
             context,
-            layout,
-            selection: FilterFirst::new(dimensions, context)?,
+            layout: Layout::new(parameters),
+            selection: FilterFirst::new(parameters.get_filter_first_dimensions()?, context)?,
         })
     }
 
     /// Builds the step after the stages whose outputs are `revealed`.
     pub fn build_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
+        if let Some(step) = self.selection.build_preparation_step(revealed.len()) {
+            return Ok(step);
+        }
         Ok(match self.selection.find_progress(revealed)? {
             Progress::Unpublished => Step::Stage(self.build_publication_stage()?),
             Progress::Pending(step) => Step::Stage(self.selection.build_stage(&step)?),
@@ -58,27 +62,26 @@ impl<'a> FilteredReport<'a> {
             }
             Progress::Selected(rows, _) => {
                 let output_bit_count = self.get_output_stage().plane_count;
-                Step::Release(self.release_rows(
-                    self.selection.get_table(),
-                    &rows,
-                    output_bit_count,
-                ))
+                Step::Release(self.release_rows(rows.table, &rows.rows, output_bit_count))
             }
         })
     }
 
-    /// Builds the stages that usually follow that of [`Self::build_step`], each at its largest size.
+    /// Builds the stages that usually follow that of [`Self::build_step`].
     pub fn predict_stages(&self, revealed: &[Bytes]) -> Result<Vec<Stage>, ProgramError> {
         let progress = self.selection.find_progress(revealed)?;
-        let mut stages = self.selection.predict_stages(&progress)?;
+        let mut stages = self.selection.predict_stages(&progress, revealed.len())?;
         if self.parameters.has_output_stage() && !matches!(progress, Progress::Selected(..)) {
             stages.push(self.build_output_stage(&self.selection.predict_rows()));
         }
         Ok(stages)
     }
 
-    /// Returns the cost of a usual run, with each stage at its largest size.
+    /// Returns the cost of a usual run.
     pub fn estimate_cost(&self) -> Result<CostEstimate, ProgramError> {
+        if let Some(Step::Stage(stage)) = self.selection.build_preparation_step(0) {
+            return Ok(CostEstimate::from_iter([stage]));
+        }
         let stages = std::iter::once(self.build_publication_stage()?);
         Ok(stages.chain(self.predict_stages(&[])?).collect())
     }
@@ -88,16 +91,16 @@ impl<'a> FilteredReport<'a> {
         let totals = Totals::new(&self.layout, self.context, &[]);
         let totals = totals.sum_ring_inputs(&mut builder, totals.get_ring_offset());
         self.selection.publish_totals(&mut builder, totals)?;
-        Ok(builder.compile_stage())
+        Ok(self.selection.retain_preparation(builder.compile_stage()))
     }
 
     fn get_output_stage(&self) -> OutputStage {
         OutputStage::new(self.parameters, &self.layout, self.context)
     }
 
-    fn build_output_stage(&self, rows: &[u32]) -> Stage {
+    fn build_output_stage(&self, rows: &SelectedRows) -> Stage {
         let mut builder = Builder::new(Field::Binary);
-        let planes = self.selection.load_rows(&mut builder, rows);
+        let planes = rows.load_planes(&mut builder);
         self.get_output_stage().store_planes(&mut builder, &planes);
         builder.retain_variable(KEY_BITS[1]);
         builder.compile_stage()

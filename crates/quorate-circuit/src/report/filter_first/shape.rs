@@ -4,7 +4,7 @@
 
 use super::cells::CellShuffle;
 use super::compaction::{Compaction, MAX_SLOT_COUNT};
-use super::pivot::Sample;
+use super::pivot::{CANDIDATE_BIT_COUNT, Sample};
 use crate::report::tuning::count_pairs;
 
 /// What a party receives for one product of bits, in half bytes.
@@ -113,29 +113,10 @@ impl Shape {
         is_sorted: bool,
         draw_count: usize,
     ) -> Option<Self> {
-        let sample = Sample::new(row_count, draw_count);
-        let iter_distribution = |top_row_count: usize| {
-            let probability = top_row_count as f64 * sample.get_row_probability();
-            iter_binomial_distribution(draw_count, probability)
-        };
-        let (mut capacity, mut max_capacity) = (top_count, MAX_SLOT_COUNT.min(row_count * 3 / 5));
-        // At least `count` rows survive unless more than `pivot_rank` draws hit the top `count` rows.
-        let pivot_rank = iter_distribution(top_count.min(max_capacity))
-            .position(|probability| probability >= 1.0 - RESAMPLING_PROBABILITY)?;
-        let is_sufficient = |capacity: usize| {
-            (iter_distribution(capacity + 1).nth(pivot_rank))
-                .is_some_and(|probability| probability <= RESAMPLING_PROBABILITY)
-        };
-        if capacity >= max_capacity || !is_sufficient(max_capacity) {
-            return None;
-        }
-        while capacity < max_capacity {
-            let middle = capacity.midpoint(max_capacity);
-            match is_sufficient(middle) {
-                true => max_capacity = middle,
-                false => capacity = middle + 1,
-            }
-        }
+        let sample = Sample::new(row_count, draw_count, CANDIDATE_BIT_COUNT);
+        let counts = top_count..=MAX_SLOT_COUNT.min(row_count * 3 / 5);
+        let pivot_rank = sample.find_pivot_rank(counts.clone(), RESAMPLING_PROBABILITY)?;
+        let capacity = sample.bound_survivors(pivot_rank, counts, RESAMPLING_PROBABILITY)?;
         Some(Self {
             row_count,
             top_count,
@@ -160,18 +141,6 @@ impl Shape {
             .map(|step| self.get_comparison_limit(step) * COMPARISON_COST + 4 * ROUND_COST);
         filter_cost + self.shuffle.estimate_cost() + step_costs.sum::<usize>()
     }
-}
-
-/// Yields the probability of at most 0, 1, .. `trial_count - 1` successes. It uses only operations that
-/// IEEE 754 rounds exactly, so all parties get the same values.
-fn iter_binomial_distribution(trial_count: usize, probability: f64) -> impl Iterator<Item = f64> {
-    let first_mass = (0..trial_count).fold(1.0, |mass, _| mass * (1.0 - probability));
-    let odds = probability / (1.0 - probability);
-    (0..trial_count).scan((0.0, first_mass), move |(sum, mass), count| {
-        *sum += *mass;
-        *mass *= odds * (trial_count - count) as f64 / (count + 1) as f64;
-        Some(*sum)
-    })
 }
 
 #[cfg(test)]

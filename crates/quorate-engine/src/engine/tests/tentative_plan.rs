@@ -164,6 +164,7 @@ impl Cluster {
         random: &mut ChaCha8Rng,
     ) {
         let report = get_report_parameters();
+        let program = Program::Report(report.clone());
         let amounts = Vec::from_iter(0..COUNTERPARTY_COUNT as i64);
         let (layout, parts) = match source {
             InputSource::Bank(_) => (
@@ -171,8 +172,8 @@ impl Cluster {
                 report.encode_input(&amounts).expect("valid amounts"),
             ),
             InputSource::Dealer(_) => (
-                report.get_dealer_layout(THRESHOLD),
-                report.draw_dealer_parts(THRESHOLD, random),
+                program.get_dealer_layout(THRESHOLD, false),
+                program.draw_dealer_parts(THRESHOLD, false, random),
             ),
         };
         for (part, (layout, data)) in layout.iter().zip(parts).enumerate() {
