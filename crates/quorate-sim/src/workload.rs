@@ -347,13 +347,19 @@ impl Workload {
                 .count()
         };
         let mut finished_ids = std::collections::BTreeSet::new();
+        let mut interval = STATUS_INTERVAL;
         loop {
-            self.runtime.sleep_for(STATUS_INTERVAL).await;
+            self.runtime.sleep_for(interval).await;
+            interval = STATUS_INTERVAL;
             let requested_at = self.runtime.get_time();
             let deadline = client.compute_deadline(COMMAND_TIMEOUT);
             let outcome = try_join_all(ids.iter().map(|id| client.get_status(id, deadline))).await;
             for status in outcome.iter().flatten() {
                 (self.forgeries.lock()).record_refused_banks(&status.refused_banks);
+                // A report ends four layers after its first commit.
+                if status.has_quorum && status.layer > 0 && status.committed_layer == 0 {
+                    interval = STATUS_INTERVAL / 4;
+                }
             }
             match outcome {
                 Ok(statuses)

@@ -15,7 +15,7 @@ use super::unproven_inputs::RangeTests;
 use super::{ArrayType, Definition, Input, Operation, Output};
 use crate::planner::StagePlan;
 use crate::stage::{Release, Stage, Step};
-use crate::{CostEstimate, ProgramContext, ProgramError};
+use crate::{CostEstimate, Phase, ProgramContext, ProgramError};
 
 /// The most operations of one program.
 pub const MAX_OPERATION_COUNT: usize = 100_000;
@@ -166,6 +166,9 @@ impl CustomProgram {
         revealed: &[Bytes],
     ) -> Result<Step, ProgramError> {
         self.validate_context(context)?;
+        if let (Some(plan), Phase::Preparation) = (&self.filtered_plan, context.phase) {
+            return plan.build_step(context, revealed);
+        }
         let tests = RangeTests::new(self, context);
         let Some(revealed) = tests.skip_outputs(revealed) else {
             let step = tests.build_step(self, revealed);
@@ -217,7 +220,7 @@ impl CustomProgram {
 
     /// Checks that `context` includes every bank that has no defaults.
     fn validate_context(&self, context: &ProgramContext) -> Result<(), ProgramError> {
-        if context.phase == crate::Phase::Preparation {
+        if context.phase == Phase::Preparation {
             return Ok(());
         }
         context.validate_banks()?;

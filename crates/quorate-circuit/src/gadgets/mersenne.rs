@@ -11,7 +11,7 @@ use quorate_math::PRIME_MODULUS;
 
 use super::adder::{add_three_planes, compute_chain_states};
 use super::carry::AffineMap;
-use super::{SumReader, compute_monomials, sum_columns_with_carry};
+use super::{SumReader, apply_to_each, compute_monomials, sum_columns_with_carry};
 use crate::Builder;
 use crate::stage::{NodeId, PRIME_BIT_COUNT, Term};
 
@@ -129,9 +129,12 @@ fn compute_end_around_carry(builder: &mut Builder, top_bits: [NodeId; 2]) -> Nod
 /// Reduces at least two `summands` to two with the same sum modulo `p`, by a carry-save tree.
 fn compress_summands(builder: &mut Builder, mut summands: Vec<Vec<NodeId>>) -> [Vec<NodeId>; 2] {
     while let [a, b, c, ..] = &summands[..] {
-        let (sums, mut carries): (Vec<_>, Vec<_>) = (0..PRIME_BIT_COUNT)
-            .map(|bit| add_three_planes(builder, [a[bit], b[bit], c[bit]]))
-            .unzip();
+        let columns = Vec::from_iter((0..PRIME_BIT_COUNT).map(|bit| vec![a[bit], b[bit], c[bit]]));
+        let results = apply_to_each(builder, &columns, |builder, column| {
+            <[_; 2]>::from(add_three_planes(builder, [column[0], column[1], column[2]])).into()
+        });
+        let (sums, mut carries): (Vec<_>, Vec<_>) =
+            results.iter().map(|result| (result[0], result[1])).unzip();
         carries.rotate_right(1);
         summands.splice(..3, [sums, carries]);
         summands.sort_by_key(|planes| builder.get_layer(planes[0]));

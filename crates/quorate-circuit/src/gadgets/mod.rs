@@ -26,6 +26,37 @@ pub use mersenne::{
 use crate::Builder;
 use crate::stage::{NodeId, Term};
 
+/// An opening of fewer bits takes as much PRSS keystream as one of this length.
+const MIN_EFFICIENT_LENGTH: usize = 4096;
+
+/// Applies the element-wise `gadget` to each list of `operands`. Short planes are concatenated first, so that
+/// their products share openings.
+pub(crate) fn apply_to_each(
+    builder: &mut Builder,
+    operands: &[Vec<NodeId>],
+    mut gadget: impl FnMut(&mut Builder, &[NodeId]) -> Vec<NodeId>,
+) -> Vec<Vec<NodeId>> {
+    let length = builder.get_length(operands[0][0]);
+    if length >= MIN_EFFICIENT_LENGTH {
+        return operands
+            .iter()
+            .map(|planes| gadget(builder, planes))
+            .collect();
+    }
+    let joined = Vec::from_iter((0..operands[0].len()).map(|index| {
+        builder.concatenate_values(&Vec::from_iter(operands.iter().map(|planes| planes[index])))
+    }));
+    let results = gadget(builder, &joined);
+    let split_results = |index: usize| {
+        Vec::from_iter(
+            results
+                .iter()
+                .map(|&result| builder.gather_strided(result, index * length, &[(length, 1)])),
+        )
+    };
+    (0..operands.len()).map(split_results).collect()
+}
+
 /// Returns one byte plane per eight bit planes. Packing is local.
 pub fn pack_planes(builder: &mut Builder, planes: &[NodeId]) -> Vec<NodeId> {
     let pack_byte = |bits: &[NodeId]| {

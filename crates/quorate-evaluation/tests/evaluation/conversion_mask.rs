@@ -44,7 +44,7 @@ fn publish_sums(
         );
     }
     for dealer in DEALERS {
-        let mut part = parameters
+        let mut part = quorate_circuit::Program::Report(parameters.clone())
             .draw_dealer_parts(sharing.threshold, sharing.is_dealt, rng)
             .swap_remove(0);
         alter_integers(&mut part[..8 * ROW_COUNT]);

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["9121cd0a770e8f7b12940168aa80956d2a80fa5ca175cb8c020e99c7430afa1e"];
+const DIGESTS: &[&str] = &["27129e1d32ce6681a3c18f3cdb2adb415a5497148d7e710d58d8e9b1452eca99"];
 
 const BANK_COUNT: usize = 7;
 

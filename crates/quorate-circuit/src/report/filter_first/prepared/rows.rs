@@ -9,7 +9,9 @@
 
 use super::tables::Tables;
 use crate::Builder;
-use crate::gadgets::{AffineMap, combine_subsets, compute_chain_states, compute_monomials};
+use crate::gadgets::{
+    AffineMap, apply_to_each, combine_subsets, compute_chain_states, compute_monomials,
+};
 use crate::report::namespace::Namespace;
 use crate::report::variables::MASKED_SUM;
 use crate::stage::{NodeId, PRIME_BIT_COUNT, Term};
@@ -45,24 +47,27 @@ impl RowTables {
         mask_bits: Option<&[NodeId]>,
     ) -> Self {
         let mut tables = Tables::new(TABLES, mask_bits.is_some());
-        let [zero, one] = [0, 1].map(|scalar| builder.create_constant(scalar, row_count));
+        let zero = builder.create_constant(0, row_count);
         let get_bit = |bit: usize| mask_bits.map_or(zero, |bits| bits[bit]);
         let borrow_masks =
             tables.read_masks(builder, bit_count.div_ceil(DIGIT_BIT_COUNT), row_count);
-        let prepare_digit = |digit: usize| {
+        let digits = Vec::from_iter((0..bit_count / DIGIT_BIT_COUNT).map(|digit| {
             let bits = (0..DIGIT_BIT_COUNT).map(|bit| get_bit(digit * DIGIT_BIT_COUNT + bit));
-            let mut factors = Vec::from_iter(bits.map(|bit| tables.keep_bits(builder, bit)));
-            factors.push(borrow_masks[digit]);
-            combine_subsets(one, &factors, |left, right| {
+            Vec::from_iter(
+                bits.map(|bit| tables.keep_bits(builder, bit))
+                    .chain([borrow_masks[digit]]),
+            )
+        }));
+        let monomials = apply_to_each(builder, &digits, |builder, factors| {
+            let one = builder.create_constant(1, builder.get_length(factors[0]));
+            combine_subsets(one, factors, |left, right| {
                 let product = builder.multiply_values(left, right);
                 tables.keep_bits(builder, product)
             })
-        };
+        });
         Self {
             row_count,
-            monomials: (0..bit_count / DIGIT_BIT_COUNT)
-                .map(prepare_digit)
-                .collect(),
+            monomials,
             top_bits: [TOP_BIT, TOP_BIT + 1].map(|bit| tables.keep_bits(builder, get_bit(bit))),
             borrow_masks,
             tables,
