@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_client::Policy;
+use quorate_component::storage::BlobName;
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyStatistics;
 use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
@@ -219,6 +220,17 @@ impl Simulation {
         };
         self.run_until("a layer is committed", timeout, |simulation| {
             simulation.count_events(is_committed) > 0
+        })
+    }
+
+    /// Runs until 2t+1 disks hold a checkpoint, some hops before a client can see that, or fails after `timeout`.
+    pub fn run_until_stored_checkpoint(&mut self, timeout: Duration) -> Result<(), RunError> {
+        self.run_until("a checkpoint is stored", timeout, |simulation| {
+            let holders = simulation.machines.iter().filter(|machine| {
+                (machine.disk.image.blobs.keys())
+                    .any(|name| matches!(name, BlobName::Checkpoint(_)))
+            });
+            holders.count() > 2 * simulation.roster.get_parameters().threshold
         })
     }
 

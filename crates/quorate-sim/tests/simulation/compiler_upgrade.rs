@@ -126,7 +126,7 @@ fn an_open_job_is_prepared_again() {
 #[test]
 fn a_job_with_a_committed_checkpoint_is_recomputed_under_other_masks() {
     run_variants(Duration::ZERO, |simulation| {
-        simulation.run_until_commit(TIMEOUT)?;
+        simulation.run_until_stored_checkpoint(TIMEOUT)?;
         upgrade_cluster(simulation);
         assert_eq!(simulation.count_results(), 0);
         Ok(())
