@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use quorate_engine::engine::EngineConfig;
 use quorate_math::SharingParameters;
 use quorate_protocol::directory::DirectoryConfig;
-use quorate_transport::membership::{ConfigError, Membership, MembershipConfig, read_toml_file};
+use quorate_transport::membership::{ConfigError, MemberFiles, MembershipConfig, read_toml_file};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::StorageConfig;
@@ -41,7 +41,7 @@ pub struct NodeConfig {
 
 impl NodeConfig {
     /// Reads and validates the file at `path` and the files that it names.
-    pub(crate) fn load_file(path: &Path) -> Result<(Self, Membership), ConfigError> {
+    pub(crate) fn load_file(path: &Path) -> Result<(Self, MemberFiles), ConfigError> {
         let mut config: Self = read_toml_file(path)?;
         let base_directory = path.parent().unwrap_or(path);
         let storage = &mut config.storage;
@@ -51,7 +51,7 @@ impl NodeConfig {
         {
             *relative_path = base_directory.join(&relative_path);
         }
-        let membership = config.membership.load_membership(base_directory)?;
+        let files = config.membership.load_files(base_directory)?;
         if let Some(address) = config
             .metrics_address
             .filter(|address| !address.ip().is_loopback())
@@ -61,12 +61,14 @@ impl NodeConfig {
                 format!("metrics_address {address} is not a loopback address"),
             ));
         }
+        // After a change of the parties, the nearest valid size applies.
+        let roster = &files.roster_file.roster;
         validate_committee_size(
-            config.engine.committee_size,
-            membership.roster.get_parameters(),
+            (config.engine.committee_size).filter(|_| roster.get_epoch_version() == 0),
+            roster.get_parameters(),
         )
         .map_err(|cause| ConfigError::new(path, cause))?;
-        Ok((config, membership))
+        Ok((config, files))
     }
 }
 

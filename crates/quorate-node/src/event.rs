@@ -1,21 +1,25 @@
 //! The inputs of the event loop.
 
 use quorate_api::request::Request;
+use quorate_protocol::host::{ChainUpdate, HandoverMessage};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyEvent;
 use quorate_transport::{InboundFrame, PartyEvent as TransportEvent};
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PartyId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::Snapshot;
 use crate::storage::StorageEvent;
 
 /// An input of the event loop.
-#[expect(clippy::large_enum_variant, reason = "the other variants are rare")]
 pub(crate) enum Event {
     /// An event of the party in this epoch. A frame holds the transport's receive budget until then.
     Party(Digest, PartyEvent, Option<InboundFrame>),
-    Inspect(oneshot::Sender<Snapshot>),
+    /// A message of the handover to this epoch, from this party of the other one.
+    Handover((Digest, PartyId), HandoverMessage, InboundFrame),
+    Chain(ChainUpdate),
+    /// The answer is `None` before a party has started.
+    Inspect(oneshot::Sender<Option<Snapshot>>),
     Shutdown,
 }
 

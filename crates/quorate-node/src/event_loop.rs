@@ -1,4 +1,4 @@
-//! The task that owns the [`Party`]: it feeds events in and performs the actions that come out.
+//! The task that owns the [`Host`]: it feeds events in and performs the actions that come out.
 
 use std::ops::ControlFlow;
 
@@ -6,26 +6,28 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use quorate_math::allocator::Allocator;
-use quorate_protocol::party::Party;
+use quorate_protocol::host::{Host, HostAction};
 use quorate_transport::create_ticker;
 
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::clock::{Clock, read_wall_time};
-use crate::epoch::{EpochIo, TaskRunner};
+use crate::epoch::TaskRunner;
 use crate::event::Event;
+use crate::layout::Layout;
 use crate::metrics::Snapshot;
 
 /// The event loop yields to the connections on its thread after running for this long.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(2);
 const LINK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The party and everything that performs its actions.
+/// The host and everything that performs its actions.
 pub(crate) struct EventLoop {
-    pub party: Party,
+    pub host: Host,
     pub clock: Clock,
-    pub epoch: EpochIo,
+    pub layout: Layout,
+    pub is_layout_current: bool,
     pub tasks: TaskRunner,
     pub receiver: UnboundedReceiver<Event>,
     pub busy_time: Duration,
@@ -33,7 +35,7 @@ pub(crate) struct EventLoop {
 }
 
 impl EventLoop {
-    /// Runs until [`Event::Shutdown`].
+    /// Runs until [`Event::Shutdown`], or until the party is removed.
     pub(crate) async fn run_until_shutdown(&mut self) -> ControlFlow<()> {
         self.handle_tick();
         let mut ticker = create_ticker(TICK_INTERVAL);
@@ -46,8 +48,13 @@ impl EventLoop {
                     self.handle_queued_events().await?;
                     if Instant::now() >= next_measurement_at {
                         next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
-                        self.epoch.storage.probe_disk();
-                        self.measure_links();
+                        self.measure_resources();
+                        if !self.is_layout_current {
+                            self.update_layout();
+                        } else if self.host.is_removed() {
+                            tracing::info!("the party has been removed");
+                            return ControlFlow::Break(());
+                        }
                     }
                     self.handle_tick();
                 }
@@ -59,10 +66,23 @@ impl EventLoop {
         }
     }
 
-    fn measure_links(&mut self) {
-        let (party, endpoint) = (&mut self.party, &self.epoch.endpoint);
-        party.set_round_trip_times(endpoint.get_round_trip_times());
-        party.set_congestion_control_error(endpoint.get_congestion_control_error().map(Into::into));
+    fn measure_resources(&mut self) {
+        (self.layout.epochs.values()).for_each(|io| io.storage.probe_disk());
+        for party in self.host.iter_parties_mut() {
+            let endpoint = &self.layout.epochs[&party.get_roster().get_epoch()].endpoint;
+            party.set_round_trip_times(endpoint.get_round_trip_times());
+            party.set_congestion_control_error(
+                endpoint.get_congestion_control_error().map(Into::into),
+            );
+        }
+    }
+
+    fn update_layout(&mut self) {
+        let outcome = self.layout.apply_host(&mut self.host, &self.clock);
+        self.is_layout_current = outcome.unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot follow a change of the parties yet");
+            false
+        });
     }
 
     /// Handles the events that are queued at the time of the call.
@@ -86,15 +106,20 @@ impl EventLoop {
 
     fn handle_tick(&mut self) {
         let started_at = Instant::now();
-        self.party
-            .set_disk_error(self.epoch.storage.get_statistics().health.get_error());
         let now = self.clock.read_time();
-        (self.party).set_wall_time(now, Timestamp::default() + read_wall_time());
-        self.party.set_heap_bytes(Allocator::get_live_bytes());
-        self.party.handle_tick(now);
-        (self.epoch.endpoint).set_link_reserved(self.party.is_link_reserved(now), |peers| {
-            self.party.has_unreserved_quorum(now, peers)
-        });
+        for party in self.host.iter_parties_mut() {
+            let storage = &self.layout.epochs[&party.get_roster().get_epoch()].storage;
+            party.set_disk_error(storage.get_statistics().health.get_error());
+            party.set_wall_time(now, Timestamp::default() + read_wall_time());
+            party.set_heap_bytes(Allocator::get_live_bytes());
+        }
+        self.host.handle_tick(now);
+        for party in self.host.iter_parties() {
+            let endpoint = &self.layout.epochs[&party.get_roster().get_epoch()].endpoint;
+            endpoint.set_link_reserved(party.is_link_reserved(now), |peers| {
+                party.has_unreserved_quorum(now, peers)
+            });
+        }
         self.perform_actions();
         self.busy_time += started_at.elapsed();
     }
@@ -103,10 +128,11 @@ impl EventLoop {
         let started_at = Instant::now();
         let now = self.clock.read_time();
         match event {
-            Event::Party(epoch, event, _frame) if epoch == self.epoch.epoch => {
-                self.party.handle_event(now, event)
+            Event::Party(epoch, event, _frame) => self.host.handle_event(now, epoch, event),
+            Event::Handover(sender, message, _frame) => {
+                self.host.handle_handover_message(now, sender, message)
             }
-            Event::Party(..) => {}
+            Event::Chain(update) => self.host.handle_chain_update(update),
             Event::Inspect(reply) => drop(reply.send(self.take_snapshot())),
             Event::Shutdown => return ControlFlow::Break(()),
         }
@@ -116,25 +142,43 @@ impl EventLoop {
     }
 
     fn perform_actions(&mut self) {
-        self.epoch.follow_roster(self.party.get_roster());
-        while let Some(action) = self.party.poll_action() {
-            self.epoch.perform_action(action, &self.tasks);
+        for party in self.host.iter_parties() {
+            if let Some(io) = self.layout.epochs.get_mut(&party.get_roster().get_epoch()) {
+                io.follow_roster(party.get_roster());
+            }
+        }
+        while let Some(action) = self.host.poll_action() {
+            match action {
+                HostAction::Party(epoch, action) => {
+                    if let Some(io) = self.layout.epochs.get_mut(&epoch) {
+                        io.perform_action(action, &self.tasks);
+                    }
+                }
+                HostAction::SendHandover(envelope) => self.layout.send_envelope(&envelope),
+                HostAction::FetchChain(party) => self
+                    .layout
+                    .start_fetch(self.host.get_chain().get_roster().clone(), party),
+                HostAction::UpdateLayout => self.update_layout(),
+            }
         }
     }
 
-    fn take_snapshot(&self) -> Snapshot {
-        Snapshot {
-            party: self.party.get_statistics(),
-            quorum_size: self.party.get_roster().get_parameters().get_quorum_size(),
-            outcomes: self.party.summarize_outcomes(),
-            roster: self.party.get_roster().clone(),
-            is_fenced: self.epoch.endpoint.is_fenced(),
-            is_bbr_enabled: self.epoch.endpoint.get_congestion_control_error().is_none(),
-            traffic: self.epoch.endpoint.get_traffic(),
-            storage: self.epoch.storage.get_statistics(),
+    /// Describes the party of the latest epoch.
+    fn take_snapshot(&self) -> Option<Snapshot> {
+        let party = self.host.iter_parties().next_back()?;
+        let io = &self.layout.epochs[&party.get_roster().get_epoch()];
+        Some(Snapshot {
+            party: party.get_statistics(),
+            quorum_size: party.get_roster().get_parameters().get_quorum_size(),
+            outcomes: party.summarize_outcomes(),
+            roster: party.get_roster().clone(),
+            is_fenced: io.endpoint.is_fenced(),
+            is_bbr_enabled: io.endpoint.get_congestion_control_error().is_none(),
+            traffic: io.endpoint.get_traffic(),
+            storage: io.storage.get_statistics(),
             queued_event_count: self.receiver.len(),
             event_loop_time: self.busy_time,
             compute_time: Duration::from_micros(self.tasks.compute_time_us.load(Ordering::Relaxed)),
-        }
+        })
     }
 }

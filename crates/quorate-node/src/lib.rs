@@ -1,6 +1,6 @@
 //! The party process: event loop, compute pool and durable storage.
 //!
-//! One thread owns the protocol's `Party`. Sockets and TLS run on a tokio runtime, arithmetic on a
+//! One thread owns the protocol's `Host`. Sockets and TLS run on a tokio runtime, arithmetic on a
 //! priority pool, and disk operations on the storage threads; all of them report to that thread.
 
 mod clock;
@@ -9,6 +9,9 @@ mod epoch;
 mod error;
 mod event;
 mod event_loop;
+mod handover_link;
+mod layout;
+mod listener;
 mod metrics;
 mod monitoring;
 mod pool;

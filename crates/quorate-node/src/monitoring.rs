@@ -24,6 +24,8 @@ const MAX_CONNECTION_COUNT: usize = 64;
 const EVENT_LOOP_TIMEOUT: Duration = Duration::from_secs(5);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+const JOINING_REASON: &str = "the party waits for a change of the roster that adds it\n";
+
 type Failure = (StatusCode, &'static str);
 
 /// Serves the endpoints until the runtime stops. A connection above the limit closes the oldest
@@ -65,7 +67,10 @@ async fn get_metrics(State(sender): State<EventSender>) -> Result<impl IntoRespo
 }
 
 async fn get_health(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
-    request_snapshot(&sender).await.map(|_| "ok\n")
+    match request_snapshot(&sender).await {
+        Ok(_) | Err((_, JOINING_REASON)) => Ok("ok\n"),
+        Err(failure) => Err(failure),
+    }
 }
 
 async fn get_readiness(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
@@ -95,8 +100,9 @@ async fn request_snapshot(sender: &EventSender) -> Result<Snapshot, Failure> {
     let (reply, snapshot) = oneshot::channel();
     sender.send_event(Event::Inspect(reply));
     let result = tokio::time::timeout(EVENT_LOOP_TIMEOUT, snapshot).await;
-    result.ok().and_then(Result::ok).ok_or((
+    let snapshot = result.ok().and_then(Result::ok).ok_or((
         StatusCode::SERVICE_UNAVAILABLE,
         "the event loop does not respond\n",
-    ))
+    ))?;
+    snapshot.ok_or((StatusCode::SERVICE_UNAVAILABLE, JOINING_REASON))
 }

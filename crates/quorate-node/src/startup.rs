@@ -1,58 +1,48 @@
 //! Assembles a party process from its configuration.
 
-mod listener;
-
 use std::io;
-use std::net::{SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use quorate_component::storage::DiskCondition;
 use quorate_math::allocator::Allocator;
-use quorate_protocol::party::{Party, PartyConfig};
-use quorate_transport::membership::{ConfigError, Membership};
-use quorate_transport::{Listener, PartyEndpoint};
+use quorate_protocol::host::Host;
+use quorate_transport::membership::ConfigError;
 use quorate_types::entropy::Entropy;
-use quorate_types::ids::{Digest, PartyId};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use crate::clock::Clock;
-use crate::epoch::{EpochIo, TaskRunner};
+use crate::epoch::TaskRunner;
 use crate::event::{Event, EventSender};
 use crate::event_loop::EventLoop;
+use crate::layout::{Layout, derive_owner};
+use crate::listener::bind_listener;
 use crate::pool::ComputePool;
 use crate::storage::{IntactReason, Storage};
 use crate::{NodeConfig, NodeError, monitoring, process};
 
-/// A killed process may release its locks before its sockets.
-const BIND_TIMEOUT: Duration = Duration::from_secs(2);
-const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds the time for which busy connections delay the event loop on their thread.
 const TASK_POLLS_PER_EVENT_LOOP_POLL: u32 = 24;
 
-/// Runs the party that the file at `config_path` configures, until SIGTERM or SIGINT.
+const NO_PARTY_CAUSE: &str =
+    "identity_file holds the key of a member that is not a bank with a party";
+
+/// Runs the party that the file at `config_path` configures, until SIGTERM, SIGINT or its removal.
 ///
 /// It takes over the process: it installs signal handlers, and a panic on any thread aborts.
 pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
-    let (config, membership) = NodeConfig::load_file(config_path)?;
-    let (party, owner) = identify_party(config_path, &membership)?;
-    let names = membership.roster.build_display_names();
-    names.run_in_scope(|| run_process(config, membership, party, owner))
-}
-
-fn run_process(
-    config: NodeConfig,
-    membership: Membership,
-    party: PartyId,
-    owner: Digest,
-) -> Result<(), NodeError> {
-    let roster = membership.roster;
-    let roster_version = roster.get_version();
-    let epoch = roster.get_epoch();
+    let (config, files) = NodeConfig::load_file(config_path)?;
+    let chain = config
+        .storage
+        .load_chain(files.roster_file.roster.clone())?;
+    if (files.build_membership(chain.get_roster()))
+        .is_ok_and(|own| own.roster.get_bank(own.member).is_none())
+    {
+        return Err(ConfigError::new(config_path, NO_PARTY_CAUSE).into());
+    }
     process::configure_process()?;
     let pid_lock = config
         .pid_file
@@ -69,65 +59,26 @@ fn run_process(
     let sender = EventSender(sender);
     forward_shutdown_signals(&sender)?;
 
-    let storage_sender = sender.clone();
-    let (storage, stored) = Storage::open_directory(&config.storage, owner, move |event| {
-        storage_sender.send_storage_event(epoch, event);
-    })?;
-    tracing::info!(
-        %party,
-        version = env!("CARGO_PKG_VERSION"),
-        listen_address = %config.listen_address,
-        roster_fingerprint = %roster.get_fingerprint(),
-        incarnation = stored.incarnation,
-        disk_condition = ?stored.condition,
-        record_count = stored.records.len(),
-        blob_count = stored.blobs.len(),
-        "starting"
-    );
-    if stored.condition == DiskCondition::Damaged {
-        tracing::warn!(
-            "the data is missing or damaged, and is recovered from the peers; the parties of a new cluster need `quorate party bootstrap` before their first start"
-        );
-    }
-
-    let transport_sender = sender.clone();
-    let listener = Listener::start_accepting(
-        bind_listener(config.listen_address)?,
-        membership.member,
-        membership.transport.links_file.clone(),
-    )?;
-    let endpoint = PartyEndpoint::start_listening(membership.transport, &listener, move |event| {
-        transport_sender.send_transport_event(epoch, event);
-    })?;
-    if let Some(error) = endpoint.get_congestion_control_error() {
-        tracing::warn!(
-            error,
-            "the sockets cannot use BBR, so packet loss slows jobs; install the files of deploy/"
-        );
+    let (clock, settings) = (Clock::new(), (config.engine.clone(), config.directory));
+    let mut host = Host::new(settings, chain, files.identities.clone(), || {
+        Entropy::System
+    });
+    let mut layout = Layout::new(files, config.storage, config.listen_address, sender.clone());
+    layout.apply_host(&mut host, &clock)?;
+    if layout.epochs.is_empty() {
+        tracing::warn!("the key runs no party in the roster: waiting for a change that adds one");
     }
     if let Some(address) = config.metrics_address {
         let listener = tokio::net::TcpListener::from_std(bind_listener(address)?)?;
         tokio::spawn(monitoring::serve_monitoring(listener, sender.clone()));
     }
 
-    let clock = Clock::new();
     Allocator::set_resident_limit(config.engine.memory_budget_bytes);
-    let party_config = PartyConfig {
-        party,
-        roster,
-        identity: membership.identity,
-        engine: config.engine,
-        directory: config.directory,
-    };
     let mut event_loop = EventLoop {
-        party: Party::new(party_config, stored, clock.read_time(), Entropy::System),
+        host,
         clock,
-        epoch: EpochIo {
-            roster_version,
-            epoch,
-            endpoint,
-            storage,
-        },
+        layout,
+        is_layout_current: false,
         tasks: TaskRunner {
             pool: ComputePool::new(
                 config
@@ -142,7 +93,7 @@ fn run_process(
         busy_time_at_yield: Duration::ZERO,
     };
     let _ = runtime.block_on(event_loop.run_until_shutdown());
-    drop((event_loop, listener, runtime_context));
+    drop((event_loop, runtime_context));
     // A name lookup that is still running must not delay the exit.
     runtime.shutdown_background();
     tracing::info!("stopped");
@@ -152,28 +103,25 @@ fn run_process(
 /// Declares the records of the stopped party that the file at `config_path` configures complete,
 /// so that its peers may recover from them.
 pub fn declare_storage_intact(config_path: &Path, reason: IntactReason) -> Result<(), NodeError> {
-    let (config, membership) = NodeConfig::load_file(config_path)?;
-    let (_, owner) = identify_party(config_path, &membership)?;
-    Ok(Storage::declare_intact(&config.storage, owner, reason)?)
-}
-
-/// Returns the party, and the digest that names it and its cluster in its files.
-fn identify_party(
-    config_path: &Path,
-    membership: &Membership,
-) -> Result<(PartyId, Digest), ConfigError> {
+    let (config, files) = NodeConfig::load_file(config_path)?;
+    let chain = config
+        .storage
+        .load_chain(files.roster_file.roster.clone())?;
+    let membership = files.build_membership(chain.get_roster())?;
     let roster = &membership.roster;
-    let party = roster.get_party(membership.member).ok_or_else(|| {
-        ConfigError::new(
-            config_path,
-            "identity_file holds the key of a member that is not a bank",
-        )
-    })?;
-    let content = (roster.get_epoch(), party);
-    Ok((
-        party,
-        Digest::from_value("quorate v1 storage owner", &content),
-    ))
+    let party = (roster.get_party(membership.member))
+        .ok_or_else(|| ConfigError::new(config_path, NO_PARTY_CAUSE))?;
+    if reason == IntactReason::NewCluster && roster.get_epoch_version() > 0 {
+        let cause =
+            "the parties of this cluster have changed, and a party that joins needs no bootstrap";
+        return Err(ConfigError::new(config_path, cause).into());
+    }
+    let store = config.storage.select_epoch(roster);
+    Ok(Storage::declare_intact(
+        &store,
+        derive_owner(roster, party),
+        reason,
+    )?)
 }
 
 /// With an `io_thread_count` of 1, the connections run on the thread of the event loop, so a message
@@ -202,20 +150,4 @@ fn forward_shutdown_signals(sender: &EventSender) -> io::Result<()> {
         });
     }
     Ok(())
-}
-
-fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
-    let deadline = Instant::now() + BIND_TIMEOUT;
-    loop {
-        match listener::create_listener(address) {
-            Ok(listener) => {
-                listener.set_nonblocking(true)?;
-                return Ok(listener);
-            }
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
-                std::thread::sleep(BIND_RETRY_INTERVAL);
-            }
-            Err(cause) => return Err(NodeError::Listen { address, cause }),
-        }
-    }
 }

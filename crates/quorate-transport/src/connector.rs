@@ -69,7 +69,7 @@ impl Connector {
         }
         let identity = TlsIdentity::new(&config)?;
         let connector = Self {
-            member: sockets.member,
+            member: config.find_own_member().unwrap_or(sockets.member),
             sockets,
             party_members: config.party_members,
             party_addresses: config.party_addresses,

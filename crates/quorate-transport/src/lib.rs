@@ -6,6 +6,7 @@
 //! Endpoints with different fingerprints can share one [`Listener`].
 //! `docs/transport.md` describes the wire format, the timeouts and the limits.
 
+mod chain;
 mod channel;
 mod client;
 mod config;
@@ -24,6 +25,7 @@ mod reassembly;
 mod ticker;
 mod tls;
 
+pub use chain::{ChainServer, fetch_chain};
 pub use channel::Traffic;
 pub use client::{ClientEndpoint, ClientEvent, Dialing};
 pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};

@@ -100,13 +100,16 @@ impl ConfigError {
 impl MembershipConfig {
     /// Reads and cross-checks the files. Relative paths start at `base_directory`.
     pub fn load_membership(&self, base_directory: &Path) -> Result<Membership, ConfigError> {
+        let files = self.load_files(base_directory)?;
+        files.build_membership(&files.roster_file.roster)
+    }
+
+    /// Like [`Self::load_membership`], but the key need not be in the roster.
+    pub fn load_files(&self, base_directory: &Path) -> Result<MemberFiles, ConfigError> {
         let identity_path = base_directory.join(&self.identity_file);
         let roster_path = base_directory.join(&self.roster_file);
         let identities = read_identity_files(&identity_path)?;
-        let RosterFile {
-            roster,
-            mut addresses,
-        } = read_toml_file(&roster_path)?;
+        let RosterFile { roster, addresses } = read_toml_file(&roster_path)?;
         let fingerprint = roster.get_fingerprint().to_string();
         if let Some(expected) = &self.roster_fingerprint
             && (expected
@@ -118,56 +121,110 @@ impl MembershipConfig {
             let cause = format!("the roster fingerprint is {fingerprint}, expected {expected}");
             return Err(ConfigError::new(&roster_path, cause));
         }
-        let find_member = |identity: Arc<Identity>| {
-            Some((roster.find_by_keys(&identity.get_public_keys())?, identity))
-        };
-        let (member, identity) = identities
-            .into_iter()
-            .find_map(find_member)
-            .ok_or_else(|| {
-                ConfigError::new(
-                    &identity_path,
-                    format!("the key is not in the roster {}", roster_path.display()),
-                )
-            })?;
-
-        addresses.extend(self.address_overrides.clone());
-
-        let party_addresses = roster
-            .iter_party_members()
-            .map(|bank| {
-                (addresses.remove(&bank.name))
-                    .ok_or_else(|| format!("addresses has no entry for {}", bank.name))
-                    .and_then(|address| parse_address(&address))
-                    .map_err(|cause| ConfigError::new(&roster_path, cause))
-            })
-            .collect::<Result<_, _>>()?;
-        for epoch in roster.iter_epochs() {
-            (epoch.iter_party_members()).for_each(|former| drop(addresses.remove(&former.name)));
-        }
-        if let Some(name) = addresses.keys().next() {
-            let cause = format!(
-                "addresses or address_overrides names {name:?}, which runs no party in this roster"
-            );
-            return Err(ConfigError::new(&roster_path, cause));
-        }
-
-        let transport = TransportConfig {
-            signing_key: identity.get_signing_key().clone(),
-            member_keys: collect_member_keys(&roster),
-            party_members: roster.get_roles().parties.clone(),
-            party_addresses,
-            roster_fingerprint: roster.get_epoch(),
+        let files = MemberFiles {
+            identities,
+            address_overrides: self.address_overrides.clone(),
             links_file: self
                 .links_file
                 .as_ref()
                 .map(|path| base_directory.join(path)),
+            roster_file: RosterFile { roster, addresses },
+            identity_path,
+            roster_path,
         };
+        (files.validate_addresses())
+            .map_err(|cause| ConfigError::new(&files.roster_path, cause))?;
+        Ok(files)
+    }
+}
+
+/// The files of an organization, which may not be a member yet.
+#[derive(Clone)]
+pub struct MemberFiles {
+    /// The key, and its replacement during a rotation.
+    pub identities: Vec<Arc<Identity>>,
+    /// The content of the roster file.
+    pub roster_file: RosterFile,
+    /// The path of the key file.
+    pub identity_path: PathBuf,
+    /// The path of the roster file.
+    pub roster_path: PathBuf,
+    address_overrides: BTreeMap<String, String>,
+    links_file: Option<PathBuf>,
+}
+
+impl MemberFiles {
+    /// Returns the organization's membership in `roster`, which is any version of the file's chain.
+    pub fn build_membership(&self, roster: &Roster) -> Result<Membership, ConfigError> {
+        let find_member = |identity: &Arc<Identity>| {
+            Some((
+                roster.find_by_keys(&identity.get_public_keys())?,
+                identity.clone(),
+            ))
+        };
+        let (member, identity) = self
+            .identities
+            .iter()
+            .find_map(find_member)
+            .ok_or_else(|| {
+                let cause = format!(
+                    "the key is not in the roster {}",
+                    self.roster_path.display()
+                );
+                ConfigError::new(&self.identity_path, cause)
+            })?;
         Ok(Membership {
+            transport: self.build_transport(roster, &identity),
             identity,
-            roster: Arc::new(roster),
+            roster: Arc::new(roster.clone()),
             member,
-            transport,
+        })
+    }
+
+    /// Returns the configuration with which `identity` connects to the parties of `roster`.
+    pub fn build_transport(&self, roster: &Roster, identity: &Identity) -> TransportConfig {
+        let addresses = self.collect_addresses(roster);
+        TransportConfig {
+            signing_key: identity.get_signing_key().clone(),
+            member_keys: collect_member_keys(roster),
+            party_members: roster.get_roles().parties,
+            party_addresses: (roster.iter_party_members())
+                .map(|member| addresses.get(&member.name).cloned().unwrap_or_default())
+                .collect(),
+            roster_fingerprint: roster.get_epoch(),
+            links_file: self.links_file.clone(),
+        }
+    }
+
+    /// The roster file overrides the addresses in its own links, but not those in later ones.
+    fn collect_addresses(&self, roster: &Roster) -> BTreeMap<String, String> {
+        let iter_added = |version| {
+            roster
+                .iter_links(version)
+                .flat_map(|link| link.change.added_parties.clone())
+        };
+        (iter_added(0).chain(self.roster_file.addresses.clone()))
+            .chain(iter_added(self.roster_file.roster.get_version()))
+            .chain(self.address_overrides.clone())
+            .collect()
+    }
+
+    fn validate_addresses(&self) -> Result<(), String> {
+        let roster = &self.roster_file.roster;
+        let mut addresses = self.collect_addresses(roster);
+        for bank in roster.iter_party_members() {
+            let address = addresses.get(&bank.name);
+            parse_address(
+                address.ok_or_else(|| format!("addresses has no entry for {}", bank.name))?,
+            )?;
+        }
+        for epoch in roster.iter_epochs() {
+            (epoch.iter_party_members()).for_each(|member| drop(addresses.remove(&member.name)));
+        }
+        addresses.keys().next().map_or(Ok(()), |name| {
+            Err(format!(
+                "addresses or address_overrides names {name:?}, which runs no party in this roster"
+            ))
         })
     }
 }
@@ -211,10 +268,10 @@ impl RosterFile {
         for link in chain.iter_links(self.roster.get_version()) {
             self.addresses.extend(link.change.added_parties.clone());
         }
+        // The parties of the previous epoch run until it retires.
+        let epochs = Vec::from_iter(chain.iter_epochs().take(2));
         (self.addresses).retain(|name, _| {
-            chain
-                .iter_party_members()
-                .any(|member| member.name == *name)
+            (epochs.iter().flat_map(Roster::iter_party_members)).any(|member| member.name == *name)
         });
         self.roster = chain;
         true

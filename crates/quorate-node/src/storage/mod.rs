@@ -6,6 +6,7 @@ mod blob_queue;
 mod compaction;
 mod data_stamp;
 mod directory_watch;
+mod epochs;
 mod error;
 mod files;
 mod frame;

@@ -83,17 +83,15 @@ impl Chain {
     pub fn apply_update(&mut self, update: ChainUpdate) -> bool {
         let known_count = self.roster.get_version().checked_sub(update.known_version);
         let links = known_count.and_then(|count| update.links.get(count as usize..));
-        let Some(Ok(roster)) = links.map(|links| self.roster.extend_chain(links.to_vec())) else {
+        let Ok(roster) = self.roster.extend_chain(links.unwrap_or_default().to_vec()) else {
             return false;
         };
-        let candidates = (update.proposals.into_iter())
-            .take(roster.get_parties().len())
-            .filter_map(|change| roster.apply_change(change).ok());
-        self.advance_to(
-            &roster,
-            update.retirement,
-            Some(&Vec::from_iter(candidates)),
-        )
+        let candidates = Vec::from_iter(
+            (update.proposals.into_iter())
+                .take(roster.get_parties().len())
+                .filter_map(|change| roster.apply_change(change).ok()),
+        );
+        self.advance_to(&roster, update.retirement, links.and(Some(&candidates)))
     }
 
     /// Moves on to the certified `roster` unless it is an earlier one, and returns whether the chain has changed.

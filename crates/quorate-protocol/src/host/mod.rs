@@ -358,11 +358,14 @@ impl Host {
 
     fn start_party(&mut self, now: Timestamp, index: usize, stored: StoredState) {
         let HostedEpoch { role, names, .. } = &self.epochs[index];
+        let (mut engine, parameters) = (self.engine.clone(), role.roster.get_parameters());
+        engine.committee_size = (engine.committee_size)
+            .map(|size| size.clamp(parameters.get_quorum_size(), parameters.party_count));
         let config = PartyConfig {
             party: role.party,
             roster: role.roster.clone().into(),
             identity: role.identity.clone(),
-            engine: self.engine.clone(),
+            engine,
             directory: self.directory,
         };
         let entropy = (self.create_entropy)();

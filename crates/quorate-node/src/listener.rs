@@ -2,11 +2,35 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
 
+use crate::NodeError;
+
+/// A killed process may release its locks before its sockets.
+const BIND_TIMEOUT: Duration = Duration::from_secs(2);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns a non-blocking socket that listens at `address`.
+pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    let deadline = Instant::now() + BIND_TIMEOUT;
+    loop {
+        match create_listener(address) {
+            Ok(listener) => {
+                listener.set_nonblocking(true)?;
+                return Ok(listener);
+            }
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                std::thread::sleep(BIND_RETRY_INTERVAL);
+            }
+            Err(cause) => return Err(NodeError::Listen { address, cause }),
+        }
+    }
+}
+
 /// Binds `address`. `[::]` stands for IPv4 as well, and for IPv4 alone on a host without IPv6.
-pub(super) fn create_listener(address: SocketAddr) -> io::Result<TcpListener> {
+fn create_listener(address: SocketAddr) -> io::Result<TcpListener> {
     if address.ip() != Ipv6Addr::UNSPECIFIED {
         return TcpListener::bind(address);
     }
