@@ -58,19 +58,26 @@ impl<E: Environment> Client<E> {
         is_replacement: bool,
         deadline: Timestamp,
     ) -> Result<InputReceipt, ClientError> {
-        let (input, upload) =
-            upload_input(self, job, values.into(), is_replacement, deadline).await?;
-        let continue_upload = async {
-            if let Some(upload) = upload {
-                upload.serve_remaining_parties().await;
+        let values: InputValues = values.into();
+        self.follow_epochs(|client| {
+            let values = values.clone();
+            async move {
+                let (input, upload) =
+                    upload_input(&client, job, values, is_replacement, deadline).await?;
+                let continue_upload = async {
+                    if let Some(upload) = upload {
+                        upload.serve_remaining_parties().await;
+                    }
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    receipt = client.commit_input(input, deadline) => receipt,
+                    receipt = continue_upload => receipt,
+                }
             }
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            receipt = self.commit_input(input, deadline) => receipt,
-            receipt = continue_upload => receipt,
-        }
+        })
+        .await
     }
 
     /// The first half of [`Self::submit_input`]: uploads the bundle without changing the job.

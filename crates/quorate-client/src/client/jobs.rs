@@ -45,7 +45,11 @@ impl<E: Environment> Client<E> {
         list: Option<ListSource>,
         deadline: Timestamp,
     ) -> Result<Job, ClientError> {
-        amendment::amend_series(self, id, options, list, deadline).await
+        let changes = &Arc::new((options, list));
+        self.follow_epochs(|client| async move {
+            amendment::amend_series(&client, id, changes.clone(), deadline).await
+        })
+        .await
     }
 
     /// Creates a job or a series. Repeating the call with equal `parameters` is a success.
@@ -54,33 +58,38 @@ impl<E: Environment> Client<E> {
         parameters: &JobParameters,
         deadline: Timestamp,
     ) -> Result<Job, ClientError> {
-        let mut roster = self.get_roster().clone();
-        loop {
-            let outcome = self
-                .create_under_roster(parameters, roster.clone(), deadline)
-                .await;
-            let may_name_new_member = match &outcome {
-                Err(
-                    ClientError::UnknownRecipient(_)
-                    | ClientError::Specification(SpecificationError::BankCount(_)),
-                ) => true,
-                Err(ClientError::Specification(SpecificationError::Program(_))) => {
-                    parameters.counterparties.is_none()
-                }
-                Err(ClientError::OutdatedRoster) => false,
-                _ => return outcome,
-            };
-            if may_name_new_member {
-                // Without an answer, the error stands.
-                let _ = self
-                    .get_roster_status(deadline.min(self.compute_scaled_deadline(GRACE_PERIOD)))
+        self.follow_epochs(|client| async move {
+            let mut roster = client.get_roster().clone();
+            loop {
+                let outcome = client
+                    .create_under_roster(parameters, roster.clone(), deadline)
                     .await;
+                let may_name_new_member = match &outcome {
+                    Err(
+                        ClientError::UnknownRecipient(_)
+                        | ClientError::Specification(SpecificationError::BankCount(_)),
+                    ) => true,
+                    Err(ClientError::Specification(SpecificationError::Program(_))) => {
+                        parameters.counterparties.is_none()
+                    }
+                    Err(ClientError::OutdatedRoster) => false,
+                    _ => return outcome,
+                };
+                if may_name_new_member {
+                    // Without an answer, the error stands.
+                    let _ = client
+                        .get_roster_status(
+                            deadline.min(client.compute_scaled_deadline(GRACE_PERIOD)),
+                        )
+                        .await;
+                }
+                if client.roster.get_version() == roster.get_version() {
+                    return outcome;
+                }
+                roster = client.get_roster().clone();
             }
-            if self.roster.get_version() == roster.get_version() {
-                return outcome;
-            }
-            roster = self.get_roster().clone();
-        }
+        })
+        .await
     }
 
     async fn create_under_roster(
@@ -141,20 +150,23 @@ impl<E: Environment> Client<E> {
 
     /// Cancels a job or one occurrence before it is due, or ends a series.
     pub async fn cancel_job(&self, id: &JobId, deadline: Timestamp) -> Result<(), ClientError> {
-        // A party could keep the cancellation of an unknown ID until a job has that ID.
-        read_definition(self, id, deadline).await?;
-        let request = Signed::new(
-            &self.roster,
-            &self.identity,
-            self.member,
-            JobCancelled { job: id },
-        );
-        await_completion(
-            self,
-            "cancelling the job",
-            RequestBody::CancelJob(id.clone(), request.signature),
-            deadline,
-        )
+        self.follow_epochs(|client| async move {
+            // A party could keep the cancellation of an unknown ID until a job has that ID.
+            read_definition(&client, id, deadline).await?;
+            let request = Signed::new(
+                &client.roster,
+                &client.identity,
+                client.member,
+                JobCancelled { job: id },
+            );
+            await_completion(
+                &client,
+                "cancelling the job",
+                RequestBody::CancelJob(id.clone(), request.signature),
+                deadline,
+            )
+            .await
+        })
         .await
     }
 
@@ -170,10 +182,13 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<Job, ClientError> {
-        let scheduled = read_schedule(self, id, true, deadline).await?;
-        let (party, instance) =
-            read_amendments(self, scheduled, ReadPurpose::Display, deadline).await?;
-        download_job(self, party, instance, deadline).await
+        self.follow_epochs(|client| async move {
+            let scheduled = read_schedule(&client, id, true, deadline).await?;
+            let (party, instance) =
+                read_amendments(&client, scheduled, ReadPurpose::Display, deadline).await?;
+            download_job(&client, party, instance, deadline).await
+        })
+        .await
     }
 
     /// Returns the instance of the job `id` with its amendments, and downloads no content.
@@ -182,10 +197,13 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<JobInstance, ClientError> {
-        let scheduled = read_schedule(self, id, true, deadline).await?;
-        let (_, instance) =
-            read_amendments(self, scheduled, ReadPurpose::Display, deadline).await?;
-        Ok(instance)
+        self.follow_epochs(|client| async move {
+            let scheduled = read_schedule(&client, id, true, deadline).await?;
+            let (_, instance) =
+                read_amendments(&client, scheduled, ReadPurpose::Display, deadline).await?;
+            Ok(instance)
+        })
+        .await
     }
 
     /// Like [`Self::get_job`], for amounts that refer to the RFC 3339 time `as_of`. That time selects
@@ -196,17 +214,25 @@ impl<E: Environment> Client<E> {
         as_of: Option<&str>,
         deadline: Timestamp,
     ) -> Result<Job, ClientError> {
-        let as_of = parse_time("as_of", as_of)?;
-        let (party, mut instance) = read_schedule(self, id, true, deadline).await?;
-        if let Some(as_of) = as_of {
-            let is_named =
-                |found: &JobInstance| id.get_occurrence().is_none() || found.get_id() == *id;
-            instance = (instance.find_by_as_of_time(as_of).filter(is_named))
-                .ok_or_else(|| build_as_of_error(&instance, as_of))?;
-        }
-        let (party, instance) =
-            read_amendments(self, (party, instance), ReadPurpose::Submission, deadline).await?;
-        download_job(self, party, instance, deadline).await
+        self.follow_epochs(|client| async move {
+            let as_of = parse_time("as_of", as_of)?;
+            let (party, mut instance) = read_schedule(&client, id, true, deadline).await?;
+            if let Some(as_of) = as_of {
+                let is_named =
+                    |found: &JobInstance| id.get_occurrence().is_none() || found.get_id() == *id;
+                instance = (instance.find_by_as_of_time(as_of).filter(is_named))
+                    .ok_or_else(|| build_as_of_error(&instance, as_of))?;
+            }
+            let (party, instance) = read_amendments(
+                &client,
+                (party, instance),
+                ReadPurpose::Submission,
+                deadline,
+            )
+            .await?;
+            download_job(&client, party, instance, deadline).await
+        })
+        .await
     }
 
     /// Returns the jobs that `options` select, newest first. A page below the limit is the last.
@@ -215,29 +241,32 @@ impl<E: Environment> Client<E> {
         options: &ListOptions,
         deadline: Timestamp,
     ) -> Result<Vec<JobStatus>, ClientError> {
-        if let Some(limit) = options
-            .limit
-            .filter(|limit| !(1..=MAX_LISTED_JOB_COUNT).contains(limit))
-        {
-            let cause = format!("expected 1 to {MAX_LISTED_JOB_COUNT}, got {limit}");
-            return Err(ClientError::InvalidOption("limit", cause));
-        }
-        let mut filter = JobFilter {
-            id: options.series.clone(),
-            since: parse_time("since", options.since.as_deref())?,
-            until: parse_time("until", options.until.as_deref())?,
-            state: match options.collecting {
-                true => StateFilter::Collecting,
-                false => StateFilter::Any,
-            },
-            max_count: options.limit,
-            ..JobFilter::default()
-        };
-        if let Some(id) = &options.after {
-            let (_, instance) = read_schedule(self, id, false, deadline).await?;
-            filter.after = Some((instance.get_opening_time(), instance.get_id()));
-        }
-        list_filtered_jobs(self, filter, deadline).await
+        self.follow_epochs(|client| async move {
+            if let Some(limit) = options
+                .limit
+                .filter(|limit| !(1..=MAX_LISTED_JOB_COUNT).contains(limit))
+            {
+                let cause = format!("expected 1 to {MAX_LISTED_JOB_COUNT}, got {limit}");
+                return Err(ClientError::InvalidOption("limit", cause));
+            }
+            let mut filter = JobFilter {
+                id: options.series.clone(),
+                since: parse_time("since", options.since.as_deref())?,
+                until: parse_time("until", options.until.as_deref())?,
+                state: match options.collecting {
+                    true => StateFilter::Collecting,
+                    false => StateFilter::Any,
+                },
+                max_count: options.limit,
+                ..JobFilter::default()
+            };
+            if let Some(id) = &options.after {
+                let (_, instance) = read_schedule(&client, id, false, deadline).await?;
+                filter.after = Some((instance.get_opening_time(), instance.get_id()));
+            }
+            list_filtered_jobs(&client, filter, deadline).await
+        })
+        .await
     }
 
     /// Creates a job with the inputs of the occurrence `source`, to which only one bank submits.
@@ -248,12 +277,18 @@ impl<E: Environment> Client<E> {
         options: RestatementOptions,
         deadline: Timestamp,
     ) -> Result<Job, ClientError> {
-        loop {
-            match restatement::restate_occurrence(self, source, options.clone(), deadline).await {
-                Err(ClientError::OutdatedRoster) => {}
-                outcome => return outcome,
+        let options = &options;
+        self.follow_epochs(|client| async move {
+            loop {
+                match restatement::restate_occurrence(&client, source, options.clone(), deadline)
+                    .await
+                {
+                    Err(ClientError::OutdatedRoster) => {}
+                    outcome => return outcome,
+                }
             }
-        }
+        })
+        .await
     }
 
     /// Returns the status of a job. Below quorum it comes from the parties that answer.
@@ -262,12 +297,16 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<JobStatus, ClientError> {
-        read_status(self, id, deadline).await
+        self.follow_epochs(|client| async move { read_status(&client, id, deadline).await })
+            .await
     }
 
     /// Returns the most recently opened jobs, newest first.
     pub async fn list_jobs(&self, deadline: Timestamp) -> Result<Vec<JobStatus>, ClientError> {
-        list_filtered_jobs(self, JobFilter::default(), deadline).await
+        self.follow_epochs(|client| async move {
+            list_filtered_jobs(&client, JobFilter::default(), deadline).await
+        })
+        .await
     }
 
     /// Returns the newest occurrence of the series `id` that has a result, or else `id`.
@@ -276,8 +315,11 @@ impl<E: Environment> Client<E> {
         id: &JobId,
         deadline: Timestamp,
     ) -> Result<JobId, ClientError> {
-        let last_id = find_last_result(self, id, deadline).await?;
-        Ok(last_id.unwrap_or_else(|| id.clone()))
+        self.follow_epochs(|client| async move {
+            let last_id = find_last_result(&client, id, deadline).await?;
+            Ok(last_id.unwrap_or_else(|| id.clone()))
+        })
+        .await
     }
 
     /// Asks every party for its health. It fails only if no party answers.
@@ -285,7 +327,10 @@ impl<E: Environment> Client<E> {
         &self,
         deadline: Timestamp,
     ) -> Result<ClusterStatus, ClientError> {
-        cluster::get_cluster_status(self, None, deadline).await
+        self.follow_epochs(|client| async move {
+            cluster::get_cluster_status(&client, None, deadline).await
+        })
+        .await
     }
 
     /// Like [`Self::get_cluster_status`], for a check that is repeated until it passes. A party beyond the
@@ -296,13 +341,18 @@ impl<E: Environment> Client<E> {
         waiting_since: Timestamp,
         deadline: Timestamp,
     ) -> Result<ClusterStatus, ClientError> {
-        cluster::get_cluster_status(self, Some(waiting_since), deadline).await
+        self.follow_epochs(|client| async move {
+            cluster::get_cluster_status(&client, Some(waiting_since), deadline).await
+        })
+        .await
     }
 
     /// Waits until 2t+1 parties are ready, so that the cluster accepts and runs jobs.
     pub async fn wait_until_ready(&self, deadline: Timestamp) -> Result<(), ClientError> {
-        self.wait_until_parties_ready(self.get_quorum_size(), deadline)
-            .await
+        self.follow_epochs(|client| async move {
+            cluster::wait_until_parties_ready(&client, client.get_quorum_size(), deadline).await
+        })
+        .await
     }
 
     /// Waits until `party_count` parties have reported that they are ready.
@@ -311,6 +361,9 @@ impl<E: Environment> Client<E> {
         party_count: usize,
         deadline: Timestamp,
     ) -> Result<(), ClientError> {
-        cluster::wait_until_parties_ready(self, party_count, deadline).await
+        self.follow_epochs(|client| async move {
+            cluster::wait_until_parties_ready(&client, party_count, deadline).await
+        })
+        .await
     }
 }

@@ -2,6 +2,7 @@
 //! and the modules of the crate have their steps.
 
 mod clock;
+mod epochs;
 mod inputs;
 mod jobs;
 pub(crate) mod reservation;
@@ -11,7 +12,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use quorate_api::bundle::BundleError;
 use quorate_api::input_upload::{InputFormat, InputUpload};
 use quorate_api::mac::MacKeys;
@@ -26,6 +26,7 @@ use quorate_types::ids::MemberId;
 use quorate_types::roster::{LiveRoster, Roster, RosterLink};
 use quorate_types::time::{Timestamp, scale_timeout};
 use rand_chacha::ChaCha20Rng;
+use tokio::sync::watch;
 use zeroize::Zeroizing;
 
 use self::clock::ClockOffset;
@@ -39,12 +40,12 @@ use crate::network::{NetworkClient, connect_client, drain_uploads};
 use crate::state::job::Job;
 
 /// Acts for one organization. It serves any number of concurrent operations.
-#[derive(Clone)]
 pub struct Client<E> {
-    pub(crate) environment: E,
+    pub(crate) environment: Arc<E>,
+    successor: epochs::Successor<E>,
     pub(crate) roster: LiveRoster,
     /// The last certified version, which may belong to a later epoch than `roster`.
-    chain: Arc<Mutex<Roster>>,
+    chain: watch::Sender<Roster>,
     pub(crate) identity: Arc<Identity>,
     pub(crate) member: MemberId,
     pub(crate) mac_keys: Arc<MacKeys>,
@@ -69,14 +70,15 @@ impl<E: Environment> Client<E> {
         let member = roster.find_by_keys(&identity.get_public_keys());
         let member = member.ok_or(ClientError::NotMember)?;
         let (chain, roster) = (
-            Arc::new(Mutex::new(Roster::clone(&roster))),
+            watch::Sender::new(Roster::clone(&roster)),
             LiveRoster::new(roster),
         );
         Ok(Self {
             member,
             chain,
             mac_keys: Arc::new(MacKeys::new(roster.clone(), identity.clone(), member)),
-            environment,
+            environment: environment.into(),
+            successor: Arc::default(),
             roster,
             identity,
             policy: Arc::new(policy),
@@ -142,25 +144,31 @@ impl<E: Environment> Client<E> {
 
     /// Returns all organizations, in the last version that the client has needed.
     pub fn get_roster(&self) -> &Arc<Roster> {
-        self.roster.get_snapshot()
+        (self
+            .find_last_connection()
+            .map_or(&self.roster, |last| &last.roster))
+        .get_snapshot()
     }
 
     /// Returns the last certified version of the roster that the client knows.
     pub fn get_chain(&self) -> Roster {
-        self.chain.lock().clone()
+        self.chain.borrow().clone()
     }
 
     /// Follows the `links` from `known_version` on, if they are certified and lead to a later version.
     pub(crate) fn adopt_links(&self, known_version: u32, links: &[RosterLink]) {
-        let mut chain = self.chain.lock();
-        let known_count = chain.get_version().saturating_sub(known_version) as usize;
-        if let Some(links @ [_, ..]) = links.get(known_count..)
-            && let Ok(extended) = chain.extend_chain(links.to_vec())
-        {
-            self.roster.advance_to(&extended);
-            self.environment.store_chain(&extended);
-            *chain = extended;
-        }
+        self.chain.send_if_modified(|chain| {
+            let known_count = chain.get_version().saturating_sub(known_version) as usize;
+            if let Some(links @ [_, ..]) = links.get(known_count..)
+                && let Ok(extended) = chain.extend_chain(links.to_vec())
+            {
+                self.roster.advance_to(&extended);
+                self.environment.store_chain(&extended);
+                *chain = extended;
+                return true;
+            }
+            false
+        });
     }
 
     /// Returns the policy, with the recipients that approvals have added since the client was created.
@@ -258,6 +266,6 @@ impl NetworkClient {
 
     /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.
     pub async fn close(self) {
-        drain_uploads(&self).await;
+        drain_uploads(&self.clone()).await;
     }
 }

@@ -25,7 +25,10 @@ impl<E: Environment> Client<E> {
         should_wait: bool,
         deadline: Timestamp,
     ) -> Result<JobResult, ClientError> {
-        report_set::get_named_result(self, id, name, should_wait, deadline).await
+        self.follow_epochs(|client| async move {
+            report_set::get_named_result(&client, id, name, should_wait, deadline).await
+        })
+        .await
     }
 
     /// Combines [`Self::get_job`] and [`Self::get_result`], and collects the shares during the
@@ -37,12 +40,15 @@ impl<E: Environment> Client<E> {
         should_wait: bool,
         deadline: Timestamp,
     ) -> Result<JobResult, ClientError> {
-        let (party, instance) = read_instance(self, id, should_wait, deadline).await?;
-        let (view, job) = tokio::try_join!(
-            reconstruct_view(self, &instance, None, should_wait, deadline),
-            download_job(self, party, instance.clone(), deadline)
-        )?;
-        add_list_changes(self, build_result(self, job, view), deadline).await
+        self.follow_epochs(|client| async move {
+            let (party, instance) = read_instance(&client, id, should_wait, deadline).await?;
+            let (view, job) = tokio::try_join!(
+                reconstruct_view(&client, &instance, None, should_wait, deadline),
+                download_job(&client, party, instance.clone(), deadline)
+            )?;
+            add_list_changes(&client, build_result(&client, job, view), deadline).await
+        })
+        .await
     }
 
     /// Returns this member's view of the result. With `should_wait`, the parties send their shares
@@ -53,8 +59,12 @@ impl<E: Environment> Client<E> {
         should_wait: bool,
         deadline: Timestamp,
     ) -> Result<JobResult, ClientError> {
-        let view = reconstruct_view(self, &job.instance, None, should_wait, deadline).await?;
-        add_list_changes(self, build_result(self, job.clone(), view), deadline).await
+        self.follow_epochs(|client| async move {
+            let view =
+                reconstruct_view(&client, &job.instance, None, should_wait, deadline).await?;
+            add_list_changes(&client, build_result(&client, job.clone(), view), deadline).await
+        })
+        .await
     }
 
     /// Returns the report in `result` with that of the latest earlier occurrence that has not failed.
@@ -66,31 +76,40 @@ impl<E: Environment> Client<E> {
         result: JobResult,
         deadline: Timestamp,
     ) -> Result<ReportComparison, ClientError> {
-        let id = result.job.get_id();
-        let restatement = result.job.instance.get_specification().get_restatement();
-        if (id.get_occurrence().is_none() && restatement.is_none())
-            || result.job.get_custom_program().is_some()
-        {
-            let cause = format!("job {id} is not a report of a series");
-            return Err(ClientError::InvalidOption("changes", cause));
-        }
-        let previous = get_previous_result(self, &result, deadline).await?;
-        let decode_reports = move || {
-            let previous = previous.filter(|result| result.find_overflow().is_none());
-            let previous_report = previous.as_ref().map(JobResult::to_report).transpose()?;
-            let mut comparison = ReportComparison::new(result.to_report()?, previous_report);
-            let get_content_ids = |result: &JobResult| {
-                let specification = result.job.instance.get_specification();
-                (specification.program, specification.counterparties)
-            };
-            if let Some(previous) = previous
-                && get_content_ids(&previous) != get_content_ids(&result)
-            {
-                comparison.attribute_amendment(&[result.build_scope()?, previous.build_scope()?]);
+        self.follow_epochs(|client| {
+            let result = result.clone();
+            async move {
+                let id = result.job.get_id();
+                let restatement = result.job.instance.get_specification().get_restatement();
+                if (id.get_occurrence().is_none() && restatement.is_none())
+                    || result.job.get_custom_program().is_some()
+                {
+                    let cause = format!("job {id} is not a report of a series");
+                    return Err(ClientError::InvalidOption("changes", cause));
+                }
+                let previous = get_previous_result(&client, &result, deadline).await?;
+                let decode_reports = move || {
+                    let previous = previous.filter(|result| result.find_overflow().is_none());
+                    let previous_report =
+                        previous.as_ref().map(JobResult::to_report).transpose()?;
+                    let mut comparison =
+                        ReportComparison::new(result.to_report()?, previous_report);
+                    let get_content_ids = |result: &JobResult| {
+                        let specification = result.job.instance.get_specification();
+                        (specification.program, specification.counterparties)
+                    };
+                    if let Some(previous) = previous
+                        && get_content_ids(&previous) != get_content_ids(&result)
+                    {
+                        comparison
+                            .attribute_amendment(&[result.build_scope()?, previous.build_scope()?]);
+                    }
+                    Ok(comparison)
+                };
+                client.environment.run_blocking(decode_reports).await
             }
-            Ok(comparison)
-        };
-        self.environment.run_blocking(decode_reports).await
+        })
+        .await
     }
 
     /// Like [`Self::compare_with_previous`], for a follower. `timeout` bounds each request, not the
@@ -99,10 +118,7 @@ impl<E: Environment> Client<E> {
         &self,
         result: JobResult,
         timeout: Duration,
-    ) -> Result<ReportComparison, ClientError>
-    where
-        E: Clone,
-    {
+    ) -> Result<ReportComparison, ClientError> {
         series_results::wait_for_comparison(self, result, timeout).await
     }
 
@@ -113,10 +129,7 @@ impl<E: Environment> Client<E> {
         &self,
         cursor: &mut ResultCursor,
         timeout: Duration,
-    ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError>
-    where
-        E: Clone,
-    {
+    ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError> {
         let result = match self.wait_for_next_view(cursor, timeout).await? {
             Some(Ok(result)) => result,
             outcome => return Ok(outcome),
@@ -131,10 +144,7 @@ impl<E: Environment> Client<E> {
         &self,
         cursor: &mut ResultCursor,
         timeout: Duration,
-    ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError>
-    where
-        E: Clone,
-    {
+    ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError> {
         series_results::wait_for_next_result(self, cursor, timeout).await
     }
 }

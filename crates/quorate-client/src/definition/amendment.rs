@@ -83,11 +83,9 @@ pub enum ListSource {
 pub(crate) async fn amend_series<E: Environment>(
     client: &Client<E>,
     id: &JobId,
-    options: AmendmentOptions,
-    list: Option<ListSource>,
+    changes: Arc<(AmendmentOptions, Option<ListSource>)>,
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
-    let changes = Arc::new((options, list));
     let mut prepared: Option<(Job, AmendedJob)> = None;
     loop {
         let (party, register) = read_register(client, id, deadline).await?;

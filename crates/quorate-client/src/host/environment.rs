@@ -1,15 +1,17 @@
 //! What a client needs from its surroundings: connections, a clock, randomness and threads.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_transport::membership::ConfigError;
+use quorate_types::identity::Identity;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 /// The surroundings of a [`crate::Client`]. A deterministic environment gives a deterministic client.
-pub trait Environment: Send + Sync {
+pub trait Environment: Sized + Send + Sync {
     /// See [`Self::open_channel`].
     type Channel: Channel;
 
@@ -29,6 +31,18 @@ pub trait Environment: Send + Sync {
 
     /// Keeps a later `chain` of rosters for the next client.
     fn store_chain(&self, _chain: &Roster) {}
+
+    /// Returns a verified chain beyond `known_version`. The environment asks a party for its chain when that
+    /// refuses the connection or answers [`ResponseBody::Moved`]. It reports the refusal
+    /// only if that chain is neither behind its own nor a reason to [`Self::reconnect`].
+    fn wait_for_chain(&self, _known_version: u32) -> impl Future<Output = Roster> + Send {
+        std::future::pending()
+    }
+
+    /// Closes the connections, and connects to the parties of `chain` with the organization's key in it, if it has that.
+    fn reconnect(&self, _chain: &Roster) -> Option<(Self, Arc<Identity>)> {
+        None
+    }
 
     /// Adds `recipients` to the stored policy.
     fn update_policy(&self, _recipients: &BTreeSet<String>) -> Result<(), ConfigError> {

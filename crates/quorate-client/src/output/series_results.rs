@@ -123,7 +123,7 @@ async fn get_comparable_result<E: Environment>(
         .map(Some)
 }
 
-pub(crate) async fn wait_for_comparison<E: Environment + Clone>(
+pub(crate) async fn wait_for_comparison<E: Environment>(
     client: &Client<E>,
     result: JobResult,
     timeout: Duration,
@@ -137,17 +137,16 @@ pub(crate) async fn wait_for_comparison<E: Environment + Clone>(
             outcome => return outcome,
         }
         // This needs the answer of one party, so it fails only if none answers.
-        read_schedule(
-            client,
-            &result.job.get_id(),
-            false,
-            client.compute_deadline(timeout),
-        )
-        .await?;
+        let (id, deadline) = (&result.job.get_id(), client.compute_deadline(timeout));
+        client
+            .follow_epochs(
+                |client| async move { read_schedule(&client, id, false, deadline).await },
+            )
+            .await?;
     }
 }
 
-pub(crate) async fn wait_for_next_result<E: Environment + Clone>(
+pub(crate) async fn wait_for_next_result<E: Environment>(
     client: &Client<E>,
     cursor: &mut ResultCursor,
     timeout: Duration,
@@ -155,8 +154,10 @@ pub(crate) async fn wait_for_next_result<E: Environment + Clone>(
     // A repeated attempt would restart a download, so one that makes progress does not time out.
     let client = &client.clone().with_progress_timeout(timeout);
     while let Some(id) = &cursor.id {
-        let (_, instance) =
-            read_schedule(client, id, true, client.compute_deadline(timeout)).await?;
+        let deadline = client.compute_deadline(timeout);
+        let (_, instance) = client
+            .follow_epochs(|client| async move { read_schedule(&client, id, true, deadline).await })
+            .await?;
         let id = cursor.id.insert(instance.get_id()).clone();
         match fetch_next_result(client, id, cursor, client.compute_deadline(timeout)).await {
             Ok(None) => cursor.advance_job(),
@@ -184,14 +185,18 @@ async fn fetch_next_result<E: Environment>(
     cursor: &mut ResultCursor,
     deadline: Timestamp,
 ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError> {
-    let (party, instance) = read_instance(client, &id, true, deadline).await?;
-    let names = match &cursor.report {
-        Some(name) => vec![name.clone()],
-        None => list_own_reports(
-            client,
-            &download_job(client, party, instance, deadline).await?,
-        ),
+    let (job_id, report) = (&id, &cursor.report);
+    let list_names = |client| async move {
+        let (party, instance) = read_instance(&client, job_id, true, deadline).await?;
+        Ok(match report {
+            Some(name) => vec![name.clone()],
+            None => list_own_reports(
+                &client,
+                &download_job(&client, party, instance, deadline).await?,
+            ),
+        })
     };
+    let names = client.follow_epochs(list_names).await?;
     let name = names
         .into_iter()
         .find(|name| !cursor.returned_reports.contains(name));

@@ -280,7 +280,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 self.unreachable_parties = self.unreachable_parties.without_party(party);
                 self.send_request(PartySet::from_iter([party]));
             }
-            ChannelEvent::Response(party, ResponseBody::Busy) => {
+            ChannelEvent::Response(party, ResponseBody::Busy | ResponseBody::Moved) => {
                 let delay = BUSY_RETRY_DELAY
                     + estimate_transfer_time(self.body.get_upload_size_bytes() as u64) / 10;
                 self.repeat_request(party, delay);

@@ -28,12 +28,15 @@ impl<E: Environment> Client<E> {
         &self,
         deadline: Timestamp,
     ) -> Result<RosterStatus, ClientError> {
-        let views = read_views(self, |_| false, Some(GRACE_PERIOD), deadline).await?;
-        Ok(RosterStatus::from_views(
-            &self.get_chain(),
-            &views,
-            self.get_quorum_size(),
-        ))
+        self.follow_epochs(|client| async move {
+            let views = read_views(&client, |_| false, Some(GRACE_PERIOD), deadline).await?;
+            Ok(RosterStatus::from_views(
+                &client.get_chain(),
+                &views,
+                client.get_quorum_size(),
+            ))
+        })
+        .await
     }
 
     /// Proposes `change` in place of this member's pending proposal, and returns the roster that it leads to.
@@ -43,28 +46,33 @@ impl<E: Environment> Client<E> {
         change: &RosterChange,
         deadline: Timestamp,
     ) -> Result<Roster, ClientError> {
-        loop {
-            let (chain, views) = self.read_quorum_views(deadline).await?;
-            let proposed = match chain.apply_change(change.clone()) {
-                Ok(roster) => roster,
-                Err(error) => {
-                    let mut versions = std::iter::successors(Some(chain), Roster::get_parent);
-                    return (versions.find(|roster| roster.get_change() == Some(change)))
-                        .ok_or(error.into());
+        self.follow_epochs(|client| async move {
+            loop {
+                let (chain, views) = client.read_quorum_views(deadline).await?;
+                let proposed = match chain.apply_change(change.clone()) {
+                    Ok(roster) => roster,
+                    Err(error) => {
+                        let mut versions = std::iter::successors(Some(chain), Roster::get_parent);
+                        return (versions.find(|roster| roster.get_change() == Some(change)))
+                            .ok_or(error.into());
+                    }
+                };
+                let is_pending =
+                    iter_proposed_rosters(&chain, &views).any(|(roster, proposers)| {
+                        roster == proposed && proposers.contains(&client.member)
+                    });
+                // A quorum must know the proposal before it can be approved, so a pending one is repeated.
+                let position = find_last_position(&chain, &views, client.member)
+                    .map_or(0, |last| last.saturating_add(u32::from(!is_pending)));
+                if client
+                    .send_proposal(&chain, position, Some(change), deadline)
+                    .await?
+                {
+                    return Ok(proposed);
                 }
-            };
-            let is_pending = iter_proposed_rosters(&chain, &views)
-                .any(|(roster, proposers)| roster == proposed && proposers.contains(&self.member));
-            // A quorum must know the proposal before it can be approved, so a pending one is repeated.
-            let position = find_last_position(&chain, &views, self.member)
-                .map_or(0, |last| last.saturating_add(u32::from(!is_pending)));
-            if self
-                .send_proposal(&chain, position, Some(change), deadline)
-                .await?
-            {
-                return Ok(proposed);
             }
-        }
+        })
+        .await
     }
 
     /// Like [`Self::propose_roster_change`], for the change that `options` describe.
@@ -73,36 +81,42 @@ impl<E: Environment> Client<E> {
         options: &ProposalOptions,
         deadline: Timestamp,
     ) -> Result<Roster, ClientError> {
-        let (chain, _) = self.read_quorum_views(deadline).await?;
+        let (chain, _) = self
+            .follow_epochs(|client| async move { client.read_quorum_views(deadline).await })
+            .await?;
         self.propose_roster_change(&options.build_change(&chain)?, deadline)
             .await
     }
 
     /// Withdraws this member's pending proposal, if it has one. It fails if that has taken effect meanwhile.
     pub async fn withdraw_roster_change(&self, deadline: Timestamp) -> Result<(), ClientError> {
-        let mut withdrawn = None;
-        loop {
-            let (chain, views) = self.read_quorum_views(deadline).await?;
-            if withdrawn
-                .and_then(|fingerprint| chain.find_version(fingerprint))
-                .is_some()
-            {
-                return Err(Refusal::RosterChange(
-                    "it has taken effect, and cannot be withdrawn".to_owned(),
-                )
-                .into());
+        self.follow_epochs(|client| async move {
+            let mut withdrawn = None;
+            loop {
+                let (chain, views) = client.read_quorum_views(deadline).await?;
+                if withdrawn
+                    .and_then(|fingerprint| chain.find_version(fingerprint))
+                    .is_some()
+                {
+                    return Err(Refusal::RosterChange(
+                        "it has taken effect, and cannot be withdrawn".to_owned(),
+                    )
+                    .into());
+                }
+                let own = iter_proposed_rosters(&chain, &views)
+                    .find(|(_, proposers)| proposers.contains(&client.member));
+                let Some(((roster, _), last)) =
+                    own.zip(find_last_position(&chain, &views, client.member))
+                else {
+                    return Ok(());
+                };
+                withdrawn = Some(roster.get_fingerprint());
+                client
+                    .send_proposal(&chain, last.saturating_add(1), None, deadline)
+                    .await?;
             }
-            let own = iter_proposed_rosters(&chain, &views)
-                .find(|(_, proposers)| proposers.contains(&self.member));
-            let Some(((roster, _), last)) =
-                own.zip(find_last_position(&chain, &views, self.member))
-            else {
-                return Ok(());
-            };
-            withdrawn = Some(roster.get_fingerprint());
-            self.send_proposal(&chain, last.saturating_add(1), None, deadline)
-                .await?;
-        }
+        })
+        .await
     }
 
     /// Approves the pending or effective version with `fingerprint`, and all earlier ones. The member's policy
@@ -112,33 +126,37 @@ impl<E: Environment> Client<E> {
         fingerprint: Digest,
         deadline: Timestamp,
     ) -> Result<Vec<ChangeSummary>, ClientError> {
-        let (chain, views) = self
-            .read_with_clock(self.read_quorum_views(deadline), deadline)
-            .await?;
-        let roster = find_roster(&chain, &views, fingerprint)?;
-        let versions = Vec::from_iter(iter_unapproved_versions(&roster, &views));
-        let changes = versions.iter().filter_map(Roster::get_change);
-        let names = changes.flat_map(|change| change.added_clients.keys());
-        let recipients = BTreeSet::from_iter(
-            names
-                .filter(|name| roster.find_by_name(name).is_some())
-                .cloned(),
-        );
-        // A repeated call would skip this step once the parties have the approval.
-        self.environment.update_policy(&recipients)?;
-        let approval = RosterApproval {
-            fingerprint,
-            approved_at: self.get_wall_time(),
-        };
-        let request = RosterRequest::Approve(Signed::new(
-            &self.roster,
-            &self.identity,
-            self.member,
-            approval,
-        ));
-        self.send_roster_request("approving the change", request, deadline)
-            .await?;
-        Ok(versions.iter().map(ChangeSummary::new).collect())
+        self.follow_epochs(|client| async move {
+            let (chain, views) = client
+                .read_with_clock(client.read_quorum_views(deadline), deadline)
+                .await?;
+            let roster = find_roster(&chain, &views, fingerprint)?;
+            let versions = Vec::from_iter(iter_unapproved_versions(&roster, &views));
+            let changes = versions.iter().filter_map(Roster::get_change);
+            let names = changes.flat_map(|change| change.added_clients.keys());
+            let recipients = BTreeSet::from_iter(
+                names
+                    .filter(|name| roster.find_by_name(name).is_some())
+                    .cloned(),
+            );
+            // A repeated call would skip this step once the parties have the approval.
+            client.environment.update_policy(&recipients)?;
+            let approval = RosterApproval {
+                fingerprint,
+                approved_at: client.get_wall_time(),
+            };
+            let request = RosterRequest::Approve(Signed::new(
+                &client.roster,
+                &client.identity,
+                client.member,
+                approval,
+            ));
+            client
+                .send_roster_request("approving the change", request, deadline)
+                .await?;
+            Ok(versions.iter().map(ChangeSummary::new).collect())
+        })
+        .await
     }
 
     /// Waits until 2t+1 parties act under one of the versions with `fingerprints`. It fails once all have lapsed.
@@ -147,39 +165,47 @@ impl<E: Environment> Client<E> {
         fingerprints: &[Digest],
         deadline: Timestamp,
     ) -> Result<(), ClientError> {
-        let mut waiting_error = None;
-        loop {
-            let (chain, views) = match self.read_quorum_views(deadline).await {
-                Err(error @ ClientError::Timeout { .. }) => {
-                    return Err(waiting_error.unwrap_or(error));
+        self.follow_epochs(|client| async move {
+            let mut waiting_error = None;
+            loop {
+                let (chain, views) = match client.read_quorum_views(deadline).await {
+                    Err(error @ ClientError::Timeout { .. }) => {
+                        return Err(waiting_error.unwrap_or(error));
+                    }
+                    outcome => outcome?,
+                };
+                if chain.get_epoch() != client.roster.get_epoch() {
+                    // The call starts again, and then waits for a quorum of the new parties.
+                    return std::future::pending().await;
                 }
-                outcome => outcome?,
-            };
-            if fingerprints
-                .iter()
-                .any(|&fingerprint| chain.find_version(fingerprint).is_some())
-            {
-                return Ok(());
+                if fingerprints
+                    .iter()
+                    .any(|&fingerprint| chain.find_version(fingerprint).is_some())
+                {
+                    return Ok(());
+                }
+                let status = RosterStatus::from_views(&chain, &views, client.get_quorum_size());
+                let is_awaited = |text: &str| {
+                    text.parse()
+                        .is_ok_and(|fingerprint| fingerprints.contains(&fingerprint))
+                };
+                let pending = (status.pending_changes.into_iter())
+                    .find(|change| is_awaited(&change.summary.fingerprint));
+                let Some(pending) = pending else {
+                    return fingerprints
+                        .first()
+                        .map_or(Ok(()), |&first| Err(Refusal::UnknownRoster(first).into()));
+                };
+                waiting_error = Some(ClientError::PendingChange(
+                    pending.missing_approval_count,
+                    pending.waiting_for,
+                ));
+                client
+                    .sleep_until(client.compute_deadline(BUSY_RETRY_DELAY).min(deadline))
+                    .await;
             }
-            let status = RosterStatus::from_views(&chain, &views, self.get_quorum_size());
-            let is_awaited = |text: &str| {
-                text.parse()
-                    .is_ok_and(|fingerprint| fingerprints.contains(&fingerprint))
-            };
-            let pending = (status.pending_changes.into_iter())
-                .find(|change| is_awaited(&change.summary.fingerprint));
-            let Some(pending) = pending else {
-                return fingerprints
-                    .first()
-                    .map_or(Ok(()), |&first| Err(Refusal::UnknownRoster(first).into()));
-            };
-            waiting_error = Some(ClientError::PendingChange(
-                pending.missing_approval_count,
-                pending.waiting_for,
-            ));
-            self.sleep_until(self.compute_deadline(BUSY_RETRY_DELAY).min(deadline))
-                .await;
-        }
+        })
+        .await
     }
 
     /// Returns the status once one of the changes that are pending now, if any, is in effect.
@@ -187,11 +213,14 @@ impl<E: Environment> Client<E> {
         &self,
         deadline: Timestamp,
     ) -> Result<RosterStatus, ClientError> {
-        let (chain, views) = self.read_quorum_views(deadline).await?;
-        let rosters = iter_proposed_rosters(&chain, &views);
-        let fingerprints = Vec::from_iter(rosters.map(|(roster, _)| roster.get_fingerprint()));
-        self.wait_for_roster(&fingerprints, deadline).await?;
-        self.get_roster_status(deadline).await
+        self.follow_epochs(|client| async move {
+            let (chain, views) = client.read_quorum_views(deadline).await?;
+            let rosters = iter_proposed_rosters(&chain, &views);
+            let fingerprints = Vec::from_iter(rosters.map(|(roster, _)| roster.get_fingerprint()));
+            client.wait_for_roster(&fingerprints, deadline).await?;
+            client.get_roster_status(deadline).await
+        })
+        .await
     }
 
     /// Returns the chain of a quorum, and its views.

@@ -1,0 +1,132 @@
+//! Repeats an operation with new connections when the parties or the client's key change.
+//!
+//! That equals repeating a command after a timeout: the next epoch starts with every decision of its predecessor.
+
+use std::sync::{Arc, OnceLock};
+
+use quorate_api::mac::MacKeys;
+use quorate_types::identity::Identity;
+use quorate_types::roster::{LiveRoster, Roster};
+
+use crate::client::Client;
+use crate::error::ClientError;
+use crate::host::environment::Environment;
+
+/// What replaces a client's connections. It is `None` if the organization has no key in the new epoch.
+pub(super) type Successor<E> = Arc<OnceLock<Option<Connection<E>>>>;
+
+pub(super) struct Connection<E> {
+    environment: Arc<E>,
+    pub roster: LiveRoster,
+    identity: Arc<Identity>,
+    mac_keys: Arc<MacKeys>,
+    successor: Successor<E>,
+}
+
+impl<E> Clone for Client<E> {
+    /// The clone has the latest connections.
+    fn clone(&self) -> Self {
+        let (environment, roster, identity, mac_keys, successor) = match self.find_last_connection()
+        {
+            Some(last) => (
+                &last.environment,
+                &last.roster,
+                &last.identity,
+                &last.mac_keys,
+                &last.successor,
+            ),
+            None => (
+                &self.environment,
+                &self.roster,
+                &self.identity,
+                &self.mac_keys,
+                &self.successor,
+            ),
+        };
+        Self {
+            environment: environment.clone(),
+            roster: roster.clone(),
+            identity: identity.clone(),
+            mac_keys: mac_keys.clone(),
+            successor: successor.clone(),
+            chain: self.chain.clone(),
+            member: self.member,
+            policy: self.policy.clone(),
+            list_cache: self.list_cache.clone(),
+            upload_seeds: self.upload_seeds.clone(),
+            upload_builder: self.upload_builder.clone(),
+            progress: self.progress.clone(),
+            clock_offset: self.clock_offset.clone(),
+            started_at: self.started_at,
+        }
+    }
+}
+
+impl<E> Client<E> {
+    pub(super) fn find_last_connection(&self) -> Option<&Connection<E>> {
+        let first = self.successor.get()?.as_ref();
+        std::iter::successors(first, |connection| connection.successor.get()?.as_ref()).last()
+    }
+}
+
+impl<E: Environment> Client<E> {
+    /// Runs `operation` with the latest connections, and starts it again whenever those are replaced.
+    pub(crate) async fn follow_epochs<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        mut operation: impl FnMut(Self) -> F,
+    ) -> Result<T, ClientError> {
+        // The ID of a series names the same occurrence in every attempt.
+        let started_at = self.started_at.or(Some(self.environment.get_time()));
+        loop {
+            let client = Self {
+                started_at,
+                ..self.clone()
+            };
+            tokio::select! {
+                biased;
+                outcome = client.wait_for_successor() => outcome?,
+                outcome = Box::pin(operation(client.clone())) => return outcome,
+            }
+        }
+    }
+
+    async fn wait_for_successor(&self) -> Result<(), ClientError> {
+        let mut receiver = self.chain.subscribe();
+        loop {
+            let chain = receiver.borrow_and_update().clone();
+            if chain.get_epoch() != self.roster.get_epoch() {
+                self.successor.get_or_init(|| self.connect_to(&chain));
+            } else if chain
+                .get_member(self.member)
+                .is_some_and(|own| own.keys != self.identity.get_public_keys())
+                && self.successor.get().is_none()
+                && let connection @ Some(_) = self.connect_to(&chain)
+            {
+                self.successor.get_or_init(|| connection);
+            }
+            if let Some(successor) = self.successor.get() {
+                return successor.as_ref().map(drop).ok_or(ClientError::NotMember);
+            }
+            let version = chain.get_version();
+            tokio::select! {
+                biased;
+                _ = receiver.changed() => {}
+                later = self.environment.wait_for_chain(version) => {
+                    self.adopt_links(version, &Vec::from_iter(later.iter_links(version).cloned()));
+                }
+            }
+        }
+    }
+
+    fn connect_to(&self, chain: &Roster) -> Option<Connection<E>> {
+        let (environment, identity) = self.environment.reconnect(chain)?;
+        let roster = LiveRoster::new(chain.clone().into());
+        Some(Connection {
+            environment: environment.into(),
+            mac_keys: MacKeys::new(roster.clone(), identity.clone(), self.member).into(),
+            roster,
+            identity,
+            successor: Successor::default(),
+        })
+    }
+}
