@@ -99,14 +99,10 @@ pub(crate) fn build_result<E: Environment>(
     reconstructed: ReconstructedView,
 ) -> JobResult {
     let plan = &reconstructed.certificate.plan;
+    let due_at = plan.get_due_time();
     let describe_input = |bank: usize| {
         let saved_at = plan.inputs[bank].as_ref()?.committed_at;
-        Some(describe_stale_input(
-            &client.roster,
-            bank,
-            saved_at,
-            plan.get_due_time(),
-        ))
+        Some(describe_stale_input(&client.roster, bank, saved_at, due_at))
     };
     let has_groups = (job.counterparties.as_ref()).is_some_and(|list| list.has_groups());
     let is_floored_set = matches!(&*job.program, Program::ReportSet(set) if set.is_floored);

@@ -63,7 +63,9 @@ impl BankSet {
             return false;
         }
         let (index, bit) = locate_bit(bank);
-        self.digits.resize(self.digits.len().max(index + 1), 0);
+        if index >= self.digits.len() {
+            self.digits.resize(index + 1, 0);
+        }
         self.digits[index] |= bit;
         true
     }
@@ -129,7 +131,12 @@ impl std::ops::BitOr for &BankSet {
 impl std::ops::BitAnd for &BankSet {
     type Output = BankSet;
     fn bitand(self, other: Self) -> BankSet {
-        self.iter().filter(|&bank| other.contains(bank)).collect()
+        let pairs = self.digits.iter().zip(&other.digits);
+        let mut digits = SmallVec::from_iter(pairs.map(|(left, right)| left & right));
+        while digits.last() == Some(&0) {
+            digits.pop();
+        }
+        BankSet { digits }
     }
 }
 
@@ -217,6 +224,7 @@ mod tests {
         let pair = BankSet::from_indices([3, 1499]);
         assert_eq!(Vec::from_iter(pair.iter()), [BankId(3), BankId(1499)]);
         assert_eq!(pair.without_bank(BankId(1499)), BankSet::from_indices([3]));
+        assert_eq!(&pair & &BankSet::with_all(1499), BankSet::from_indices([3]));
         assert_eq!((&all & &pair, &all | &pair), (pair, all));
     }
 

@@ -91,7 +91,10 @@ impl InputSums {
                 self.sums.push(Sum::new((id.clone(), rows_key), size_bytes));
             }
             let sum = self.sums.get_mut(index?).filter(|sum| !sum.is_planned)?;
-            if sum.key.1 == rows_key {
+            // The digest of the job is too costly for a pass over all slots.
+            let is_known =
+                (sum.inputs.get(&bank)).is_some_and(|input| input.bundle == record.bundle);
+            if sum.key.1 == rows_key && !is_known {
                 sum.set_input(bank, SavedInput::new(&job.instance, record));
             }
         }

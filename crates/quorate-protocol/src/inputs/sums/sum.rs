@@ -82,7 +82,7 @@ pub(super) struct Sum {
     /// The size of one input.
     pub size_bytes: usize,
     /// By bank, the inputs that the sum has once no term is pending.
-    inputs: BTreeMap<usize, SavedInput>,
+    pub inputs: BTreeMap<usize, SavedInput>,
     /// The terms that wait for a load: those that may be stored, and those that were found missing.
     pub queued_terms: VecDeque<Term>,
     pub missing_terms: VecDeque<Term>,
