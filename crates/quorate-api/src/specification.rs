@@ -14,6 +14,7 @@ use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_circuit::report::ReportView;
 use quorate_types::ids::{BankId, BankSet, Digest, JobDigest, MemberId};
+use quorate_types::names::summarize_banks;
 use quorate_types::roster::Roster;
 use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
@@ -310,8 +311,13 @@ fn assign_bank_indices(
     let mut versions = std::iter::successors(Some(roster.clone()), Roster::get_parent);
     let Some(version) = versions.find(|version| list_current_banks(version) == *actual) else {
         let expected = list_current_banks(roster);
+        let index = (actual.iter().zip(&expected))
+            .take_while(|(left, right)| left == right)
+            .count();
         return Err(SpecificationError::Program(format!(
-            "its banks are {actual:?}, expected the roster's {expected:?}"
+            "its banks from index {index} on are [{}], expected the roster's [{}]",
+            summarize_banks(&actual[index..]),
+            summarize_banks(&expected[index..])
         )));
     };
     if version.get_bank_count() > actual.len() {

@@ -129,7 +129,7 @@ pub async fn fetch_chain(
         )
     };
     let member = config.find_own_member().unwrap_or_else(unused_member);
-    let sockets = SocketFactory::new(member, config.links_file.clone()).ok()?;
+    let sockets = SocketFactory::new(member, config.links_file.clone(), false).ok()?;
     let config = TransportConfig {
         roster_fingerprint: derive_fingerprint(roster),
         ..config

@@ -22,6 +22,8 @@ use crate::listener::Listener;
 use crate::tls::ConnectionKind;
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
+/// The clients of a larger roster poll their emulated links rarely.
+const MAX_POLLING_MEMBER_COUNT: usize = 128;
 
 /// An event of a [`ClientEndpoint`].
 #[derive(Debug)]
@@ -79,7 +81,8 @@ impl ClientEndpoint {
         dialing: Dialing,
     ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
         let member = config.find_own_member().ok_or(TransportError::UnknownKey)?;
-        let sockets = SocketFactory::new(member, config.links_file.clone())?;
+        let saves_wake_ups = config.member_keys.len() > MAX_POLLING_MEMBER_COUNT;
+        let sockets = SocketFactory::new(member, config.links_file.clone(), saves_wake_ups)?;
         Self::start_with_sockets(config, dialing, sockets)
     }
 

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use quorate::cluster::{DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
 use quorate_files::{Report, ReportRow};
 use quorate_types::ids::{BankId, MemberId};
+use rustix::process::{Pid, setpriority_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -19,6 +20,8 @@ use crate::jobs::CALL_TIMEOUT;
 use crate::options::Options;
 use crate::testbed::{apply_settings, find_executable};
 use crate::workload::TOP_COUNT;
+
+const CLIENT_NICE_VALUE: i32 = 19;
 
 /// A cluster that `cluster up` has created. Dropping it kills the parties and deletes its files.
 #[derive(derive_more::Deref)]
@@ -126,6 +129,12 @@ impl CommandCluster {
         let mut child = (command.arg(input_path).stdout(Stdio::null()))
             .stderr(Stdio::piped())
             .spawn()?;
+        // Hundreds of clients stand for as many hosts, and must not starve the parties.
+        if self.get_roster().get_party(member).is_none()
+            && let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32))
+        {
+            setpriority_process(Some(pid), CLIENT_NICE_VALUE)?;
+        }
         let mut lines = BufReader::new(child.stderr.take().context("no stderr pipe")?).lines();
         let (mut saved_at, mut last_line) = (None, String::new());
         while let Some(line) = lines.next_line().await? {

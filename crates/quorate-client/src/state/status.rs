@@ -391,7 +391,9 @@ fn merge_views<E: Environment>(
         layer: views.iter().map(|view| view.layer).max()?,
         committed_layer: views.iter().map(|view| view.committed_layer).max()?,
         committee: get_party_names(&client.roster, committee.iter()),
-        handoff_count: banks.clone().filter_map(count_handoffs).sum(),
+        handoff_count: (0..client.roster.get_parties().len())
+            .filter_map(count_handoffs)
+            .sum(),
         submitted_banks: find_banks(Participation::Fresh),
         stale_banks: find_banks(Participation::Stale),
         stale_inputs: banks.clone().filter_map(describe_input).collect(),

@@ -35,10 +35,15 @@ impl SocketFactory {
     pub(crate) fn new(
         member: MemberId,
         links_file: Option<PathBuf>,
+        saves_wake_ups: bool,
     ) -> Result<Arc<Self>, TransportError> {
         let network = links_file
-            .map(|path| EmulatedNetwork::open_file(path, member).map(Arc::new))
-            .transpose()?;
+            .map(|path| EmulatedNetwork::open_file(path, member))
+            .transpose()?
+            .map(|mut network| {
+                network.saves_wake_ups = saves_wake_ups;
+                Arc::new(network)
+            });
         let polling = CancellationToken::new();
         if let Some(network) = network.clone() {
             tokio::spawn((polling.clone()).run_until_cancelled_owned(network.run_polling()));

@@ -20,6 +20,8 @@ use crate::ticker::create_ticker;
 
 /// How often the links file, and a cut link, are checked for a change.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// An endpoint that saves wake-ups checks the file this many times less often.
+const SPARSE_POLL_FACTOR: u32 = 20;
 
 /// Both directions of the link to one member.
 #[derive(Clone, Copy)]
@@ -34,6 +36,8 @@ pub(crate) struct EmulatedNetwork {
     pub(super) member: usize,
     pub(super) limiter: Limiter,
     poller: Arc<SocketPoller>,
+    /// Whether this is one of hundreds of clients on the host, whose polling alone would saturate it.
+    pub(crate) saves_wake_ups: bool,
     state: Mutex<LinkState>,
 }
 
@@ -59,6 +63,7 @@ impl EmulatedNetwork {
             state: Mutex::new(LinkState::read_file(&path)?),
             limiter: Limiter::open_file(&clocks_path).map_err(attach_path(&clocks_path))?,
             poller: Arc::new(SocketPoller::new().map_err(attach_path(&path))?),
+            saves_wake_ups: false,
             path,
             member: member.0.into(),
         })
@@ -66,12 +71,15 @@ impl EmulatedNetwork {
 
     /// Polls the links file and the sockets, and never returns.
     pub(crate) async fn run_polling(self: Arc<Self>) {
-        tokio::join!(self.watch_file(), self.poller.poll_sockets());
+        if self.saves_wake_ups {
+            return self.watch_file(SPARSE_POLL_FACTOR * POLL_INTERVAL).await;
+        }
+        tokio::join!(self.watch_file(POLL_INTERVAL), self.poller.poll_sockets());
     }
 
     /// Applies every change of the links file.
-    async fn watch_file(&self) {
-        let mut ticker = create_ticker(POLL_INTERVAL);
+    async fn watch_file(&self, interval: Duration) {
+        let mut ticker = create_ticker(interval);
         let mut applied_version = None;
         loop {
             ticker.tick().await;

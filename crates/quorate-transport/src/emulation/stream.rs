@@ -184,7 +184,8 @@ impl EmulatedStream {
 
     /// Empties the socket, whose buffers are too small for the data in flight.
     fn drain_socket(&mut self, context: &mut Context<'_>) {
-        let may_poll = can_poll_socket(&self.network.get_conditions(self.remote).inbound);
+        let may_poll = !self.network.saves_wake_ups
+            && can_poll_socket(&self.network.get_conditions(self.remote).inbound);
         let receiver = &mut self.receiver;
         while receiver.closed_at_ns.is_none() && receiver.in_flight.size_bytes < MAX_IN_FLIGHT_BYTES
         {
