@@ -1,0 +1,23 @@
+# Submissions of banks without a party
+
+## Problem
+
+A client without a party of its own dialed every party. With 1,500 banks that is 16,500 TLS handshakes at the top of the hour.
+Each bank also had memory reserved for one bundle of any size, and a party without a free descriptor made the client exit.
+
+## Choice
+
+| choice | rejected | reason |
+| --- | --- | --- |
+| The client opens a TCP connection to every party, and keeps the first. | A party chosen by the bank's ID. | That costs a timeout whenever the party is down, and each hop takes the mean latency. The dropped connections cost no handshake. The load follows geography, and is not equal. |
+| It leaves a party whose uploads together advance at less than 100 Mbit/s. | A timeout for its own upload. | A bank that waits behind a hundred others at a fast party would leave too, and add to the load. |
+| These banks share one pool of memory, first come, first served. | A share per bank. | 1,500 shares are either smaller than a bundle or larger than the budget. |
+| A party without a descriptor closes the connection silently. | A refusal. | The client redials, and so waits. |
+
+The pool has one half for bundles that end at the party and one for those that it forwards, so two forwarders never wait for each other.
+
+## Measuring on one host
+
+1,500 client processes share the cores of the parties, which real ones do not. With the link emulator's 50 wake-ups per second each, they starved the
+parties of a loaded host, and one job had no result after 200 s. So the clients of a large roster poll rarely, and `hourly` runs them with a nice value of 19.
+[Scaling](../docs/scaling.md#many-banks) has the measurements.
