@@ -11,6 +11,7 @@ mod hundred;
 mod jobs;
 mod measurement;
 mod options;
+mod packet_network;
 mod programs;
 mod resume;
 mod retention;
@@ -47,6 +48,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         | Scenario::SlowBank
         | Scenario::SlowDisk
         | Scenario::Overload
+        | Scenario::Lossy
         | Scenario::HourlySet => hourly::run_hourly(&options).await?,
         Scenario::Retention => retention::run_retention(&options).await?,
         Scenario::Hundred => hundred::run_hundred(&options).await?,

@@ -101,6 +101,8 @@ pub enum Scenario {
     HourlySet,
     /// The submissions of 10 jobs at 16 parties, and then ten times as many within the same time
     Overload,
+    /// `hourly` with one job, and with the delay and 1% of loss below TCP; needs Linux and iproute2
+    Lossy,
     /// One job, whose last input is late
     Single,
     /// 30 jobs due at once

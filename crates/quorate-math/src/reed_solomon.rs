@@ -23,8 +23,11 @@ pub struct ReedSolomon {
 impl ReedSolomon {
     /// Creates the code with one symbol per party.
     pub fn new(field: Field, parameters: SharingParameters) -> Self {
-        let stripe_count = parameters.get_quorum_size();
-        let symbol_count = parameters.party_count;
+        Self::with_counts(field, parameters.get_quorum_size(), parameters.party_count)
+    }
+
+    /// Creates a code of fewer than 256 symbols, any `stripe_count` of which decode the payload.
+    pub fn with_counts(field: Field, stripe_count: usize, symbol_count: usize) -> Self {
         let stripes = Vec::from_iter((0..stripe_count).map(ShareIndex));
         let targets =
             (stripe_count..symbol_count).map(|party| field.get_evaluation_point(ShareIndex(party)));

@@ -48,6 +48,11 @@ impl Snapshot {
                 self.traffic.sent_bytes as f64,
             ),
             (
+                "datagram_sent_bytes",
+                "The part of the sent bytes that crossed lossy links as datagrams",
+                self.traffic.datagram_bytes as f64,
+            ),
+            (
                 "received_bytes",
                 "Bytes received from peers and clients",
                 self.traffic.received_bytes as f64,

@@ -20,6 +20,8 @@ pub struct Traffic {
     pub sent_bytes: u64,
     /// The bytes read from connections.
     pub received_bytes: u64,
+    /// The part of `sent_bytes` that has arrived as datagrams.
+    pub datagram_bytes: u64,
 }
 
 /// The source of a [`Traffic`].
@@ -27,6 +29,7 @@ pub struct Traffic {
 pub(crate) struct TrafficCounters {
     pub(crate) sent_bytes: AtomicU64,
     pub(crate) received_bytes: AtomicU64,
+    pub(crate) datagram_bytes: AtomicU64,
 }
 
 impl TrafficCounters {
@@ -34,6 +37,7 @@ impl TrafficCounters {
         Traffic {
             sent_bytes: self.sent_bytes.load(Ordering::Relaxed),
             received_bytes: self.received_bytes.load(Ordering::Relaxed),
+            datagram_bytes: self.datagram_bytes.load(Ordering::Relaxed),
         }
     }
 }

@@ -299,6 +299,7 @@ impl ClientState {
             channel,
             reserved_channel: None,
             remote_process: None,
+            datagrams: None,
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,

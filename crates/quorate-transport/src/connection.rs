@@ -2,9 +2,11 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::SetOnce;
@@ -12,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::channel::{Channel, TrafficCounters, WriterHandle};
 use crate::connector::Stream;
+use crate::datagrams::DatagramPath;
 use crate::error::ConnectionError;
 use crate::frame::{Header, Keepalive, ProcessId};
 use crate::inbound::{InboundBudget, InboundFrame};
@@ -28,14 +31,14 @@ const MAX_SILENT_TICKS: u32 = 5;
 const REPLACED_LINGER: Duration = Duration::from_secs(3);
 
 /// Frames in a batch cannot be overtaken or cancelled, so a batch is sized to take this long.
-const BATCH_DURATION: Duration = Duration::from_millis(20);
+pub(crate) const BATCH_DURATION: Duration = Duration::from_millis(20);
 const MIN_BATCH_BYTES: usize = 4 << 10;
 /// After this long without a large batch, the limit restarts at its minimum. One large batch for each
 /// of 30 peers would occupy 1 Mbit/s for 16 s.
 const BATCH_LIMIT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// With its TLS overhead, the largest batch fits one 64 KiB segment of the kernel's TCP offload.
-const MAX_BATCH_BYTES: usize = 65_000;
+pub(crate) const MAX_BATCH_BYTES: usize = 65_000;
 
 #[derive(Default)]
 struct Liveness {
@@ -55,6 +58,8 @@ pub(crate) struct Connection<'a> {
     pub(crate) reserved_channel: Option<&'a Channel>,
     /// Receives the ID of the remote process, between parties.
     pub(crate) remote_process: Option<&'a SetOnce<ProcessId>>,
+    /// Takes over from TCP while the link is lossy, between parties.
+    pub(crate) datagrams: Option<&'a DatagramPath>,
     pub(crate) writer: &'a WriterHandle,
     pub(crate) counters: &'a TrafficCounters,
     pub(crate) budget: &'a InboundBudget,
@@ -92,32 +97,61 @@ impl Connection<'_> {
         liveness: &Mutex<Liveness>,
         handle_frame: impl Fn(InboundFrame),
     ) -> Result<Infallible, ConnectionError> {
-        let mut reassembler = Reassembler::default();
-        loop {
-            let (received, frame_bytes) = reassembler.read_frame(&mut input).await?;
-            self.counters
-                .received_bytes
-                .fetch_add(frame_bytes as u64, Ordering::Relaxed);
-            match received {
-                Received::Message(bytes) => {
-                    liveness.lock().is_reader_blocked = true;
-                    handle_frame(self.budget.admit_message(bytes).await);
+        let reassembler = &mut Reassembler::default();
+        while self
+            .read_frame(reassembler, &mut input, liveness, &handle_frame)
+            .await?
+        {}
+        let violation = || ConnectionError::Violation("unexpected start of blocks");
+        let receiver = &self.datagrams.ok_or_else(violation)?.receiver;
+        let mut blocks = pin!(receiver.read_blocks(input));
+        while let Some(block) = blocks.try_next().await? {
+            let mut frames = &block[..];
+            while !frames.is_empty() {
+                if !self
+                    .read_frame(reassembler, &mut frames, liveness, &handle_frame)
+                    .await?
+                {
+                    return Err(violation());
                 }
-                Received::Keepalive(keepalive) => self.handle_keepalive(keepalive, liveness),
-                Received::Process(process) => {
-                    if self
-                        .remote_process
-                        .is_none_or(|remote| remote.set(process).is_err())
-                    {
-                        return Err(ConnectionError::Violation("unexpected process frame"));
-                    }
-                }
-                Received::Partial => {}
             }
-            let mut liveness = liveness.lock();
-            liveness.silent_tick_count = 0;
-            liveness.is_reader_blocked = false;
         }
+        Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())
+    }
+
+    /// Reads and applies one frame. Returns false if the later frames are inside blocks.
+    async fn read_frame(
+        &self,
+        reassembler: &mut Reassembler,
+        input: &mut (impl AsyncRead + Unpin),
+        liveness: &Mutex<Liveness>,
+        handle_frame: impl Fn(InboundFrame),
+    ) -> Result<bool, ConnectionError> {
+        let (received, frame_bytes) = reassembler.read_frame(input).await?;
+        self.counters
+            .received_bytes
+            .fetch_add(frame_bytes as u64, Ordering::Relaxed);
+        match received {
+            Received::Message(bytes) => {
+                liveness.lock().is_reader_blocked = true;
+                handle_frame(self.budget.admit_message(bytes).await);
+            }
+            Received::Keepalive(keepalive) => self.handle_keepalive(keepalive, liveness),
+            Received::Process(process) => {
+                if self
+                    .remote_process
+                    .is_none_or(|remote| remote.set(process).is_err())
+                {
+                    return Err(ConnectionError::Violation("unexpected process frame"));
+                }
+            }
+            Received::BlocksFollow => return Ok(false),
+            Received::Partial => {}
+        }
+        let mut liveness = liveness.lock();
+        liveness.silent_tick_count = 0;
+        liveness.is_reader_blocked = false;
+        Ok(true)
     }
 
     fn handle_keepalive(&self, keepalive: Keepalive, liveness: &Mutex<Liveness>) {
@@ -139,7 +173,7 @@ impl Connection<'_> {
         mut output: impl AsyncWrite + Unpin,
         liveness: &Mutex<Liveness>,
     ) -> io::Result<()> {
-        let mut batch = Vec::new();
+        let (mut batch, sender) = (Vec::new(), self.datagrams.map(|path| &path.sender));
         let (mut limit_bytes, mut measured_at) = (MIN_BATCH_BYTES, Instant::now());
         loop {
             batch.clear();
@@ -154,15 +188,27 @@ impl Connection<'_> {
                 .channel
                 .fill_batch(self.writer, &mut batch, limit_bytes)
             {
+                if let Some(sender) = sender {
+                    sender.write_all_blocks(&mut output).await?;
+                }
                 tokio::time::sleep(REPLACED_LINGER).await;
                 return output.shutdown().await;
             }
             if batch.is_empty() {
-                self.writer.0.notified().await;
+                match sender {
+                    Some(sender) => sender.wait_for_batch(&mut output, &self.writer.0).await?,
+                    None => self.writer.0.notified().await,
+                }
                 continue;
             }
-            output.write_all(&batch).await?;
-            output.flush().await?;
+            if let Some(sender) = sender {
+                let is_reserved =
+                    self.channel.is_reserved_locally() || self.channel.is_reserved_remotely();
+                sender.send_batch(&mut output, &batch, is_reserved).await?;
+            } else {
+                output.write_all(&batch).await?;
+                output.flush().await?;
+            }
             self.counters
                 .sent_bytes
                 .fetch_add(batch.len() as u64, Ordering::Relaxed);

@@ -39,6 +39,10 @@ pub(crate) enum Header {
     /// The party closes this connection, because the dialing peer is a duplicate. To a client, it
     /// says that the party's own process is one.
     Duplicate,
+    /// All later frames of this direction are inside blocks, which may also arrive as datagrams.
+    BlocksFollow,
+    /// A block of `size_bytes` follows, which holds whole frames.
+    Block { sequence: u64, size_bytes: u32 },
 }
 
 /// Random. It distinguishes the processes that have one identity key.
@@ -70,6 +74,11 @@ impl Header {
             Self::Process(process) => (5, process.0),
             Self::AdmissionPending => (6, [0; 3]),
             Self::Duplicate => (7, [0; 3]),
+            Self::BlocksFollow => (8, [0; 3]),
+            Self::Block {
+                sequence,
+                size_bytes,
+            } => (9, [sequence as u32, (sequence >> 32) as u32, size_bytes]),
             Self::Keepalive(Keepalive {
                 sent_at_us,
                 echo_us,
@@ -108,6 +117,11 @@ impl Header {
             (5, fields) => Ok(Self::Process(ProcessId(fields))),
             (6, [0, 0, 0]) => Ok(Self::AdmissionPending),
             (7, [0, 0, 0]) => Ok(Self::Duplicate),
+            (8, [0, 0, 0]) => Ok(Self::BlocksFollow),
+            (9, [low, high, size_bytes]) => Ok(Self::Block {
+                sequence: u64::from(high) << 32 | u64::from(low),
+                size_bytes,
+            }),
             _ => Err(ConnectionError::Violation("unknown frame header")),
         }
     }
@@ -148,6 +162,17 @@ mod tests {
                 [6, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
             ),
             (Header::Duplicate, [7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]),
+            (
+                Header::BlocksFollow,
+                [8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
+            ),
+            (
+                Header::Block {
+                    sequence: 2 << 32 | 1,
+                    size_bytes: 3,
+                },
+                [9, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0],
+            ),
             (keepalive, [3, 5, 0, 0, 0, 3, 0, 0, 0, 9, 0, 0, 0]),
         ] {
             let mut encoded = Vec::new();

@@ -72,6 +72,11 @@ impl Listener {
         });
         // This reveals an unavailable algorithm before the first connection.
         (state.sockets.congestion_control).configure_socket((&socket).into());
+        if let Err(error) =
+            (socket.local_addr()).and_then(|address| state.sockets.bind_datagram_port(address))
+        {
+            tracing::warn!(%error, "cannot listen on the UDP port, so packet loss slows jobs");
+        }
         state.spawn_task(state.clone().accept_sockets(socket));
         Ok(Self {
             _shutdown: Arc::new(state.shutdown.clone().drop_guard()),

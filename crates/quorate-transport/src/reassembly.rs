@@ -24,6 +24,8 @@ pub(crate) enum Received {
     Keepalive(Keepalive),
     /// The frame named the remote process.
     Process(ProcessId),
+    /// The later frames are inside blocks.
+    BlocksFollow,
 }
 
 struct PartialMessage {
@@ -64,6 +66,8 @@ impl Reassembler {
             Header::Process(process) => Ok((Received::Process(process), HEADER_BYTES)),
             Header::AdmissionPending => Ok((Received::Partial, HEADER_BYTES)),
             Header::Duplicate => Err(ConnectionError::Duplicate),
+            Header::BlocksFollow => Ok((Received::BlocksFollow, HEADER_BYTES)),
+            Header::Block { .. } => Err(ConnectionError::Violation("unexpected block frame")),
             Header::Abort { message_id } => {
                 self.partial_messages.remove(&message_id);
                 Ok((Received::Partial, HEADER_BYTES))

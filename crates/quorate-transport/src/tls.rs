@@ -4,25 +4,21 @@
 //! kind of connection. The handshake authenticates it at no extra round trip.
 
 mod provider;
+mod raw_keys;
+mod session_keys;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ed25519_dalek::pkcs8::EncodePrivateKey;
 use quorate_types::ids::{Digest, MemberId};
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::pki_types::CertificateDer;
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
-use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
-use rustls::{
-    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, ServerConfig, SignatureScheme,
-};
+use rustls::{ClientConfig, CommonState, Error, ServerConfig};
 use tokio::sync::watch;
 
+use self::raw_keys::{KeySet, build_client_config, build_server_config, convert_key};
+pub(crate) use self::session_keys::{SessionKey, SessionKeys};
 use crate::config::TransportConfig;
 use crate::error::ConnectionError;
 
@@ -94,7 +90,6 @@ type MemberKeys = BTreeMap<MemberId, [u8; 32]>;
 
 /// The keys from which an endpoint builds its TLS configurations.
 pub(crate) struct TlsIdentity {
-    provider: Arc<CryptoProvider>,
     own_key: Arc<CertifiedKey>,
     keys: watch::Sender<MemberKeys>,
     pub(crate) fingerprint: Digest,
@@ -102,20 +97,9 @@ pub(crate) struct TlsIdentity {
 
 impl TlsIdentity {
     pub(crate) fn new(config: &TransportConfig) -> Result<Self, Error> {
-        let provider = Arc::new(provider::build_provider());
-        let private_key = (config.signing_key.to_pkcs8_der())
-            .map_err(|error| Error::General(error.to_string()))?;
-        let signer =
-            aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(private_key.as_bytes()))?;
-        let public_key = [
-            PUBLIC_KEY_PREFIX,
-            config.signing_key.verifying_key().as_bytes(),
-        ]
-        .concat();
         Ok(Self {
-            own_key: Arc::new(CertifiedKey::new(vec![public_key.into()], signer)),
+            own_key: convert_key(&config.signing_key)?,
             keys: watch::Sender::new(config.member_keys.clone()),
-            provider,
             fingerprint: config.roster_fingerprint,
         })
     }
@@ -129,19 +113,12 @@ impl TlsIdentity {
         let select_key = |member| [(member, self.keys.borrow()[&member])].into();
         let verifier = PinnedKeys {
             keys: member.map(select_key).map(watch::Sender::new),
-            provider: self.provider.clone(),
         };
-        let resolver = AlwaysResolvesClientRawPublicKeys::new(self.own_key.clone());
-        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(verifier))
-            .with_client_cert_resolver(Arc::new(resolver));
+        let mut config = build_client_config(self.own_key.clone(), Arc::new(verifier))?;
         // Earlier versions are offered only so that a refusal can name the remote end's version.
         config.alpn_protocols = ((1..=WIRE_VERSION).rev())
             .map(|version| kind.encode_hello(version, self.fingerprint))
             .collect();
-        config.resumption = Resumption::disabled();
         config.enable_sni = false;
         Ok(config)
     }
@@ -149,17 +126,13 @@ impl TlsIdentity {
     /// Builds a configuration that accepts the key of any member.
     pub(crate) fn build_server_config(&self) -> Result<ServerConfig, Error> {
         let resolver = AlwaysResolvesServerRawPublicKeys::new(self.own_key.clone());
-        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(Arc::new(PinnedKeys {
-                keys: Some(self.keys.clone()),
-                provider: self.provider.clone(),
-            }))
-            .with_cert_resolver(Arc::new(resolver));
+        let verifier = PinnedKeys {
+            keys: Some(self.keys.clone()),
+        };
+        let mut config = build_server_config(Arc::new(resolver), Arc::new(verifier))?;
         config.alpn_protocols = ConnectionKind::ALL
             .map(|kind| kind.encode_hello(WIRE_VERSION, self.fingerprint))
             .into();
-        config.send_tls13_tickets = 0;
         Ok(config)
     }
 
@@ -205,94 +178,17 @@ impl TlsIdentity {
 #[derive(Debug)]
 struct PinnedKeys {
     keys: Option<watch::Sender<MemberKeys>>,
-    provider: Arc<CryptoProvider>,
 }
 
-impl PinnedKeys {
-    fn check_key(&self, presented: &CertificateDer<'_>) -> Result<(), Error> {
-        match &self.keys {
-            Some(keys) if find_member(&keys.borrow(), presented).is_none() => {
-                Err(CertificateError::ApplicationVerificationFailure.into())
-            }
-            _ => Ok(()),
-        }
+impl KeySet for PinnedKeys {
+    fn contains_key(&self, key: &CertificateDer<'_>) -> bool {
+        (self.keys.as_ref()).is_none_or(|keys| find_member(&keys.borrow(), key).is_some())
     }
 }
 
 fn find_member(keys: &MemberKeys, presented: &CertificateDer<'_>) -> Option<MemberId> {
     let presented = presented.strip_prefix(PUBLIC_KEY_PREFIX)?;
     (keys.iter()).find_map(|(&member, key)| (key == presented).then_some(member))
-}
-
-/// The methods that the two verifier traits have in common.
-macro_rules! implement_signature_methods {
-    () => {
-        fn verify_tls12_signature(
-            &self,
-            _message: &[u8],
-            _key: &CertificateDer<'_>,
-            _signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            Err(PeerIncompatible::Tls12NotOffered.into())
-        }
-
-        fn verify_tls13_signature(
-            &self,
-            message: &[u8],
-            key: &CertificateDer<'_>,
-            signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            let algorithms = &self.provider.signature_verification_algorithms;
-            verify_tls13_signature_with_raw_key(
-                message,
-                &key.as_ref().into(),
-                signature,
-                algorithms,
-            )
-        }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ED25519]
-        }
-
-        fn requires_raw_public_keys(&self) -> bool {
-            true
-        }
-    };
-}
-
-impl ServerCertVerifier for PinnedKeys {
-    fn verify_server_cert(
-        &self,
-        key: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
-        _server_name: &ServerName<'_>,
-        _ocsp_response: &[u8],
-        _now: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        self.check_key(key)
-            .map(|()| ServerCertVerified::assertion())
-    }
-
-    implement_signature_methods!();
-}
-
-impl ClientCertVerifier for PinnedKeys {
-    fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
-    }
-
-    fn verify_client_cert(
-        &self,
-        key: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
-        _now: UnixTime,
-    ) -> Result<ClientCertVerified, Error> {
-        self.check_key(key)
-            .map(|()| ClientCertVerified::assertion())
-    }
-
-    implement_signature_methods!();
 }
 
 #[cfg(test)]

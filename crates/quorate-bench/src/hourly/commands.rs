@@ -18,6 +18,7 @@ use tokio::task::block_in_place;
 
 use crate::jobs::CALL_TIMEOUT;
 use crate::options::Options;
+use crate::packet_network::PacketNetwork;
 use crate::testbed::{apply_settings, find_executable};
 use crate::workload::TOP_COUNT;
 
@@ -26,6 +27,8 @@ const CLIENT_NICE_VALUE: i32 = 19;
 /// A cluster that `cluster up` has created. Dropping it kills the parties and deletes its files.
 #[derive(derive_more::Deref)]
 pub struct CommandCluster {
+    /// Carries the packets, if the links are below TCP. It reads the cluster's links file until it is dropped.
+    pub network: Option<PacketNetwork>,
     #[deref(forward)]
     cluster: TemporaryCluster,
     executable: PathBuf,
@@ -78,17 +81,27 @@ impl CommandCluster {
             command.args(value.map(|value| format!("--{name}={value}")));
         }
         read_output(&mut command).await?;
-        let cluster = Self {
+        let mut cluster = Self {
+            network: None,
             cluster: TemporaryCluster::adopt_cluster(directory, &executable)?,
             executable,
         };
+        let hourly = &options.hourly;
+        if options.settings.is_empty() && hourly.loss_percent.is_none() {
+            return Ok(cluster);
+        }
+        block_in_place(|| cluster.stop_cluster())?;
         if !options.settings.is_empty() {
             apply_settings(&cluster, &options.settings)?;
-            block_in_place(|| {
-                cluster.stop_cluster()?;
-                cluster.cluster.start_cluster(DEFAULT_START_TIMEOUT)
-            })?;
         }
+        if let Some(loss_percent) = hourly.loss_percent {
+            let network = PacketNetwork::attach_cluster(&cluster, loss_percent, seed)?;
+            if let (Some(block), None) = (hourly.block_udp, hourly.block_udp_after) {
+                network.block_udp(block, Instant::now());
+            }
+            cluster.network = Some(network);
+        }
+        block_in_place(|| cluster.cluster.start_cluster(DEFAULT_START_TIMEOUT))?;
         Ok(cluster)
     }
 

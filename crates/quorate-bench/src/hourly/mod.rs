@@ -19,6 +19,19 @@ use crate::scenarios::BURST_JOB_COUNT;
 
 /// Runs all rounds of the scenario in `options`. A signal drops the round, which stops its parties.
 pub async fn run_hourly(options: &Options) -> anyhow::Result<Summary> {
+    let mut options = options.clone();
+    if options.scenario == Scenario::Lossy {
+        options.hourly.loss_percent.get_or_insert(1.0);
+    }
+    let options = &options;
+    if options.hourly.loss_percent.is_some() {
+        crate::packet_network::enter_namespace()?;
+    } else {
+        anyhow::ensure!(
+            options.hourly.block_udp.is_none(),
+            "--block-udp needs --loss-percent"
+        );
+    }
     let mut termination = signal(SignalKind::terminate())?;
     tokio::select! {
         measurement = run_rounds(options) => Ok(measurement?.build_summary(options.scenario)),
@@ -33,8 +46,8 @@ async fn run_rounds(options: &Options) -> anyhow::Result<Measurement> {
         "`job create` has no equivalent of --shuffle-stages or --radix-select"
     );
     let has_slow_bank = matches!(options.scenario, Scenario::SlowBank | Scenario::HourlySet);
-    let has_slow_disk = options.scenario == Scenario::SlowDisk;
-    let default_job_count = if has_slow_bank || has_slow_disk {
+    let has_reference = matches!(options.scenario, Scenario::SlowDisk | Scenario::Lossy);
+    let default_job_count = if has_slow_bank || has_reference {
         1
     } else {
         BURST_JOB_COUNT
@@ -50,7 +63,7 @@ async fn run_rounds(options: &Options) -> anyhow::Result<Measurement> {
         }
         let round = if has_slow_bank {
             run_slow_bank(options, job_count, seed).await?
-        } else if has_slow_disk && !options.skip_reference {
+        } else if has_reference && !options.skip_reference {
             run_with_reference(options, job_count, seed).await?
         } else {
             run_round(options, job_count, None, seed).await?
@@ -71,10 +84,11 @@ async fn run_with_reference(
     job_count: usize,
     seed: u64,
 ) -> anyhow::Result<Measurement> {
-    let healthy_options = Options {
+    let mut healthy_options = Options {
         scenario: Scenario::Hourly,
         ..options.clone()
     };
+    healthy_options.hourly.loss_percent = options.hourly.loss_percent.map(|_| 0.0);
     let reference = run_round(&healthy_options, job_count, None, seed).await?;
     let mut round = run_round(options, job_count, None, seed).await?;
     let reference_seconds = reference.get_longest_seconds(WAIT);

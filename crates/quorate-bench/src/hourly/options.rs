@@ -26,4 +26,13 @@ pub struct HourlyOptions {
     /// What `slow-disk` adds to each sync
     #[arg(long, value_name = "DURATION", default_value = "500ms", value_parser = humantime::parse_duration)]
     pub sync_delay: Duration,
+    /// Puts the links below TCP, where they lose this share of the packets [default: 1 in `lossy`]
+    #[arg(long, value_name = "P")]
+    pub loss_percent: Option<f64>,
+    /// Makes those links drop UDP
+    #[arg(long, value_name = "DIRECTIONS")]
+    pub block_udp: Option<crate::packet_network::UdpBlock>,
+    /// The time from the first submission to that block [default: it precedes the cluster]
+    #[arg(long, value_name = "DURATION", requires = "block_udp", value_parser = humantime::parse_duration)]
+    pub block_udp_after: Option<Duration>,
 }

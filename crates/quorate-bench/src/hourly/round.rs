@@ -106,6 +106,12 @@ impl Round<'_> {
             self.create_jobs().await?
         };
 
+        let hourly = &self.options.hourly;
+        if let Some(network) = &cluster.network
+            && let Some((block, delay)) = hourly.block_udp.zip(hourly.block_udp_after)
+        {
+            network.block_udp(block, scheduled.start_at + delay);
+        }
         sleep_until((scheduled.start_at - FAULT_LEAD_TIME).into()).await;
         let before_submissions = CostSample::sample_cluster(&cluster);
         let jobs = scheduled
@@ -114,6 +120,9 @@ impl Round<'_> {
         let (jobs, _) = faults.inject_during(&cluster, jobs).await?;
         let (measurement, job_count) = (&mut self.measurement, self.shape.job_count);
         measurement.merge_round(jobs);
+        if let Some(network) = &cluster.network {
+            network.measure_packets(measurement);
+        }
         let after_results = CostSample::sample_cluster(&cluster);
         let run_count = job_count * self.shape.set.map_or(1, |set| set.report_count);
         after_results.measure_floors(&before_submissions, &cluster, run_count, measurement)?;

@@ -2,8 +2,9 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use quorate_types::ids::MemberId;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
@@ -12,22 +13,37 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::congestion::CongestionControl;
 use super::dial::connect_host;
-use crate::emulation::EmulatedNetwork;
+use crate::datagrams::DatagramEndpoint;
+use crate::emulation::{EmulatedNetwork, EmulatedStream};
 use crate::error::TransportError;
 
 /// rustls reads 4 KiB at a time, which would cost a system call each.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 
 /// The byte stream below TLS.
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {
+    /// Returns the TCP socket, unless its link is emulated.
+    fn get_real_socket(&self) -> Option<BorrowedFd<'_>>;
+}
 
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+impl Socket for BufReader<TcpStream> {
+    fn get_real_socket(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.get_ref().as_fd())
+    }
+}
+
+impl Socket for EmulatedStream {
+    fn get_real_socket(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+}
 
 /// Configures the sockets of one member. All endpoints of a [`crate::Listener`] share it.
 pub(crate) struct SocketFactory {
     pub(crate) member: MemberId,
     pub(crate) congestion_control: CongestionControl,
     network: Option<Arc<EmulatedNetwork>>,
+    datagram_endpoint: OnceLock<Arc<DatagramEndpoint>>,
     _polling: DropGuard,
 }
 
@@ -52,8 +68,22 @@ impl SocketFactory {
             member,
             congestion_control: CongestionControl::default(),
             network,
+            datagram_endpoint: OnceLock::new(),
             _polling: polling.drop_guard(),
         }))
+    }
+
+    /// Binds the UDP port `address`, unless the links are emulated and therefore lose no packet.
+    pub(crate) fn bind_datagram_port(&self, address: SocketAddr) -> io::Result<()> {
+        if self.network.is_none() {
+            let endpoint = DatagramEndpoint::bind_address(address)?;
+            self.datagram_endpoint.get_or_init(|| Arc::new(endpoint));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_datagram_endpoint(&self) -> Option<&Arc<DatagramEndpoint>> {
+        self.datagram_endpoint.get()
     }
 
     /// Connects to `remote` at one of its `addresses`, and also returns that one.

@@ -125,11 +125,13 @@ pub struct Links {
 
 /// The current conditions from one member to another.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) struct PathConditions {
-    pub(super) is_cut: bool,
-    pub(super) latency: Duration,
+pub struct PathConditions {
+    /// Whether traffic is stopped.
+    pub is_cut: bool,
+    /// The one-way latency.
+    pub latency: Duration,
     /// The caps of the sender, the link and the receiver.
-    pub(super) bandwidths_mbit: [Option<f64>; 3],
+    pub bandwidths_mbit: [Option<f64>; 3],
 }
 
 impl Links {
@@ -206,8 +208,8 @@ impl Links {
         self.get_conditions(from.0.into(), to.0.into()).latency
     }
 
-    /// Traffic inside one organization has no latency and no cap.
-    pub(super) fn get_conditions(&self, from: usize, to: usize) -> PathConditions {
+    /// Returns the conditions between two member indices. Traffic inside one organization has no latency and no cap.
+    pub fn get_conditions(&self, from: usize, to: usize) -> PathConditions {
         if from == to {
             return PathConditions::default();
         }

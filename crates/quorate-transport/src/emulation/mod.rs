@@ -10,5 +10,6 @@ mod network;
 mod socket;
 mod stream;
 
-pub use links::{LinkChange, LinkSelection, Links, LinksError};
+pub use links::{LinkChange, LinkSelection, Links, LinksError, PathConditions};
 pub(crate) use network::EmulatedNetwork;
+pub(crate) use stream::EmulatedStream;

@@ -85,6 +85,7 @@ impl Clients {
             channel: &channel,
             reserved_channel: None,
             remote_process: None,
+            datagrams: None,
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,

@@ -2,6 +2,8 @@
 
 mod admission;
 mod clients;
+#[cfg(test)]
+mod datagram_tests;
 mod fence;
 mod greeting;
 mod peer;

@@ -19,6 +19,7 @@ use super::{PartyEvent, PartyState, PeerStatus};
 use crate::channel::{Channel, Traffic, TrafficCounters, WriterHandle};
 use crate::connection::Connection;
 use crate::connector::{HANDSHAKE_TIMEOUT, RedialBackoff, Stream};
+use crate::datagrams::{DatagramPath, LinkState};
 use crate::error::ConnectionError;
 use crate::frame::{Header, ProcessId};
 use crate::tls::{ConnectionKind, Lane};
@@ -38,7 +39,8 @@ pub(super) struct Peer {
     channels: [Channel; 2],
     connections: Mutex<[Option<ActiveConnection>; 2]>,
     connection_lost: [Notify; 2],
-    counters: TrafficCounters,
+    counters: Arc<TrafficCounters>,
+    pub(super) link: Arc<LinkState>,
     admission: Admission,
     /// The process whose refusal was logged last.
     last_duplicate: Mutex<Option<ProcessId>>,
@@ -51,7 +53,8 @@ impl Peer {
             channels: Default::default(),
             connections: Mutex::default(),
             connection_lost: Default::default(),
-            counters: TrafficCounters::default(),
+            counters: Arc::default(),
+            link: Arc::default(),
             admission: Admission::default(),
             last_duplicate: Mutex::default(),
         }
@@ -188,7 +191,18 @@ impl Peer {
         stream: Stream,
     ) -> ConnectionError {
         let remote_process = SetOnce::new();
+        let datagrams = (state.connector.sockets.get_datagram_endpoint()).and_then(|endpoint| {
+            DatagramPath::new(endpoint, &stream, self.link.clone(), self.counters.clone())
+        });
+        let maintain_datagrams = async {
+            let resolve_peer = || state.connector.resolve_party(self.party);
+            match &datagrams {
+                Some(path) => path.sender.maintain_connection(resolve_peer).await,
+                None => std::future::pending().await,
+            }
+        };
         let connection = Connection {
+            datagrams: datagrams.as_ref(),
             channel: self.get_channel(lane),
             reserved_channel: (lane == Lane::Control).then(|| self.get_channel(Lane::Bulk)),
             remote_process: admitted.is_none().then_some(&remote_process),
@@ -213,6 +227,7 @@ impl Peer {
             () = state.fence.wait_for_state(true) => ConnectionError::Fenced,
             () = wait_until_replaced => ConnectionError::Replaced,
             error = connection.exchange_messages(stream, handle_frame) => error,
+            never = maintain_datagrams => match never {},
         };
         self.deactivate_connection(state, lane, connection.writer, &error);
         error

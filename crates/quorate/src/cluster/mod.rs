@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use quorate_api::names::get_member_name;
 use quorate_node::NodeConfig;
 use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file};
-pub use quorate_transport::{LinkChange, LinkSelection, Links};
+pub use quorate_transport::{LinkChange, LinkSelection, Links, PathConditions};
 use quorate_types::ids::{BankSet, MemberId, PartyId, PartySet};
 use quorate_types::roster::Roster;
 
