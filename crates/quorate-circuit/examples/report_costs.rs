@@ -7,7 +7,7 @@
 use std::time::Instant;
 
 use quorate_circuit::cleartext::CleartextEvaluator;
-use quorate_circuit::machine::BitShares;
+use quorate_circuit::machine::{BitShares, ScheduledStage};
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::{Encoding, InputSource, Opening, Stage, Step};
 use quorate_circuit::{CostEstimate, Phase, Program, ProgramContext};
@@ -106,7 +106,7 @@ fn print_stages(
             sizes.iter().sum::<usize>(),
             stage.nodes.len(),
             stage.openings.len(),
-            stage
+            ScheduledStage::from(stage.clone())
                 .estimate_remaining_memory_bytes(BitShares::Subfield)
                 .iter()
                 .map(|bytes| bytes / 1_000_000)

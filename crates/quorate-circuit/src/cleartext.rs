@@ -132,7 +132,7 @@ impl CleartextEvaluator {
             empty_hash: LinearHash::new(stage.field, b"cleartext"),
             residuals: BTreeMap::new(),
         };
-        let mut machine = Machine::new(Arc::clone(&stage), &backend)
+        let mut machine = Machine::new(&Arc::clone(&stage).into(), &backend)
             .map_err(|error| CleartextError::Stage(stage_index, error))?;
         for _ in 0..stage.get_round_count() {
             let opened = machine.compute_shares(&mut backend);

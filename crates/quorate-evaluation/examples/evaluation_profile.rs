@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use cluster::{Hooks, Party, Phase};
 use quorate_circuit::ProgramContext;
-use quorate_circuit::machine::BitShares;
+use quorate_circuit::machine::{BitShares, ScheduledStage};
 use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Stage;
 use quorate_math::SharingParameters;
@@ -53,7 +53,7 @@ impl Timer {
                 .sum();
             let [opened_mb, memory_mb] = [
                 opened_bytes,
-                stage.estimate_memory_bytes(BitShares::Subfield),
+                ScheduledStage::from(stage.clone()).estimate_memory_bytes(BitShares::Subfield),
             ]
             .map(|bytes| bytes as f64 / 1e6);
             let [first_ms, critical_ms, deferred_ms] =

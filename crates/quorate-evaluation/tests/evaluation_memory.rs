@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use cluster::Hooks;
 use peak_alloc::PeakAlloc;
-use quorate_circuit::machine::BitShares;
+use quorate_circuit::machine::{BitShares, ScheduledStage};
 use report_job::ReportJob;
 
 #[global_allocator]
@@ -57,7 +57,7 @@ fn memory_estimate_is_close_to_the_peak() {
         evaluator.finish_check();
         let (peak_bytes, estimate_bytes) = (
             ALLOCATOR.peak_usage() - baseline_bytes - checkpoint_bytes,
-            stage.estimate_memory_bytes(BitShares::Subfield),
+            ScheduledStage::from(stage.clone()).estimate_memory_bytes(BitShares::Subfield),
         );
         println!("stage {index}: peak {peak_bytes} bytes, estimate {estimate_bytes} bytes");
         assert!(peak_bytes.abs_diff(estimate_bytes) <= peak_bytes / 10 + (1 << 20));

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_math::Field;
 
-use super::BitShares;
-use super::schedule::Schedule;
+use super::{BitShares, ScheduledStage};
 use crate::stage::{
     Encoding, Indices, InputId, InputSource, Masking, Opening, OpeningId, Operation, Stage, Term,
 };
@@ -82,7 +81,9 @@ impl Stage {
         });
         sources.collect()
     }
+}
 
+impl ScheduledStage {
     /// Returns the size of each bank's part up to the last element that the stage reads. A part holds
     /// one bit per [`BitShares::Subfield`] bit, from which its share is expanded.
     fn get_input_sizes_bytes(&self, bit_shares: BitShares) -> BTreeMap<InputId, usize> {
@@ -131,10 +132,9 @@ impl Stage {
         bit_shares: BitShares,
         input_sizes_bytes: &BTreeMap<InputId, usize>,
     ) -> Vec<usize> {
-        if self.validate_graph().is_err() {
+        let Ok(schedule) = self.get_schedule(bit_shares) else {
             return Vec::new();
-        }
-        let schedule = Schedule::from_stage(self, bit_shares);
+        };
         let peaks = schedule.compute_remaining_peaks_bytes();
         let last_reads = schedule.find_last_reads();
         let fixed_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len())

@@ -1,6 +1,7 @@
 //! Runs the instructions of a schedule.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_math::{add_packed_bits, add_packed_nibbles, pack_nibbles, split_bit_planes};
@@ -19,7 +20,7 @@ use crate::stage::{Encoding, NodeId, OpeningId, PRIME_BIT_COUNT, Stage};
 const SECRET_TILE_LENGTH: usize = 64 << 10;
 
 pub(super) struct Executor {
-    pub schedule: Schedule,
+    pub schedule: Arc<Schedule>,
     /// The result of each opened round.
     pub opened: Vec<Bytes>,
     /// The outgoing shares of the rounds that are begun and not yet opened.
@@ -34,7 +35,7 @@ pub(super) struct Executor {
 }
 
 impl Executor {
-    pub fn new(schedule: Schedule) -> Self {
+    pub fn new(schedule: Arc<Schedule>) -> Self {
         Self {
             opened: Vec::new(),
             shares: BTreeMap::new(),

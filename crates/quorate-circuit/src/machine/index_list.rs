@@ -9,6 +9,9 @@ use super::gather::get_nibble;
 /// With shorter runs on average, a loop over the indices is faster than one call per run.
 const MIN_MEAN_RUN_LENGTH: usize = 8;
 
+/// The search for runs ends if about this many indices have shorter ones.
+const PROBE_LENGTH: usize = 4096;
+
 /// The source indices of a gather.
 #[derive(Clone)]
 pub(super) enum IndexList {
@@ -28,7 +31,10 @@ impl IndexList {
     pub fn new(field: Field, indices: &Arc<[u32]>) -> Self {
         let (mut runs, mut remaining) = (Vec::new(), &indices[..]);
         while let Some(&start) = remaining.first() {
-            if field != Field::Binary || runs.len() >= indices.len() / MIN_MEAN_RUN_LENGTH {
+            let covered_length = indices.len() - remaining.len();
+            let max_run_count =
+                indices.len().min(covered_length + PROBE_LENGTH) / MIN_MEAN_RUN_LENGTH;
+            if field != Field::Binary || runs.len() >= max_run_count {
                 return Self::Indices(Arc::clone(indices));
             }
             let is_repeated = remaining.get(1) == Some(&start);

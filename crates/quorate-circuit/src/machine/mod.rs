@@ -22,6 +22,7 @@ mod placement;
 mod random_vector;
 mod reader;
 mod schedule;
+mod scheduled_stage;
 mod secret;
 mod stream;
 mod translation;
@@ -36,6 +37,7 @@ pub use buffer::Buffer;
 pub use compaction::BitShares;
 use executor::Executor;
 use schedule::Schedule;
+pub use scheduled_stage::ScheduledStage;
 use secret::validate_secrets;
 pub use secret::{BitInput, Secret, SecretSource, WireVector};
 pub use validation::{Defect, StageError};
@@ -96,8 +98,8 @@ pub struct Machine {
 
 impl Machine {
     /// Validates `stage` against the secrets of `source`, and schedules it.
-    pub fn new(stage: Arc<Stage>, source: &impl Backend) -> Result<Self, StageError> {
-        stage.validate_graph()?;
+    pub fn new(stage: &ScheduledStage, source: &impl Backend) -> Result<Self, StageError> {
+        let schedule = stage.get_schedule(source.get_bit_shares())?;
         validate_secrets(stage.field, &stage.nodes, source)?;
         if let Some(id) = stage
             .retained
@@ -107,8 +109,8 @@ impl Machine {
             return Err(StageError::Output(Defect::MissingVariable(id.0)));
         }
         Ok(Self {
-            executor: Executor::new(Schedule::from_stage(&stage, source.get_bit_shares())),
-            stage,
+            executor: Executor::new(schedule),
+            stage: Arc::clone(stage),
             is_current_round_sent: false,
         })
     }
@@ -221,5 +223,5 @@ pub fn evaluate_view(
         .get(view)
         .ok_or(StageError::UndefinedView(view))?;
     let (schedule, result) = Schedule::from_release(release, *node);
-    Ok(Executor::new(schedule).run_release(result, source))
+    Ok(Executor::new(schedule.into()).run_release(result, source))
 }

@@ -204,10 +204,12 @@ fn rank_rows(
 ) -> Vec<usize> {
     let mut ranks = vec![0; row_count];
     for pivot in 0..pivot_count {
+        let mut greater_count = 0;
         for (row, is_pivot_greater) in (pivot + 1..row_count).zip(&mut *bits) {
             ranks[row] += usize::from(is_pivot_greater);
-            ranks[pivot] += usize::from(!is_pivot_greater && row < pivot_count);
+            greater_count += usize::from(!is_pivot_greater & (row < pivot_count));
         }
+        ranks[pivot] += greater_count;
     }
     ranks
 }

@@ -1,7 +1,7 @@
 //! Known answers, extreme operands and costs.
 
 use quorate_circuit::custom::{Array, Input, MAX_MAGNITUDE, Reduction};
-use quorate_circuit::machine::BitShares;
+use quorate_circuit::machine::{BitShares, ScheduledStage};
 use quorate_circuit::{CostEstimate, Program};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -188,7 +188,7 @@ fn a_program_over_a_million_values_is_small_and_its_stages_are_bounded() -> Test
         let revealed = vec![bytes::Bytes::new(); stage_index];
         let step = program.build_step(&create_context(vec![0, 1, 2]), &revealed)?;
         assert!(
-            matches!(step, quorate_circuit::stage::Step::Stage(stage) if stage.estimate_memory_bytes(BitShares::Subfield) < 256 << 20)
+            matches!(step, quorate_circuit::stage::Step::Stage(stage) if ScheduledStage::from(stage.clone()).estimate_memory_bytes(BitShares::Subfield) < 256 << 20)
         );
     }
     Ok(())

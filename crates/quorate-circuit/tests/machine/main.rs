@@ -7,7 +7,7 @@ mod validation;
 
 use quorate_circuit::InputKind;
 use quorate_circuit::cleartext::CleartextEvaluator;
-use quorate_circuit::machine::BitShares;
+use quorate_circuit::machine::{BitShares, ScheduledStage};
 use quorate_math::Field;
 
 use generator::{Generator, INPUT};
@@ -16,7 +16,7 @@ fn assert_random_stages_match_reference(field: Field, kind: InputKind) {
     for seed in 0..300 {
         let (stage, input, expected) = Generator::generate_case(field, seed);
         assert!(
-            stage.estimate_memory_bytes(BitShares::Subfield) > 0,
+            ScheduledStage::from(stage.clone()).estimate_memory_bytes(BitShares::Subfield) > 0,
             "seed {seed}"
         );
         let mut evaluator = CleartextEvaluator::default();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::machine::BitShares;
+use quorate_circuit::machine::{BitShares, ScheduledStage};
 use quorate_circuit::stage::{Stage, Step};
 use quorate_evaluation::dealing::SegmentId;
 use quorate_evaluation::evaluation::{
@@ -49,7 +49,7 @@ pub(crate) enum LayerShares {
 
 /// A stage, and what scheduling needs to know about it.
 pub(crate) struct CompiledStage {
-    pub stage: Arc<Stage>,
+    pub stage: ScheduledStage,
     /// The size of all opened values.
     pub size_bytes: usize,
     /// For each round, and for the end of the stage, the peak memory from there on.
@@ -77,6 +77,7 @@ impl CompiledStage {
         let Step::Stage(stage) = step.map_err(AttemptError::from_evaluation)? else {
             return Ok(None);
         };
+        let stage = ScheduledStage::from(Arc::new(stage));
         let rounds = 0..stage.get_round_count();
         let mut memory_bytes = stage.estimate_remaining_memory_bytes(bit_shares);
         // A malformed stage has no estimate. It is admitted, and its evaluator reports the cause.
@@ -84,7 +85,7 @@ impl CompiledStage {
         Ok(Some(Self {
             size_bytes: rounds.map(|round| stage.get_round_size_bytes(round)).sum(),
             memory_bytes,
-            stage: Arc::new(stage),
+            stage,
         }))
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::input_shares::InputShares;
-use quorate_circuit::machine::{Machine, StageError, evaluate_view};
-use quorate_circuit::stage::{InputId, Operation, Release, Stage};
+use quorate_circuit::machine::{Machine, ScheduledStage, StageError, evaluate_view};
+use quorate_circuit::stage::{InputId, Operation, Release};
 use quorate_types::ids::PartyId;
 
 use super::backend::{CheckpointShares, StageBackend};
@@ -47,7 +47,7 @@ pub struct StageEvaluator {
 impl StageEvaluator {
     /// Prepares the `stage` that follows `checkpoint`. `inputs` must cover [`Stage::get_inputs`].
     pub fn new(
-        stage: Arc<Stage>,
+        stage: impl Into<ScheduledStage>,
         randomness: Arc<JobRandomness>,
         checkpoint: Checkpoint,
         mut inputs: BTreeMap<InputId, Arc<InputShares>>,
@@ -55,6 +55,7 @@ impl StageEvaluator {
         if checkpoint.revealed.len() >= Label::MAX_STAGE_COUNT {
             return Err(EvaluationError::TooManyStages);
         }
+        let stage: ScheduledStage = stage.into();
         let read_inputs = stage.get_inputs();
         inputs.retain(|id, _| read_inputs.contains(id));
         let labels = stage.nodes.iter().filter_map(|node| match node.operation {
@@ -70,7 +71,7 @@ impl StageEvaluator {
             checkpoint,
             inputs,
         };
-        let machine = Machine::new(stage, &backend)?;
+        let machine = Machine::new(&stage, &backend)?;
         if cfg!(debug_assertions) {
             register_labels(&backend);
         }

@@ -183,7 +183,7 @@ impl Executor {
         layers: &Layers,
         certified_layer: u32,
     ) -> Option<(LayerHeader, OwnShares, ValueCheck)> {
-        let Some(stage) = self.get_stage().cloned() else {
+        let Some(stage) = (self.compiled.as_ref()).map(|compiled| compiled.stage.clone()) else {
             self.build_stage(context, job);
             return None;
         };

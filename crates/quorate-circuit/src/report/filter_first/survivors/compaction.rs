@@ -256,14 +256,18 @@ impl GroupedRows<'_> {
         let rows = &self.order[positions.clone()];
         // The planes `[bit][byte]`.
         let bits = (0..8).flat_map(|bit| (bit..plane_count).step_by(8));
-        let planes = Vec::from_iter(bits.map(|bit| match bit.checked_sub(self.index_bit_count) {
-            None => {
-                builder.create_literal(rows.iter().map(|row| (!row >> bit & 1) as u8).collect())
+        let planes = Vec::from_iter(bits.map(|bit| {
+            match bit.checked_sub(self.index_bit_count) {
+                None => builder.create_literal(
+                    rows.iter()
+                        .map(move |row| (!row >> bit & 1) as u8)
+                        .collect(),
+                ),
+                Some(bit) if bit < self.totals.len() => {
+                    builder.gather_strided(self.totals[bit], positions.start, &[(length, 1)])
+                }
+                Some(_) => builder.create_constant(0, length),
             }
-            Some(bit) if bit < self.totals.len() => {
-                builder.gather_strided(self.totals[bit], positions.start, &[(length, 1)])
-            }
-            Some(_) => builder.create_constant(0, length),
         }));
         let keys = builder.concatenate_values(&planes);
         let keys = builder.gather_strided(keys, 0, &[(length, 1), (plane_count, length)]);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use super::super::extension::{
     GROUP_ORDER, ONE, compute_norms, get_power, invert_public_bytes, invert_public_vector,
-    multiply_vectors, pack_pair, parse_logarithms,
+    list_powers_below, multiply_vectors, pack_pair, parse_logarithms,
 };
 use crate::Builder;
 use crate::gadgets::{encode_one_hot, pack_planes};
@@ -148,17 +148,12 @@ impl FlagCounter {
             (output.split_first_chunk()).filter(|_| output.len() == self.get_setup_size_bytes())?;
         let is_nonzero = |&draw: &usize| bytes[draw % bytes.len()] >> (draw / bytes.len()) & 1 == 1;
         let mut spare_draws = (self.length..self.get_draw_count()).filter(is_nonzero);
-        let select_draw = |draw| {
-            Some(
-                Some(draw)
-                    .filter(is_nonzero)
-                    .or_else(|| spare_draws.next())? as u32,
-            )
-        };
-        let draws = (0..self.length)
-            .chain([0])
-            .map(select_draw)
-            .collect::<Option<_>>()?;
+        let mut draws = Vec::from_iter((0..self.length as u32).chain([0]));
+        let columns = (0..bytes.len()).filter(|&byte| bytes[byte] != u8::MAX);
+        let candidates = columns.flat_map(|byte| (byte..self.length).step_by(bytes.len()));
+        for draw in candidates.filter(|draw| !is_nonzero(draw)) {
+            draws[draw] = spare_draws.next()? as u32;
+        }
         Some(CountSetup { draws, seed })
     }
 
@@ -182,8 +177,8 @@ impl FlagCounter {
         let (mut exponents, mut exponent) = (Vec::with_capacity(self.length + 1), 0);
         exponents.push(0);
         for logarithm in parse_logarithms(output, self.length)? {
-            exponent = (exponent + logarithm?) % GROUP_ORDER;
-            exponents.push(exponent as u16);
+            exponent += logarithm?;
+            exponents.push((exponent % GROUP_ORDER) as u16);
         }
         Some(MaskedCounts { setup, exponents })
     }
@@ -216,12 +211,14 @@ impl FlagCounter {
             )
         }));
         let [low, high] = [0, 1].map(|byte| {
-            let mut indices = Vec::with_capacity(candidate_count * columns.len());
-            for candidate in 0..candidate_count {
-                indices.extend(columns.iter().map(|&(column, exponent)| {
-                    let mask = get_power(exponent + GROUP_ORDER - candidate);
-                    (usize::from(mask[byte]) * draws.len() + column) as u32
-                }));
+            let mut indices = vec![0; candidate_count * columns.len()];
+            for (boundary, &(column, exponent)) in columns.iter().enumerate() {
+                let mut rows = indices.chunks_exact_mut(columns.len());
+                for masks in list_powers_below(exponent, candidate_count) {
+                    for (mask, row) in masks.iter().rev().zip(&mut rows) {
+                        row[boundary] = (usize::from(mask[byte]) * draws.len() + column) as u32;
+                    }
+                }
             }
             let digits = builder.read_bits(MASK_DIGITS[byte], 256 * draws.len());
             builder.gather_list(digits, indices.into())

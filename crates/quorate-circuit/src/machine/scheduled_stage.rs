@@ -1,0 +1,37 @@
+//! A stage with its schedule, so that its memory estimate and its evaluations validate and schedule it once.
+
+use std::sync::{Arc, OnceLock};
+
+use super::schedule::Schedule;
+use super::{BitShares, StageError};
+use crate::stage::Stage;
+
+/// A stage, and the schedules that have been computed for it. A clone shares them.
+#[derive(Clone, derive_more::Deref)]
+pub struct ScheduledStage {
+    #[deref]
+    stage: Arc<Stage>,
+    /// By [`BitShares`].
+    schedules: [OnceLock<Result<Arc<Schedule>, StageError>>; 2],
+}
+
+impl<Source: Into<Arc<Stage>>> From<Source> for ScheduledStage {
+    fn from(stage: Source) -> Self {
+        Self {
+            stage: stage.into(),
+            schedules: Default::default(),
+        }
+    }
+}
+
+impl ScheduledStage {
+    pub(super) fn get_schedule(&self, bit_shares: BitShares) -> Result<Arc<Schedule>, StageError> {
+        let build_schedule = || {
+            self.validate_graph()?;
+            Ok(Arc::new(Schedule::from_stage(self, bit_shares)))
+        };
+        self.schedules[bit_shares as usize]
+            .get_or_init(build_schedule)
+            .clone()
+    }
+}
