@@ -12,8 +12,11 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use cluster::Hooks;
 use peak_alloc::PeakAlloc;
+use quorate_circuit::ProgramContext;
 use quorate_circuit::machine::{BitShares, ScheduledStage};
-use report_job::ReportJob;
+use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
+use quorate_types::ids::PlanDigest;
+use report_job::{ReportJob, TOP_COUNT};
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
@@ -33,13 +36,24 @@ impl Hooks for Recorder {
 #[test]
 #[ignore = "second tier"]
 fn memory_estimate_is_close_to_the_peak() {
-    let mut job = ReportJob::new(11, 40_000, 0);
+    assert_estimates_are_close(TopKAlgorithm::Shuffle, 0);
+    // The estimate of its shuffle counts masks that the stages before it have dropped from the cache.
+    assert_estimates_are_close(TopKAlgorithm::FilterFirst, 1 << 20);
+}
+
+fn assert_estimates_are_close(algorithm: TopKAlgorithm, uncached_bytes: usize) {
+    let parameters = ReportParameters {
+        algorithm,
+        ..ReportParameters::new(40_000, TOP_COUNT)
+    };
+    let mut job = ReportJob::with_context(ProgramContext::with_banks(3, 0..11), parameters, 0);
     job.cluster.parties.truncate(7);
+    job.set_plan(PlanDigest::default());
+    // This copy has the same keys, with nothing cached.
+    let mut party = job.cluster.parties[0].clone();
+    job.set_plan(PlanDigest::default());
     let recorder = Recorder::default();
     let stages = job.run_job(&recorder);
-    // The same seed gives the same keys, with nothing cached.
-    let mut party = ReportJob::new(11, 1, 0).cluster.parties.swap_remove(0);
-    party.inputs = job.cluster.parties[0].inputs.clone();
     let mut transcript = recorder.0.take().into_iter();
     let mut consumed = Vec::with_capacity(transcript.len());
     let baseline_bytes = ALLOCATOR.current_usage();
@@ -60,6 +74,8 @@ fn memory_estimate_is_close_to_the_peak() {
             ScheduledStage::from(stage.clone()).estimate_memory_bytes(BitShares::Subfield),
         );
         println!("stage {index}: peak {peak_bytes} bytes, estimate {estimate_bytes} bytes");
-        assert!(peak_bytes.abs_diff(estimate_bytes) <= peak_bytes / 10 + (1 << 20));
+        let tolerance_bytes = peak_bytes / 10 + (1 << 20);
+        assert!(peak_bytes <= estimate_bytes + tolerance_bytes);
+        assert!(estimate_bytes <= peak_bytes + tolerance_bytes + uncached_bytes);
     }
 }

@@ -7,6 +7,7 @@ use quorate_math::Field;
 use super::{BitShares, ScheduledStage};
 use crate::stage::{
     Encoding, Indices, InputId, InputSource, Masking, Opening, OpeningId, Operation, Stage, Term,
+    VariableId,
 };
 
 /// Allowance for the tiles of fused values.
@@ -138,7 +139,7 @@ impl ScheduledStage {
         let peaks = schedule.compute_remaining_peaks_bytes();
         let last_reads = schedule.find_last_reads();
         let fixed_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len())
-            + self.get_permutation_scratch_bytes()
+            + self.get_large_tile_bytes()
             + self.count_list_bytes()
             + SCRATCH_BYTES;
         let (mut opened_bytes, mut start, mut estimates) = (0, 0, Vec::new());
@@ -155,8 +156,15 @@ impl ScheduledStage {
                 .fold(0, |sum: usize, (_, &size_bytes)| {
                     sum.saturating_add(size_bytes)
                 });
-            let evaluation_bytes =
-                fixed_bytes + kept_bytes + peaks[start] + opened_bytes + size_bytes;
+            // Until a variable is read, its mask can be in the cache.
+            let cached_bytes = match round {
+                0 => self.count_variable_bytes(bit_shares, |_| true),
+                _ => 0,
+            };
+            let evaluation_bytes = fixed_bytes
+                + cached_bytes.max(kept_bytes + peaks[start])
+                + opened_bytes
+                + size_bytes;
             estimates.push(input_bytes.saturating_add(evaluation_bytes));
             start = ends.sent.min(peaks.len() - 1);
         }
@@ -175,8 +183,9 @@ impl ScheduledStage {
         BTreeMap::from_iter(lists).values().sum()
     }
 
-    /// A permutation is one tile, so its operand, its sum and its recomputation are whole vectors.
-    fn get_permutation_scratch_bytes(&self) -> usize {
+    /// A permutation or a matrix is one tile, so its operands, its sum and its recomputation can be whole
+    /// vectors. So are the operands of a sum by key, and the result of a translation.
+    fn get_large_tile_bytes(&self) -> usize {
         let sums = self.nodes.iter().filter_map(|node| match &node.operation {
             Operation::Sum(terms) => Some(terms),
             _ => None,
@@ -185,37 +194,61 @@ impl ScheduledStage {
             .chain(sums)
             .flatten();
         let lengths = terms.filter_map(|term| match term {
-            Term::Permuted(_, _, shape) => Some(shape.get_length()),
+            Term::Permuted(_, _, shape) => Some(3 * shape.get_length()),
+            Term::MatrixProduct(_, _, shape) if self.field == Field::Binary => {
+                Some(shape.row_count * (shape.inner_count + 3 * shape.column_count))
+            }
             _ => None,
         });
-        3 * lengths.max().unwrap_or(0)
+        let operand_lengths = self.nodes.iter().filter_map(|node| match node.operation {
+            Operation::SumByKey { keys, .. } => {
+                Some(node.length + self.nodes[keys.0 as usize].length)
+            }
+            Operation::Translate { .. } => Some(node.length),
+            _ => None,
+        });
+        lengths.max().unwrap_or(0) + operand_lengths.max().unwrap_or(0)
     }
 
     /// Returns the size of the masks of the output variables up to `round`, and of the retained
     /// variables that are read.
     fn count_kept_bytes(&self, round: usize, bit_shares: BitShares) -> usize {
-        let to_bytes = |length: usize, is_bits| match (self.field, bit_shares) {
-            (Field::Binary, BitShares::Subfield) if is_bits => length / 2,
-            (field, _) => length * field.get_element_size_bytes(),
-        };
         let outputs = self
             .outputs
             .iter()
             .map(|(_, id)| &self.openings[id.0 as usize])
             .filter(|opening| opening.round <= round)
             .map(|opening| {
-                to_bytes(
+                self.get_mask_size_bytes(
+                    bit_shares,
                     opening.get_mask_length(),
                     opening.encoding != Encoding::Elements,
                 )
             });
         let retained_ids = BTreeSet::from_iter(&self.retained);
-        let retained = self.nodes.iter().map(|node| match node.operation {
-            Operation::Variable { id, is_bits } if retained_ids.contains(&id) => {
-                to_bytes(node.length, is_bits)
+        outputs.sum::<usize>()
+            + self.count_variable_bytes(bit_shares, |id| retained_ids.contains(&id))
+    }
+
+    /// Returns the size of the masks of the selected variables that are read.
+    fn count_variable_bytes(
+        &self,
+        bit_shares: BitShares,
+        is_selected: impl Fn(VariableId) -> bool,
+    ) -> usize {
+        let sizes_bytes = self.nodes.iter().map(|node| match node.operation {
+            Operation::Variable { id, is_bits } if is_selected(id) => {
+                self.get_mask_size_bytes(bit_shares, node.length, is_bits)
             }
             _ => 0,
         });
-        outputs.chain(retained).sum()
+        sizes_bytes.sum()
+    }
+
+    fn get_mask_size_bytes(&self, bit_shares: BitShares, length: usize, is_bits: bool) -> usize {
+        match (self.field, bit_shares) {
+            (Field::Binary, BitShares::Subfield) if is_bits => length / 2,
+            (field, _) => length * field.get_element_size_bytes(),
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Gathers from a vector of bits that is stored with two elements per byte.
 
 use quorate_circuit::cleartext::CleartextEvaluator;
-use quorate_circuit::stage::{NodeId, VariableId};
+use quorate_circuit::stage::{NodeId, Translation, VariableId};
 use quorate_circuit::{Builder, InputKind};
 use quorate_math::Field;
 use rand::SeedableRng;
@@ -53,6 +53,50 @@ fn bit_planes_and_broadcasts_have_the_elements_of_their_view() {
             builder.gather_strided(bits, offset, &[(row_count, 1001), (column_count, stride)])
         });
     }
+}
+
+#[test]
+fn long_runs_at_any_offset_have_the_elements_of_their_view() {
+    for (offset, run_length, stride) in [
+        (0, 1024, 2048),
+        (8, 515, 1024),
+        (2, 600, 0),
+        (5, 40_003, 40_006),
+    ] {
+        let view =
+            (0..4).flat_map(|run| (0..run_length).map(move |index| offset + run * stride + index));
+        assert_gathered_bits(view.clone().chain(16..19).chain(view), |builder, bits| {
+            let view = builder.gather_strided(bits, offset, &[(4, stride), (run_length, 1)]);
+            let separator = builder.gather_strided(bits, 16, &[(3, 1)]);
+            builder.concatenate_values(&[view, separator, view])
+        });
+    }
+}
+
+#[test]
+fn a_translation_adds_the_digit_of_each_column_to_its_values() {
+    let (column_count, columns) = (100, Vec::from_iter((0..100).rev().chain([7, 7, 0])));
+    let get_offset = |column: usize| column * 40_503;
+    let get_index = |value: usize, column: usize| {
+        (value ^ get_offset(column) >> 6 & 31) * column_count + column
+    };
+    let indices = (0..32).flat_map(|value| {
+        columns
+            .iter()
+            .map(move |&column| get_index(value, column as usize))
+    });
+    assert_gathered_bits(indices, |builder, bits| {
+        let table = builder.gather_strided(bits, 0, &[(32 * column_count, 1)]);
+        let offsets = (0..2).flat_map(|byte| {
+            (0..column_count).map(move |column| get_offset(column).to_le_bytes()[byte])
+        });
+        let offsets = builder.create_literal(offsets.collect());
+        let translation = Translation {
+            bits: 6..11,
+            columns: columns.clone().into(),
+        };
+        builder.translate_columns(table, offsets, translation)
+    });
 }
 
 #[test]

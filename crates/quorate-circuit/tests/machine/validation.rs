@@ -5,7 +5,7 @@ use quorate_circuit::cleartext::{CleartextError, CleartextEvaluator};
 use quorate_circuit::machine::{Defect, StageError, Subject};
 use quorate_circuit::stage::{
     Encoding, Indices, Masking, Node, NodeId, Opening, OpeningId, Operation, Stage, Term,
-    VariableId,
+    Translation, VariableId,
 };
 use quorate_math::Field;
 
@@ -109,6 +109,41 @@ fn malformed_nodes_are_refused() {
         assert_eq!(
             build_stage(operation).validate_graph(),
             Err(StageError::Node(1, defect))
+        );
+    }
+}
+
+#[test]
+fn a_translation_needs_public_offsets_and_operands_that_cover_it() {
+    for (offsets, bits, columns, is_valid) in [
+        (ADDED, 30..32, &[1, 0][..], true),
+        (SECRET, 30..32, &[1, 0], false),
+        (ADDED, 31..33, &[1, 0], false),
+        (ADDED, 0..2, &[2, 0], false),
+        (ADDED, 0..2, &[0], false),
+        (ADDED, 0..0, &[0; 8], false),
+        (ADDED, 0..64, &[0; 8], false),
+    ] {
+        let translation = Translation {
+            bits,
+            columns: columns.into(),
+        };
+        let operation = Operation::Translate {
+            table: SECRET,
+            offsets,
+            translation,
+        };
+        let mut stage = build_stage(Operation::Constant(0));
+        stage.nodes.push(Node {
+            length: 8,
+            operation,
+        });
+        let expected = (!is_valid).then_some(StageError::Node(2, Defect::Translation));
+        assert_eq!(
+            stage.validate_graph().err(),
+            expected,
+            "{:?}",
+            stage.nodes[2]
         );
     }
 }

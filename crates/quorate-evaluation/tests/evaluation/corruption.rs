@@ -140,10 +140,12 @@ fn shift_node_ids(stage: &mut Stage, start: usize, distance: u32) {
             Operation::Sum(terms) => terms.iter_mut().for_each(shift_term),
             Operation::Gather { source, .. }
             | Operation::SumAxis { source, .. }
+            | Operation::Unpack(source)
             | Operation::Map { source, .. } => shift(source),
             Operation::Translate { table, offsets, .. } => {
                 [table, offsets].into_iter().for_each(shift)
             }
+            Operation::SumByKey { source, keys, .. } => [source, keys].into_iter().for_each(shift),
             Operation::Concatenate(parts) => parts.iter_mut().for_each(shift),
             _ => {}
         }

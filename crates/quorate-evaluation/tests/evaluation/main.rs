@@ -6,6 +6,7 @@ mod corrupted_share;
 mod corruption;
 mod dealing;
 mod dealt_report;
+mod filtered_report;
 mod fixture;
 mod integrity;
 mod lifecycle;

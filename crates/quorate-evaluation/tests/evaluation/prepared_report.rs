@@ -24,7 +24,7 @@ const BLOCK_BYTES: usize = 16;
 
 /// Records the value of each round.
 #[derive(Default)]
-struct Transcript(RefCell<Vec<Bytes>>);
+pub struct Transcript(pub RefCell<Vec<Bytes>>);
 
 impl Hooks for Transcript {
     fn intercept_opened(&self, party: usize, _: usize, opened: &mut Bytes) {
@@ -75,7 +75,7 @@ fn two_plans_of_one_preparation_share_masks_only_in_rounds_that_require_a_decide
 
 /// Corrupts the vectors that enter `stage` of `plan`, one per run, and then advances `job` by a run
 /// without faults. Bit planes are alike, so at most two nodes per operation and length are tried.
-fn assert_corruption_is_caught(job: &mut ReportJob, plan: PlanDigest, stage: &Arc<Stage>) {
+pub fn assert_corruption_is_caught(job: &mut ReportJob, plan: PlanDigest, stage: &Arc<Stage>) {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let start = job.cluster.clone();
     job.set_plan(plan);

@@ -20,7 +20,7 @@ pub const PREPARATION: PlanDigest = PlanDigest(Digest([1; 32]));
 
 pub struct ReportJob {
     pub cluster: Cluster,
-    dealer: PrssDealer,
+    pub dealer: PrssDealer,
     context: ProgramContext,
     parameters: ReportParameters,
     program: Program,
