@@ -50,7 +50,7 @@ pub struct InputRecord {
     pub bundle: BundleId,
     /// A salted hash of the amounts under a key that only the bank has. It detects a repeated submission.
     pub amounts_tag: Digest,
-    /// When the bank's client proposed the input.
+    /// When the bank's client proposed the input. Its microseconds distinguish proposals of one bundle.
     pub committed_at: Timestamp,
     /// The occurrence that the input was submitted to.
     pub occurrence: Option<u32>,

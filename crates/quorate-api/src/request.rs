@@ -23,7 +23,6 @@ use crate::plan::{InputRecord, JobFailure, Participation, Plan};
 use crate::refusal::Refusal;
 use crate::roster_change::{RosterRequest, RosterView};
 use crate::specification::{Definition, JobInstance};
-use crate::statement::Signatures;
 use crate::transfer::{TransferRange, TransferStatus};
 use crate::write_error::WriteError;
 
@@ -74,8 +73,8 @@ pub enum RequestBody {
     /// Uploads a range of a bundle. Answered with `Transfer`, and again whenever the status changes.
     Transfer(Box<TransferRange>),
     /// Proposes a value for one register of the client's own slot, and waits for its decision.
-    /// Answered with `InputSaved`, `Superseded` or `WrongTime`, preceded by `InputMissing` if the party
-    /// lacks the input.
+    /// Answered with `InputSaved`, `Superseded` or `WrongTime`. A party votes for an input once its upload has
+    /// arrived, which may be after the request.
     CommitInput {
         /// The job.
         job: JobId,
@@ -83,6 +82,8 @@ pub enum RequestBody {
         position: u32,
         /// The value.
         proposal: Box<InputProposal>,
+        /// Whether `InputMissing` or `InputHeld` precedes the answer.
+        reports_holding: bool,
     },
     /// Cancels a job or one occurrence, or ends a series. Answered with `Done`.
     /// The signature is the creator's, on [`crate::statement::JobCancelled`].
@@ -229,6 +230,8 @@ pub enum ResponseBody {
     Roster(Box<RosterView>),
     /// The party's epoch is sealed. The client repeats its command in the next one.
     Moved,
+    /// The party has a receipt for the input; another response follows the decision.
+    InputHeld,
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].
@@ -276,8 +279,8 @@ pub struct AmendmentProposal {
 /// What a bank proposes for a register of its slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InputProposal {
-    /// A new input, with 2t+1 storage receipts.
-    Input(InputRecord, Signatures),
+    /// A new input.
+    Input(InputRecord),
     /// The last input stays.
     Confirmation {
         /// A random value that distinguishes the proposal from those of earlier submissions.
@@ -298,6 +301,8 @@ pub struct SlotStatus {
     pub has_skipped_ids: Option<bool>,
     /// Whether the slot accepts no further input.
     pub is_closed: bool,
+    /// Whether the party has stored an input that was proposed for the register at `position`.
+    pub has_undecided_input: bool,
 }
 
 /// One party's degree-t share of one view of a result.

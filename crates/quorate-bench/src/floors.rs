@@ -8,9 +8,9 @@ use crate::usage::MEGA;
 /// After the last layer: one hop for its check, and one to the recipient.
 const FINAL_HOP_COUNT: usize = 2;
 /// The hops that a job runs while the commit of its last input returns to the bank.
-const EARLY_HOP_COUNT: usize = 3;
-/// Before the first layer: two hops each for TCP, TLS, the upload and the commit.
-const SUBMISSION_HOP_COUNT: usize = 8;
+const EARLY_HOP_COUNT: usize = 1;
+/// Before the first layer: the upload, the receipts and the acceptances.
+const SUBMISSION_HOP_COUNT: usize = 3;
 /// The number of hops over which the steady rate is averaged.
 const AVERAGED_HOP_COUNT: usize = 200;
 

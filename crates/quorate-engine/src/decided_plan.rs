@@ -67,7 +67,7 @@ impl HashedPlan {
     ) -> Option<Self> {
         let is_decided = certainty == Certainty::Decided;
         let ends = slots.iter().map(|slot| slot.find_end(certainty));
-        if (is_decided && !closing.is_decided) || !ends.clone().all(|end| end.is_closed) {
+        if closing.certainty < certainty || !ends.clone().all(|end| end.is_closed) {
             return None;
         }
         let roster = closing.value.find_roster(roster)?;

@@ -36,7 +36,13 @@ impl Registers {
             self.seal.sealed_peers.insert(from);
         }
         match *message.body {
-            Body::Votes(batch) => self.handle_vote_batch(from, batch),
+            Body::Votes(batch) => self.handle_vote_batch(context, from, batch),
+            Body::ValueQuery(names) => self.answer_value_query(context, from, names),
+            Body::Values(values) => {
+                for (key, value) in values {
+                    self.expect_value(&key, value);
+                }
+            }
             Body::RepeatedVotes(votes) => self.handle_votes(context, from, votes),
             Body::ReceiptQuery(names) => {
                 self.answer_receipt_query(context, (from, message.sender), names)

@@ -67,6 +67,10 @@ pub(super) enum Body {
         requester: Incarnation,
         names: ValueNames,
     },
+    /// Asks for values that a quorum has voted for by their digests.
+    ValueQuery(ValueNames),
+    /// The answer to a `ValueQuery`.
+    Values(Vec<(RegisterKey, Bytes)>),
 }
 
 /// Asks for the entries that the sender has not read, and during a sync for the votes too.

@@ -259,15 +259,6 @@ impl Registers {
         self.continuity.bind_plan(group, plan, false);
     }
 
-    /// Returns whether this party has accepted a value in every pending register of `group` whose
-    /// index is below `end_index`.
-    pub fn is_group_accepted(&self, group: &[u8], end_index: RegisterIndex) -> bool {
-        let keys =
-            RegisterKey::new(group, RegisterIndex::FIRST)..RegisterKey::new(group, end_index);
-        (self.open_registers.range(keys))
-            .all(|(_, register)| matches!(register.probable_value, Some((_, true))))
-    }
-
     /// Returns whether the disk was intact at start, or the party has since recovered its state.
     pub fn has_intact_state(&self) -> bool {
         self.is_source

@@ -105,9 +105,11 @@ impl Registers {
         };
         for (key, vote, values) in page.votes {
             if self.log.find_outcome(&key).is_none() {
-                let register = self.open_registers.entry(key).or_default();
+                let register = self.open_registers.entry(key.clone()).or_default();
                 register.instance.vote.recover_from(&vote);
-                if !self.is_source {
+                if !self.is_source && !values.is_empty() {
+                    self.events
+                        .push_back(RegisterEvent::StoredValuesChanged { key });
                     let missed_values = values
                         .into_iter()
                         .map(|value| (Digest::from_bytes(&value), value));

@@ -6,11 +6,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use serde::{Deserialize, Serialize};
 
 use super::Registers;
+use super::context::Context;
 use super::key::{RegisterIndex, RegisterKey};
+use super::message::{Body, select_page_delivery, split_pages};
+use super::receipts::ValueNames;
 use super::vote::{Ballot, Choice, EndorsementState, Proposal, ProposalKind, Vote};
 use super::voting::{MAX_OPTIONAL_COUNT, OpenRegister};
 
@@ -24,6 +27,15 @@ pub(super) enum ShortVote {
     Endorsement(Digest),
     /// An acceptance in ballot 0. No ballot that learns of it needs the sender's receipts.
     Acceptance(Digest),
+}
+
+impl ShortVote {
+    fn get_digest(&self) -> Option<Digest> {
+        match *self {
+            Self::Whole(_) => None,
+            Self::Endorsement(digest) | Self::Acceptance(digest) => Some(digest),
+        }
+    }
 }
 
 pub(super) fn build_batch(votes: Vec<(RegisterKey, ShortVote)>) -> VoteBatch {
@@ -44,6 +56,13 @@ impl OpenRegister {
         (self.instance.stored_values.iter()).chain(expected.map(|(digest, value)| (digest, value)))
     }
 
+    fn find_value(&self, digest: &Digest) -> Option<Bytes> {
+        let (_, value) = self
+            .iter_known_values()
+            .find(|(known, _)| *known == digest)?;
+        Some(value.clone())
+    }
+
     pub(super) fn shorten_vote(&self, vote: Vote) -> ShortVote {
         let known = (self.iter_known_values()).find(|(_, value)| {
             vote.promised == Ballot::default() && vote.get_value() == Some(value)
@@ -61,24 +80,18 @@ impl OpenRegister {
 
     /// Inverts [`Self::shorten_vote`], if this party knows the value.
     fn expand_vote(&self, vote: &ShortVote) -> Option<Vote> {
-        let find_value = |digest| {
-            let (_, value) = self
-                .iter_known_values()
-                .find(|(known, _)| *known == digest)?;
-            Some(value.clone())
-        };
         Some(match vote {
             ShortVote::Whole(vote) => vote.clone(),
             ShortVote::Endorsement(digest) => Vote {
                 promised: Ballot::default(),
                 choice: Choice::Endorsed(
-                    Proposal::new(find_value(digest)?, ProposalKind::Stored),
+                    Proposal::new(self.find_value(digest)?, ProposalKind::Stored),
                     EndorsementState::Cast,
                 ),
                 receipts: vec![*digest],
             },
             ShortVote::Acceptance(digest) => Vote {
-                choice: Choice::Accepted(Ballot::default(), find_value(digest)?),
+                choice: Choice::Accepted(Ballot::default(), self.find_value(digest)?),
                 ..Vote::default()
             },
         })
@@ -87,7 +100,7 @@ impl OpenRegister {
 
 impl Registers {
     /// Lets this party count its peers' votes for `value` before it has a receipt itself. Otherwise it may
-    /// learn the decision only after a retransmission timeout.
+    /// have to ask a peer for the value.
     pub fn expect_value(&mut self, key: &RegisterKey, value: Bytes) {
         if let Ok(Some(register)) = self.open_own_register(key, &value, MAX_OPTIONAL_COUNT) {
             register.expected_value = Some((Digest::from_bytes(&value), value));
@@ -95,17 +108,67 @@ impl Registers {
         }
     }
 
-    pub(super) fn handle_vote_batch(&mut self, peer: PartyId, batch: VoteBatch) {
+    pub(super) fn handle_vote_batch(
+        &mut self,
+        context: &mut Context,
+        peer: PartyId,
+        batch: VoteBatch,
+    ) {
+        let mut queries = BTreeMap::<_, ValueNames>::new();
         for (group, runs) in batch {
             for (vote, indices) in runs {
                 for index in indices {
                     let group = group.clone();
                     let key = RegisterKey { group, index };
-                    if self.is_pending(&key) || self.log.find_outcome(&key).is_none() {
-                        self.record_short_vote(key, peer, &vote);
+                    if (self.is_pending(&key) || self.log.find_outcome(&key).is_none())
+                        && let Some(digest) = self.record_short_vote(key.clone(), peer, &vote)
+                        && let Some(holder) = self.select_value_holder(context, &key, digest)
+                    {
+                        queries.entry(holder).or_default().push((key, digest));
                     }
                 }
             }
+        }
+        for (holder, names) in queries {
+            let (receivers, delivery) =
+                (PartySet::from_iter([holder]), select_page_delivery(&names));
+            self.send_body(context, receivers, Body::ValueQuery(names), delivery);
+        }
+    }
+
+    /// Returns the nearest peer that has voted for the unknown value with `digest`, once a quorum has.
+    fn select_value_holder(
+        &self,
+        context: &Context,
+        key: &RegisterKey,
+        digest: Digest,
+    ) -> Option<PartyId> {
+        let votes = self.open_registers.get(key)?.unresolved_votes.iter();
+        let voters = votes.filter(|(_, vote)| vote.get_digest() == Some(digest));
+        let voters = PartySet::from_iter(voters.map(|(peer, _)| *peer));
+        let get_distance = |peer: &PartyId| {
+            let time = context.peer_view.round_trip_times.get(peer.to_index());
+            time.copied().flatten().unwrap_or(std::time::Duration::MAX)
+        };
+        (voters.iter().min_by_key(get_distance)).filter(|_| voters.len() >= self.quorums.vote_count)
+    }
+
+    pub(super) fn answer_value_query(
+        &self,
+        context: &mut Context,
+        peer: PartyId,
+        names: ValueNames,
+    ) {
+        let find_value = |(key, digest): (RegisterKey, Digest)| {
+            let value = match self.open_registers.get(&key) {
+                Some(register) => register.find_value(&digest)?,
+                None => self.log.get_decision(&key)?.clone(),
+            };
+            Some((key, value))
+        };
+        for page in split_pages(names.into_iter().filter_map(find_value).collect()) {
+            let (receivers, delivery) = (PartySet::from_iter([peer]), select_page_delivery(&page));
+            self.send_body(context, receivers, Body::Values(page), delivery);
         }
     }
 
@@ -118,12 +181,19 @@ impl Registers {
         }
     }
 
-    fn record_short_vote(&mut self, key: RegisterKey, peer: PartyId, vote: &ShortVote) {
-        if let Some(register) = self.open_peer_register(key.clone()) {
-            match register.expand_vote(vote) {
-                Some(vote) => self.record_vote(key, peer, vote),
-                None => _ = register.unresolved_votes.insert(peer, vote.clone()),
-            }
-        }
+    /// Counts `vote`, or else keeps it and returns the digest of its unknown value.
+    fn record_short_vote(
+        &mut self,
+        key: RegisterKey,
+        peer: PartyId,
+        vote: &ShortVote,
+    ) -> Option<Digest> {
+        let register = self.open_peer_register(key.clone())?;
+        let Some(vote) = register.expand_vote(vote) else {
+            register.unresolved_votes.insert(peer, vote.clone());
+            return vote.get_digest();
+        };
+        self.record_vote(key, peer, vote);
+        None
     }
 }

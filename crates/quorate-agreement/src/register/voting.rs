@@ -24,8 +24,8 @@ use super::vote_delay::{get_standby_delay, list_spared_parties};
 use super::{RegisterEvent, Registers};
 use crate::register::context::Context;
 
-/// Above this number of undecided registers, the caller cannot open another.
-pub const MAX_UNDECIDED_COUNT: usize = 1 << 16;
+/// Above this number of undecided registers, the caller cannot open another. A job has two per bank.
+pub const MAX_UNDECIDED_COUNT: usize = 1 << 18;
 
 /// Above this number, the caller opens no register that may stay undecided until a deadline without need.
 pub(super) const MAX_OPTIONAL_COUNT: usize = MAX_UNDECIDED_COUNT / 2;

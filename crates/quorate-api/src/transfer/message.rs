@@ -21,6 +21,9 @@ pub struct TransferId {
     pub bank: BankId,
     /// The job.
     pub job: JobId,
+    /// Zero, or a random number if the receipts of earlier transfers must not count, because their parties
+    /// have stopped or lost the bundle.
+    pub attempt: u32,
 }
 
 /// A range of an encoded [`BundleData`]. Without `data`, it only asks for a [`TransferStatus`].

@@ -492,6 +492,7 @@ mod tests {
 
     fn start_transfer(payload_count: usize) -> (Sender, TransferId) {
         let id = TransferId {
+            attempt: 0,
             header: Digest::default(),
             bank: BankId(0),
             job: "job".parse().unwrap(),

@@ -12,6 +12,7 @@ use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::input::submission;
 use crate::input::submission::{InputValues, StoredInput, upload_input};
+use crate::input::upload::UploadGoal;
 use crate::programs::report;
 use crate::state::job::Job;
 
@@ -62,25 +63,21 @@ impl<E: Environment> Client<E> {
         self.follow_epochs(|client| {
             let values = values.clone();
             async move {
-                let (input, upload) =
-                    upload_input(&client, job, values, is_replacement, deadline).await?;
-                let continue_upload = async {
-                    if let Some(upload) = upload {
-                        upload.serve_remaining_parties().await;
-                    }
-                    std::future::pending().await
-                };
-                tokio::select! {
-                    biased;
-                    receipt = client.commit_input(input, deadline) => receipt,
-                    receipt = continue_upload => receipt,
-                }
+                let (input, upload) = upload_input(
+                    &client,
+                    job,
+                    (values, is_replacement),
+                    UploadGoal::Proposal,
+                    deadline,
+                )
+                .await?;
+                submission::commit_input(&client, input, upload, deadline).await
             }
         })
         .await
     }
 
-    /// The first half of [`Self::submit_input`]: uploads the bundle without changing the job.
+    /// Uploads the bundle without changing the job. [`Self::submit_input`] overlaps this with [`Self::commit_input`].
     pub async fn store_input(
         &self,
         job: &Job,
@@ -88,14 +85,17 @@ impl<E: Environment> Client<E> {
         is_replacement: bool,
         deadline: Timestamp,
     ) -> Result<StoredInput, ClientError> {
-        Ok(
-            upload_input(self, job, values.into(), is_replacement, deadline)
-                .await?
-                .0,
-        )
+        let upload = upload_input(
+            self,
+            job,
+            (values.into(), is_replacement),
+            UploadGoal::Quorum,
+            deadline,
+        );
+        Ok(upload.await?.0)
     }
 
-    /// The second half of [`Self::submit_input`]: proposes the stored bundle for the bank's slot.
+    /// Proposes the stored bundle for the bank's slot.
     ///
     /// If the slot holds the same amounts, it proposes a confirmation instead. Either proposal has to
     /// win a register, which excludes the pending proposal of any earlier call that timed out.
@@ -104,6 +104,6 @@ impl<E: Environment> Client<E> {
         input: StoredInput,
         deadline: Timestamp,
     ) -> Result<InputReceipt, ClientError> {
-        submission::commit_input(self, input, deadline).await
+        submission::commit_input(self, input, None, deadline).await
     }
 }

@@ -1,6 +1,7 @@
 //! Submits a bank's input.
 
 pub(crate) mod amounts_tag;
+mod commit;
 pub(crate) mod group_floor;
 pub(crate) mod parsing_turn;
 pub(crate) mod submission;

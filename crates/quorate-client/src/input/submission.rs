@@ -1,7 +1,6 @@
-//! Submits a bank's input: stores the bundle at a quorum, then commits it to the bank's slot.
+//! Submits a bank's input: uploads the bundle, and proposes it for the bank's slot as the upload ends.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::bundle::BundleError;
@@ -13,10 +12,10 @@ use quorate_api::plan::{BundleId, InputRecord};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, RequestBody, ResponseBody, SlotStatus};
 use quorate_api::specification::JobInstance;
-use quorate_api::statement::{InputReceipt, InputSaved, Signatures, verify_statement};
+use quorate_api::statement::InputReceipt;
 use quorate_circuit::Program;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{BankId, Digest, MemberId, PartySet};
+use quorate_types::ids::{BankId, Digest, MemberId};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
@@ -28,17 +27,13 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::input::amounts_tag::AmountsFingerprint;
+use crate::input::commit::{Commit, ProposalOutcome};
 use crate::input::group_floor::mark_salt;
-use crate::input::upload::Upload;
+use crate::input::upload::{Upload, UploadGoal};
 use crate::input::upload_seeds::Seed;
 use crate::requests::exchange::Exchange;
 use crate::roster::chain::follow_chain;
 use crate::state::job::Job;
-
-/// How long the parties that lack an input have to get it, while a quorum of signatures needs them.
-const MISSING_INPUT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A party that has objected to the time of an input may still have to sign that another one saved it.
-const WRONG_TIME_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// What a bank submits. A `Vec<i64>` converts to values without skipped IDs.
 #[derive(Clone, derive_more::Debug)]
@@ -85,25 +80,16 @@ pub struct StoredInput {
     /// The encoded bundle, for all parties or for each.
     payloads: Vec<Bytes>,
     upload: UploadState,
-}
-
-/// How a proposal has ended.
-enum ProposalOutcome {
-    Saved(Box<InputReceipt>),
-    /// Another submission or the closing of the job won the register.
-    Superseded,
-    /// Fewer than 2t+1 responsive parties hold the input.
-    InputMissing,
-    /// The time of the input does not fit that of t+1 parties.
-    WrongTime,
+    /// How far the upload runs before the proposal.
+    upload_goal: UploadGoal,
 }
 
 #[derive(Clone, Debug)]
 enum UploadState {
     /// The bundle has not been needed, because the slot holds the same amounts.
     Unsent,
-    /// The 2t+1 storage receipts.
-    Stored(Signatures),
+    /// The bundle has reached the parties, or is about to.
+    Sent,
     /// The parties refused the bundle, because the job had closed.
     JobClosed,
 }
@@ -160,12 +146,12 @@ impl StoredInput {
     }
 }
 
-/// Returns the stored input, and the upload to the parties that have not answered yet.
+/// Returns the input once its upload has reached `goal`, and that upload.
 pub(crate) async fn upload_input<'a, E: Environment>(
     client: &'a Client<E>,
     job: &Job,
-    values: InputValues,
-    is_replacement: bool,
+    (values, is_replacement): (InputValues, bool),
+    goal: UploadGoal,
     deadline: Timestamp,
 ) -> Result<(StoredInput, Option<Upload<'a, E>>), ClientError> {
     let has_skipped_ids = !values.skipped_ids.is_empty();
@@ -242,73 +228,109 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         bundle,
         payloads,
         upload: UploadState::Unsent,
+        upload_goal: match goal {
+            UploadGoal::Proposal if !job.program.get_input_ranges(bank.to_index()).is_empty() => {
+                UploadGoal::VerifiedProposal
+            }
+            goal => goal,
+        },
     };
     input.check_status()?;
     let upload = upload_bundle(client, &mut input, deadline).await?;
     Ok((input, upload))
 }
 
-/// Uploads the bundle if it is needed and unsent. Returns the upload to the parties that have not
-/// answered yet.
+/// Starts to upload the bundle if it is needed and unsent. Returns the upload once it has reached `goal`.
 async fn upload_bundle<'a, E: Environment>(
     client: &'a Client<E>,
     input: &mut StoredInput,
     deadline: Timestamp,
 ) -> Result<Option<Upload<'a, E>>, ClientError> {
-    let (job, bank) = (input.job.compute_digest(), input.bank);
-    if input.should_confirm() || !matches!(input.upload, UploadState::Unsent) {
-        client.upload_seeds.remove_seed(job, bank);
+    if input.should_confirm() {
+        client
+            .upload_seeds
+            .remove_seed(input.job.compute_digest(), input.bank);
         return Ok(None);
     }
-    let mut upload = start_upload(client, input);
-    match upload.collect_receipts(deadline).await {
-        Ok(receipts) => {
-            client.upload_seeds.remove_seed(job, bank);
-            input.upload = UploadState::Stored(receipts);
-        }
+    // Attempts that keep failing, as during full disks, must not use up the receipts of the register.
+    let goal = match input.status.has_undecided_input {
+        true => UploadGoal::Quorum,
+        false => input.upload_goal,
+    };
+    let mut upload = start_upload(client, input, 0);
+    match upload.advance_to_goal(goal, deadline).await {
+        Ok(()) => input.upload = UploadState::Sent,
         // An earlier submission of these amounts may be in the plan.
         Err(ClientError::Refused(Refusal::JobClosed(_))) => {
             input.upload = UploadState::JobClosed;
             input.status = read_slot(client, &input.job.get_id(), false, deadline).await?;
+            return Ok(None);
         }
         Err(error) => return Err(error),
     }
     Ok(Some(upload))
 }
 
-fn start_upload<'a, E: Environment>(client: &'a Client<E>, input: &StoredInput) -> Upload<'a, E> {
+fn start_upload<'a, E: Environment>(
+    client: &'a Client<E>,
+    input: &StoredInput,
+    attempt: u32,
+) -> Upload<'a, E> {
     let (bundle, payloads) = (input.bundle.clone(), input.payloads.clone());
     let (bank, amounts_tag) = (input.bank, input.amounts_tag);
-    Upload::new(client, &input.job, bank, bundle, amounts_tag, payloads)
+    Upload::new(
+        client,
+        &input.job,
+        bank,
+        bundle,
+        amounts_tag,
+        payloads,
+        attempt,
+    )
 }
 
-pub(crate) async fn commit_input<E: Environment>(
-    client: &Client<E>,
+fn draw_nonce(client: &Client<impl Environment>) -> u64 {
+    ChaCha20Rng::from_seed(client.environment.generate_seed()).random()
+}
+
+/// Proposes `input`, or a confirmation, until one is decided. `upload` continues meanwhile.
+pub(crate) async fn commit_input<'a, E: Environment>(
+    client: &'a Client<E>,
     mut input: StoredInput,
+    mut upload: Option<Upload<'a, E>>,
     deadline: Timestamp,
 ) -> Result<InputReceipt, ClientError> {
+    let mut proposal = build_proposal(client, &input)?;
     loop {
-        let proposal = build_proposal(client, &input)?;
-        match propose_input(client, &input, proposal, deadline).await? {
-            ProposalOutcome::Saved(receipt) => return Ok(*receipt),
+        // A closed slot takes no other bundle, so its input can only be repaired.
+        let can_upload = !input.status.is_closed || input.proposes_own_bundle();
+        let commit =
+            Commit::send_proposal(client, (&input.job, input.bank, input.status), &proposal);
+        match commit
+            .wait_for_outcome(&mut upload, can_upload, deadline)
+            .await?
+        {
+            ProposalOutcome::Saved(receipt) => {
+                client
+                    .upload_seeds
+                    .remove_seed(input.job.compute_digest(), input.bank);
+                return Ok(*receipt);
+            }
             ProposalOutcome::Superseded => {}
             ProposalOutcome::WrongTime => client.compare_clocks(deadline).await?,
             ProposalOutcome::InputMissing if input.proposes_own_bundle() => {
-                match start_upload(client, &input)
-                    .collect_receipts(deadline)
-                    .await
-                {
-                    Ok(receipts) => input.upload = UploadState::Stored(receipts),
-                    // The proposal may have won its register, so the refusal is not that of the submission.
-                    Err(ClientError::Refused(_)) => {}
-                    Err(error) => return Err(error),
-                }
+                upload = Some(start_upload(client, &input, draw_nonce(client) as u32));
+                continue;
             }
             ProposalOutcome::InputMissing => input.missing_tag = input.status.amounts_tag,
         }
         input.status = read_slot(client, &input.job.get_id(), false, deadline).await?;
         input.check_status()?;
-        upload_bundle(client, &mut input, deadline).await?;
+        upload.take_if(|_| !input.proposes_own_bundle());
+        if matches!(input.upload, UploadState::Unsent) {
+            upload = upload_bundle(client, &mut input, deadline).await?;
+        }
+        proposal = build_proposal(client, &input)?;
     }
 }
 
@@ -317,12 +339,12 @@ fn build_proposal<E: Environment>(
     input: &StoredInput,
 ) -> Result<InputProposal, Refusal> {
     if input.should_confirm() {
-        let nonce = ChaCha20Rng::from_seed(client.environment.generate_seed()).random();
+        let nonce = draw_nonce(client);
         return Ok(InputProposal::Confirmation { nonce });
     }
-    let UploadState::Stored(receipts) = &input.upload else {
+    if !matches!(input.upload, UploadState::Sent) {
         return Err(Refusal::JobClosed(input.job.get_id()));
-    };
+    }
     let keeps_skip_flag = !input.is_replacement && input.status.has_skipped_ids == Some(true);
     let record = InputRecord {
         approved_recipients: Vec::new(),
@@ -333,7 +355,7 @@ fn build_proposal<E: Environment>(
         terms: input.terms.clone(),
         has_skipped_ids: Some(input.has_skipped_ids || keeps_skip_flag),
     };
-    Ok(InputProposal::Input(record, receipts.clone()))
+    Ok(InputProposal::Input(record))
 }
 
 /// Reads the bank's slot from a quorum. With `is_optimistic`, a first answer that shows an empty
@@ -354,7 +376,12 @@ async fn read_slot<E: Environment>(
     for _ in 0..client.get_quorum_size() {
         if let (_, ResponseBody::Slot(status)) = exchange.receive_answer().await? {
             latest = std::cmp::max_by_key(latest, status, |slot| {
-                (slot.position, slot.is_closed, slot.amounts_tag.is_none())
+                (
+                    slot.position,
+                    slot.is_closed,
+                    slot.amounts_tag.is_none(),
+                    slot.has_undecided_input,
+                )
             });
         }
         if is_optimistic && latest == SlotStatus::default() {
@@ -363,83 +390,6 @@ async fn read_slot<E: Environment>(
         exchange.relay_to_undialed_parties();
     }
     Ok(latest)
-}
-
-/// Proposes for the next register of the slot. A party signs only while it holds the input.
-async fn propose_input<E: Environment>(
-    client: &Client<E>,
-    input: &StoredInput,
-    proposal: InputProposal,
-    deadline: Timestamp,
-) -> Result<ProposalOutcome, ClientError> {
-    let bank = input.bank;
-    let revision = match proposal {
-        InputProposal::Input(..) => input.status.revision_count,
-        InputProposal::Confirmation { .. } => input.status.revision_count.saturating_sub(1),
-    };
-    let request = RequestBody::CommitInput {
-        job: input.job.get_id(),
-        position: input.status.position,
-        proposal: Box::new(proposal),
-    };
-    let mut exchange = Exchange::start_request(client, "committing the input", request, deadline);
-    exchange.relay_to_undialed_parties();
-    let job = input.job.compute_digest();
-    let mut answers = Vec::new();
-    // A closed slot takes no other bundle, so its input can only be repaired.
-    let can_upload = !input.status.is_closed || input.proposes_own_bundle();
-    let (mut responders, mut upload_at) = (PartySet::default(), None);
-    let mut objectors = PartySet::default();
-    loop {
-        if can_upload && responders.len() >= client.get_quorum_size() {
-            upload_at.get_or_insert_with(|| client.compute_scaled_deadline(MISSING_INPUT_TIMEOUT));
-        }
-        let answer = match upload_at.filter(|&time| time < exchange.get_deadline()) {
-            Some(time) => exchange.receive_answer_before(time).await?,
-            None => Some(exchange.receive_answer().await?),
-        };
-        let (party, record, signature) = match answer {
-            None => return Ok(ProposalOutcome::InputMissing),
-            Some((party, ResponseBody::InputSaved(record, signature))) => {
-                (party, record, signature)
-            }
-            Some((_, ResponseBody::Superseded)) => return Ok(ProposalOutcome::Superseded),
-            Some((party, ResponseBody::InputMissing)) => {
-                responders.insert(party);
-                continue;
-            }
-            Some((party, ResponseBody::WrongTime)) => {
-                objectors.insert(party);
-                if objectors.len() > client.roster.get_parameters().threshold {
-                    return Ok(ProposalOutcome::WrongTime);
-                }
-                exchange.repeat_request(party, WRONG_TIME_RETRY_DELAY);
-                continue;
-            }
-            Some(_) => continue,
-        };
-        let statement = InputSaved {
-            job,
-            bank,
-            revision,
-            record: &record,
-        };
-        if verify_statement(&client.roster, party, &statement, &signature).is_ok() {
-            answers.push((record.clone(), (party, signature)));
-            responders.insert(party);
-        }
-        let matching = answers.iter().filter(|(other, _)| *other == record);
-        let signatures = Signatures(matching.map(|(_, signature)| *signature).collect());
-        if signatures.0.len() >= client.get_quorum_size() {
-            return Ok(ProposalOutcome::Saved(Box::new(InputReceipt {
-                job: (*input.job).clone(),
-                bank,
-                revision,
-                record: *record,
-                signatures,
-            })));
-        }
-    }
 }
 
 /// Returns the encoded bundle, the names of the blobs that all parties store, and the fingerprint of the

@@ -14,7 +14,7 @@ use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::JobInstance;
-use quorate_api::statement::{BundleRefused, BundleStored, Signatures, verify_statement};
+use quorate_api::statement::{BundleRefused, BundleStored, verify_statement};
 use quorate_api::transfer::{
     BundleData, Output, Sender, SignedRefusal, StorageOutcome, Strategy, TransferId, TransferRange,
     TransferStatus, compute_confirmation_timeout,
@@ -52,6 +52,22 @@ const MAX_DELEGATED_SHARE_BYTES: u64 = 32 << 20;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
 /// The period at which the slot of a job that may have closed is read.
 const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The input is proposed once this much of the bank's uploads has yet to leave its link. The proposal has
+/// the time of the input, which must not precede the end of a long upload by much.
+const PROPOSAL_LEAD_BYTES: u64 = 512 << 10;
+
+/// How far a caller runs an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum UploadGoal {
+    /// Until a proposal would reach the parties about when the bundle does.
+    Proposal,
+    /// Like `Proposal`, and until a party has verified the bundle. An invalid range proof is then not proposed,
+    /// so its refusal is final.
+    VerifiedProposal,
+    /// Until 2t+1 parties have stored the bundle.
+    Quorum,
+}
 
 /// The party that admits the upload, and that forwards it if the client does not send it itself.
 struct Gateway {
@@ -107,6 +123,10 @@ pub(crate) struct Upload<'a, E: Environment> {
     max_received_bytes: BTreeMap<PartyId, u64>,
     receipts: BTreeMap<PartyId, Signature>,
     refusals: BTreeMap<PartyId, Refusal>,
+    /// What the gateway has yet to forward of this bundle and of those before it.
+    unforwarded_bytes: u64,
+    /// Whether the input may be decided, so that no party's refusal is final.
+    is_proposed: bool,
 }
 
 impl<'a, E: Environment> Upload<'a, E> {
@@ -117,6 +137,7 @@ impl<'a, E: Environment> Upload<'a, E> {
         bundle: BundleId,
         amounts_tag: Digest,
         payloads: Vec<Bytes>,
+        attempt: u32,
     ) -> Self {
         let mut upload = Self {
             client,
@@ -125,6 +146,7 @@ impl<'a, E: Environment> Upload<'a, E> {
                 header: bundle.header.digest,
                 bank,
                 job: job.get_id(),
+                attempt,
             },
             own_party: client.roster.get_bank_party(bank),
             job: job.compute_digest(),
@@ -146,6 +168,8 @@ impl<'a, E: Environment> Upload<'a, E> {
             max_received_bytes: BTreeMap::new(),
             receipts: BTreeMap::new(),
             refusals: BTreeMap::new(),
+            unforwarded_bytes: u64::MAX,
+            is_proposed: false,
         };
         let connected = client.environment.get_connected_parties();
         let can_delegate =
@@ -162,24 +186,84 @@ impl<'a, E: Environment> Upload<'a, E> {
         upload
     }
 
-    /// Returns 2t+1 storage receipts. After an error, nothing more is sent.
-    pub(crate) async fn collect_receipts(
+    /// Runs the upload until it has reached `goal`. After an error, nothing more is sent.
+    pub(crate) async fn advance_to_goal(
         &mut self,
+        goal: UploadGoal,
         deadline: Timestamp,
-    ) -> Result<Signatures, ClientError> {
-        let quorum_size = self.client.get_quorum_size();
-        let mut outcome = self.advance_until(deadline, Self::may_job_be_closed).await;
-        if outcome.is_ok() && self.receipts.len() < quorum_size {
+    ) -> Result<(), ClientError> {
+        let should_stop = |upload: &Self| {
+            let may_propose = match goal {
+                UploadGoal::Proposal => true,
+                UploadGoal::VerifiedProposal => !upload.receipts.is_empty(),
+                UploadGoal::Quorum => false,
+            };
+            upload.may_job_be_closed() || (may_propose && upload.is_nearly_delivered())
+        };
+        let mut outcome = self.advance_until(deadline, should_stop).await;
+        if outcome.is_ok() && !self.has_quorum() && self.may_job_be_closed() {
             outcome = self.advance_until_closed(deadline).await;
         }
-        if let Err(error) = outcome {
+        if outcome.is_err() {
             (self.channel).cancel_uploads(self.client.roster.get_parties());
-            self.phase = Phase::Selecting;
-            return Err(error);
+        } else if self.has_quorum() {
+            self.client.upload_seeds.remove_seed(self.job, self.id.bank);
+            self.client.progress.report_fraction(1.0);
         }
-        self.client.progress.report_fraction(1.0);
-        let receipts = self.receipts.clone().into_iter();
-        Ok(Signatures(receipts.take(quorum_size).collect()))
+        outcome
+    }
+
+    /// Runs the upload of a proposed input until it has 2t+1 receipts. Copies in transit can complete a
+    /// quorum after any refusals, so those leave the outcome unknown.
+    pub(crate) async fn finish_after_proposal(
+        &mut self,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        self.is_proposed = true;
+        match self.advance_to_goal(UploadGoal::Quorum, deadline).await {
+            Err(ClientError::Refused(refusal))
+                if !matches!(refusal, Refusal::JobClosed(_) | Refusal::DeletedJob(_)) =>
+            {
+                Err(self.build_timeout_error(Some(refusal)))
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn has_quorum(&self) -> bool {
+        self.receipts.len() >= self.client.get_quorum_size()
+    }
+
+    /// Returns whether the bundle is about to reach the parties, and none has refused it. The own party
+    /// answers within the time that the others need to store it.
+    fn is_nearly_delivered(&self) -> bool {
+        let max_payload_bytes = self.payloads.iter().map(Bytes::len).max();
+        let has_crossed_link = |&party: &PartyId| {
+            Some(party) != self.own_party
+                && Some(self.get_payload(party).len()) == max_payload_bytes
+        };
+        let remaining_bytes = match &self.phase {
+            _ if self.receipts.keys().any(has_crossed_link) => 0,
+            Phase::Delegated(Gateway { party, .. })
+                if Some(*party) != self.own_party || self.receipts.contains_key(party) =>
+            {
+                self.unforwarded_bytes
+            }
+            Phase::Sending(_) => {
+                let progress = self.sender.get_progress(&self.id).unwrap_or(1.0);
+                (self.get_total_bytes() as f64 * (1.0 - progress)) as u64
+            }
+            _ => u64::MAX,
+        };
+        self.refusals.is_empty() && remaining_bytes <= PROPOSAL_LEAD_BYTES
+    }
+
+    fn build_timeout_error(&self, refusal: Option<Refusal>) -> ClientError {
+        ClientError::Timeout {
+            activity: "storing the input",
+            answer_count: self.receipts.len(),
+            refusal,
+        }
     }
 
     /// Runs the upload until it has 2t+1 receipts. Fails once the bank's slot is closed, unless it has
@@ -194,9 +278,9 @@ impl<'a, E: Environment> Upload<'a, E> {
         if final_tag == Some(self.amounts_tag) {
             (self.advance_until(deadline, Self::has_closed_refusal)).await?;
         }
-        match self.receipts.len() < client.get_quorum_size() {
-            true => Err(Refusal::JobClosed(job).into()),
-            false => Ok(()),
+        match self.has_quorum() {
+            true => Ok(()),
+            false => Err(Refusal::JobClosed(job).into()),
         }
     }
 
@@ -216,7 +300,7 @@ impl<'a, E: Environment> Upload<'a, E> {
     ) -> Result<(), ClientError> {
         let quorum_size = self.client.get_quorum_size();
         let spare_count = self.client.roster.get_parties().len() - quorum_size;
-        while self.receipts.len() < quorum_size && !should_stop(self) {
+        while !self.has_quorum() && !should_stop(self) {
             // An upload whose ranges wait behind those of others gets no status.
             if self.refusals.is_empty() {
                 self.client.progress.adopt_upload_activity();
@@ -226,13 +310,14 @@ impl<'a, E: Environment> Upload<'a, E> {
                 Some(refusal @ (Refusal::DeletedJob(_) | Refusal::UnprovenRange(_))) => {
                     return Err(refusal.into());
                 }
-                Some(refusal) if refusals.len() > spare_count => return Err(refusal.into()),
+                Some(refusal)
+                    if refusals.len() > spare_count
+                        && !(self.is_proposed && refusal.is_transient()) =>
+                {
+                    return Err(refusal.into());
+                }
                 refusal if self.get_time() >= self.client.progress.extend_deadline(deadline) => {
-                    return Err(ClientError::Timeout {
-                        activity: "storing the input",
-                        answer_count: self.receipts.len(),
-                        refusal,
-                    });
+                    return Err(self.build_timeout_error(refusal));
                 }
                 _ => self.advance_upload().await,
             }
@@ -252,7 +337,7 @@ impl<'a, E: Environment> Upload<'a, E> {
     }
 
     /// Serves the slower parties until the future is dropped.
-    pub(crate) async fn serve_remaining_parties(mut self) {
+    pub(crate) async fn serve_remaining_parties(&mut self) {
         while matches!(self.phase, Phase::Sending(_)) && !self.sender.is_idle() {
             self.advance_upload().await;
         }
@@ -453,7 +538,7 @@ impl<'a, E: Environment> Upload<'a, E> {
     }
 
     fn send_query(&mut self, party: PartyId, awaits_admission: bool) {
-        let payload = &self.payloads[party.to_index() % self.payloads.len()];
+        let payload = self.get_payload(party);
         let size_bytes = self
             .delegation
             .map_or(payload.len() as u64, |(_, size_bytes)| size_bytes);
@@ -532,8 +617,12 @@ impl<'a, E: Environment> Upload<'a, E> {
         if is_active {
             progress.record_activity(now);
         }
+        if let Some((_, size_bytes)) = self.delegation {
+            let unforwarded_bytes = size_bytes.saturating_sub(status.forwarded_bytes);
+            self.unforwarded_bytes = unforwarded_bytes.saturating_add(status.queued_bytes);
+        }
         progress.report_fraction(match self.delegation {
-            _ if self.receipts.len() >= self.client.get_quorum_size() => 1.0,
+            _ if self.has_quorum() => 1.0,
             Some((_, size_bytes)) => status.forwarded_bytes as f64 / size_bytes as f64,
             None => self.sender.get_progress(&self.id).unwrap_or(1.0),
         });
@@ -567,6 +656,10 @@ impl<'a, E: Environment> Upload<'a, E> {
             }
         }
         true
+    }
+
+    fn get_payload(&self, party: PartyId) -> &Bytes {
+        &self.payloads[party.to_index() % self.payloads.len()]
     }
 
     fn get_total_bytes(&self) -> u64 {

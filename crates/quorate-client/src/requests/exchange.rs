@@ -46,6 +46,8 @@ pub(crate) struct Exchange<'a, E: Environment> {
     relay: Relay,
     /// When the parties are dialed whose dial was deferred.
     dial_at: Option<Timestamp>,
+    /// When the request is relayed once its timeouts have started.
+    deferred_relay_at: Option<Timestamp>,
 }
 
 impl<'a, E: Environment> Exchange<'a, E> {
@@ -70,6 +72,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             refusals: BTreeMap::new(),
             unreachable_parties: PartySet::default(),
             relay: Relay::new(client.environment.get_time()),
+            deferred_relay_at: None,
             dial_at: (client.environment.is_dialing_deferred())
                 .then(|| client.compute_fallback_deadline(OWN_PARTY_TIMEOUT)),
         }
@@ -85,6 +88,56 @@ impl<'a, E: Environment> Exchange<'a, E> {
         let mut exchange = Self::new(client, activity, body, deadline);
         exchange.send_request(client.roster.get_parties());
         exchange
+    }
+
+    /// Sends a request whose answers wait for an upload, and relays it once to the unconnected parties.
+    /// [`Self::start_timeouts`] must follow that upload.
+    pub(crate) fn start_without_timeouts(
+        client: &'a Client<E>,
+        activity: &'static str,
+        body: RequestBody,
+    ) -> Self {
+        let never = Timestamp(u64::MAX);
+        let mut exchange = Self::start_request(client, activity, body, never);
+        exchange.dial_at = None;
+        exchange.relay_request();
+        exchange.deferred_relay_at = Some(std::mem::replace(
+            &mut exchange.relay.next_attempt_at,
+            never,
+        ));
+        exchange
+    }
+
+    /// Sets the `deadline`, and starts to relay the request again and to dial the other parties in time.
+    pub(crate) fn start_timeouts(&mut self, deadline: Timestamp) {
+        if let Some(time) = self.deferred_relay_at.take() {
+            self.deadline = self.client.progress.extend_deadline(deadline);
+            self.relay.next_attempt_at = time;
+            self.dial_at = (self.client.environment.is_dialing_deferred()).then(|| {
+                self.client
+                    .compute_fallback_deadline(RELAYED_REQUEST_TIMEOUT)
+            });
+        }
+    }
+
+    /// Sends `body` in place of the request to all parties that owe a final answer.
+    pub(crate) fn replace_request(&mut self, body: RequestBody) {
+        self.body = body;
+        self.send_request(self.resend_times.keys().copied().collect());
+        self.relay_request();
+    }
+
+    fn relay_request(&mut self) {
+        let parties = (self.resend_times.keys().copied())
+            .filter(|party| !self.individual_bodies.contains_key(party))
+            .collect();
+        let refusing_parties = self.refusals.keys().copied().collect();
+        self.relay.relay_request(
+            self.client,
+            &mut self.channel,
+            (parties, refusing_parties),
+            &self.body,
+        );
     }
 
     /// Sends `offer` in place of the request, until a party answers with `ListNeeded`.
@@ -191,18 +244,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 }
                 None if wake_at == time => return Ok(None),
                 None if Some(wake_at) == self.dial_at => self.dial_all_parties(),
-                None if wake_at == self.relay.next_attempt_at => {
-                    let parties = (self.resend_times.keys().copied())
-                        .filter(|party| !self.individual_bodies.contains_key(party))
-                        .collect();
-                    let refusing_parties = self.refusals.keys().copied().collect();
-                    self.relay.relay_request(
-                        self.client,
-                        &mut self.channel,
-                        (parties, refusing_parties),
-                        &self.body,
-                    );
-                }
+                None if wake_at == self.relay.next_attempt_at => self.relay_request(),
                 None => {
                     let overdue = self
                         .resend_times
@@ -355,6 +397,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                     answer,
                     ResponseBody::Unfinished
                         | ResponseBody::InputMissing
+                        | ResponseBody::InputHeld
                         | ResponseBody::ResultShare(_)
                 ) {
                     self.resend_times.remove(&party);

@@ -16,17 +16,30 @@ use quorate_api::request::SlotStatus;
 pub struct Candidate<T> {
     /// The decoded value.
     pub value: T,
-    /// Whether the register has decided it.
-    pub is_decided: bool,
+    /// How far the register has got with it.
+    pub certainty: Certainty,
 }
 
-/// Which values a walk along the chain follows.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How likely a value is to be its register's decision. A walk along the chain follows the values of at
+/// least one certainty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Certainty {
-    /// Only decided values.
-    Decided,
-    /// Decided and probable values.
+    /// This party has proposed or endorsed it.
     Probable,
+    /// This party has accepted it, so the register gets a decision without any client.
+    Accepted,
+    /// It is the decision.
+    Decided,
+}
+
+impl Certainty {
+    /// Returns the certainty of a value that this party votes for.
+    pub fn from_vote(is_accepted: bool) -> Self {
+        match is_accepted {
+            true => Self::Accepted,
+            false => Self::Probable,
+        }
+    }
 }
 
 /// Where a walk along the chain ends.
@@ -79,8 +92,8 @@ pub struct Slot {
 impl Slot {
     /// Returns the slot whose registers have decided `chain`.
     pub fn from_chain(chain: Vec<SlotValue>) -> Self {
-        let is_decided = true;
-        let values = (chain.into_iter()).map(|value| Some(Candidate { value, is_decided }));
+        let certainty = Certainty::Decided;
+        let values = (chain.into_iter()).map(|value| Some(Candidate { value, certainty }));
         Self {
             values: values.collect(),
         }
@@ -105,9 +118,20 @@ impl Slot {
         }
     }
 
-    fn get_value(&self, position: u32, certainty: Certainty) -> Option<&SlotValue> {
+    /// Iterates over the inputs that any position names.
+    pub fn iter_records(&self) -> impl Iterator<Item = &InputRecord> {
+        let values = self
+            .values
+            .iter()
+            .flatten()
+            .map(|candidate| &candidate.value);
+        values.filter_map(|value| value.get_record().or(value.get_expired_record()))
+    }
+
+    /// Returns the value at `position`, if it has at least this `certainty`.
+    pub fn get_value(&self, position: u32, certainty: Certainty) -> Option<&SlotValue> {
         let candidate = self.values.get(position as usize)?.as_ref()?;
-        (candidate.is_decided || certainty == Certainty::Probable).then_some(&candidate.value)
+        (candidate.certainty >= certainty).then_some(&candidate.value)
     }
 
     /// Returns the input that the slot of an absent bank has decided to keep.
@@ -174,11 +198,11 @@ impl Slot {
         }
     }
 
-    /// Returns the decided state, unless an input may be about to change it.
+    /// Returns the decided state, unless an accepted value is about to change it.
     pub fn get_settled_status(&self) -> Option<SlotStatus> {
         let end = self.find_end(Certainty::Decided);
         let is_settled =
-            end.is_closed || self.get_value(end.position, Certainty::Probable).is_none();
+            end.is_closed || self.get_value(end.position, Certainty::Accepted).is_none();
         is_settled.then(|| SlotStatus {
             position: end.position,
             revision_count: end.fresh_count,
@@ -187,6 +211,7 @@ impl Slot {
                 .get_fresh_record()
                 .and_then(|record| record.has_skipped_ids),
             is_closed: end.is_closed,
+            has_undecided_input: false,
         })
     }
 }
@@ -198,13 +223,23 @@ mod tests {
     #[test]
     fn decided_value_replaces_a_probable_one_and_is_final() {
         let (mut slot, confirmation) = (Slot::default(), SlotValue::Confirmed { nonce: 1 });
-        let mut record_value = |value, is_decided| {
-            slot.record_value(0, Candidate { value, is_decided });
+        let mut record_value = |value, certainty| {
+            slot.record_value(0, Candidate { value, certainty });
             slot.get_settled_status().map(|status| status.is_closed)
         };
-        assert_eq!(record_value(confirmation.clone(), false), None);
-        assert_eq!(record_value(SlotValue::Closed, true), Some(true));
-        assert_eq!(record_value(confirmation, false), Some(true));
+        assert_eq!(
+            record_value(confirmation.clone(), Certainty::Probable),
+            Some(false)
+        );
+        assert_eq!(
+            record_value(confirmation.clone(), Certainty::Accepted),
+            None
+        );
+        assert_eq!(
+            record_value(SlotValue::Closed, Certainty::Decided),
+            Some(true)
+        );
+        assert_eq!(record_value(confirmation, Certainty::Accepted), Some(true));
     }
 
     #[test]

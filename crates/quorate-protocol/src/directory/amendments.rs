@@ -25,7 +25,16 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::cancellation::Cancellation;
 pub(super) use self::catch_up::MissedRange;
 pub(super) use self::skipped_queue::SkippedQueue;
-use super::{Directory, Job, JobRegister, JobRegisters, ProposalKind};
+use super::{Directory, Job, JobRegister, JobRegisters};
+
+/// The origin of a proposal.
+#[derive(Clone, Copy)]
+pub(super) enum ProposalKind {
+    /// A client. One party's proposal suffices.
+    Requested,
+    /// This party, because of its clock. It takes effect when t+1 parties agree.
+    Default,
+}
 
 /// What one register of a chain decides. The first two variants have the encoding of release 0.2.0.
 /// The proposer's version of the roster follows, as [`append_version`] adds it.

@@ -21,6 +21,8 @@ pub(crate) const MAX_ANNOUNCED_ITEM_COUNT: usize = 512;
 pub enum Announcement {
     /// The due jobs of which the sender has no result, and whose program it has found lost.
     LostPrograms(BTreeSet<JobId>),
+    /// The latest deadline of a job without a plan that the sender's clock has passed.
+    PassedDeadline(Timestamp),
 }
 
 pub(crate) struct Announcements<T>(BTreeMap<PartyId, (Timestamp, BTreeSet<T>)>);

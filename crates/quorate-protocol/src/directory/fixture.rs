@@ -8,6 +8,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::plan::{Closing, SlotValue};
 use quorate_component::storage::StoredState;
+use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{Engine, EngineConfig};
 use quorate_engine::preparation::{MaskedBundles, Preparations};
 use quorate_math::SharingParameters;
@@ -124,7 +125,13 @@ pub(crate) fn decide_register(
     value: &impl Serialize,
 ) {
     let (key, value) = (get_job_id().to_register_key(register), encode_value(value));
-    (resources.directory).record_value(context, &mut resources.content, &key, &value, true);
+    (resources.directory).record_value(
+        context,
+        &mut resources.content,
+        &key,
+        &value,
+        Certainty::Decided,
+    );
 }
 
 /// Decides a plan without inputs.

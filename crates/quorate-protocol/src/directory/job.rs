@@ -1,13 +1,13 @@
 //! What a party knows about one job. Only the directory changes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_AMENDMENT_COUNT;
-use quorate_api::plan::{Closing, JobFailure, SlotValue};
+use quorate_api::plan::{BundleId, Closing, JobFailure, SlotValue};
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::{JobInstance, get_table_id};
 use quorate_circuit::Program;
@@ -22,8 +22,10 @@ use quorate_types::time::Timestamp;
 
 use super::amendments::MissedRange;
 use super::archive::JobRecord;
+use super::closing::{EndSupport, Ends};
 use super::input_refusals::InputRefusals;
 use super::programs::ProgramNeed;
+use super::slots::Slots;
 use super::{InputLayouts, JobRegister};
 use crate::context::Context;
 
@@ -31,19 +33,11 @@ use crate::context::Context;
 #[derive(Clone)]
 enum JobPhase {
     Collecting,
-    /// This party has stopped proposing inputs and cancellations.
-    Closing(Defaults),
+    /// The job is due, at least by this party's clock.
+    Closing,
     Running(HashedPlan),
     /// With the monotonic time of the end.
     Ended(HashedPlan, Timestamp),
-}
-
-/// This party's proposals of the values that end a job's registers.
-#[derive(Clone, Default)]
-pub(super) struct Defaults {
-    pub proposed_registers: BTreeSet<JobRegister>,
-    /// Whether the registers refused one, for lack of capacity.
-    pub has_refusal: bool,
 }
 
 /// Why a job may lack a program that is valid.
@@ -77,7 +71,8 @@ pub(crate) struct Job {
     /// The index and the definition of a report of a set. Such a job has no slots.
     report: Option<(u8, Arc<SetReport>)>,
     phase: JobPhase,
-    slots: Vec<Slot>,
+    slots: Slots,
+    pub(super) ends: Ends,
     closing: Option<Candidate<Closing>>,
     claim: Option<Claim>,
     program: Option<(Arc<Program>, Option<PreparedProgram>)>,
@@ -88,6 +83,8 @@ pub(crate) struct Job {
     /// An invalid program sets it before the job ends.
     failure: Option<JobFailure>,
     referenced_blobs: BTreeSet<Digest>,
+    /// By bank and position, the referenced bundles that this party has a receipt for, or misses.
+    undecided_bundles: BTreeMap<(usize, u32), Vec<BundleId>>,
 }
 
 impl Job {
@@ -116,12 +113,13 @@ impl Job {
             roster: roster.clone(),
             bank_count,
             added_bank_count,
+            slots: Slots::new(vec![Slot::default(); bank_count]),
             instance,
             is_amendable: false,
             missed_range: None,
             report: None,
             phase: JobPhase::Collecting,
-            slots: vec![Slot::default(); bank_count],
+            ends: Ends::default(),
             closing: None,
             claim: None,
             program: None,
@@ -130,6 +128,7 @@ impl Job {
             input_refusals: InputRefusals::default(),
             failure: None,
             referenced_blobs: BTreeSet::new(),
+            undecided_bundles: BTreeMap::new(),
         };
         job.reference_blobs(now, content, blobs.into_iter());
         job
@@ -144,10 +143,10 @@ impl Job {
     ) -> Self {
         let bank_count = record.slots.len();
         Self {
-            slots: record.slots.into_iter().map(Slot::from_chain).collect(),
+            slots: Slots::new(record.slots.into_iter().map(Slot::from_chain).collect()),
             closing: Some(Candidate {
                 value: record.closing,
-                is_decided: true,
+                certainty: Certainty::Decided,
             }),
             ..Self::new(now, content, roster, record.instance, bank_count)
         }
@@ -158,7 +157,7 @@ impl Job {
         Some(JobRecord {
             closing: self.get_plan()?.value.closing,
             instance: self.instance.clone(),
-            slots: self.slots.iter().map(Slot::to_chain).collect(),
+            slots: self.get_slots().iter().map(Slot::to_chain).collect(),
         })
     }
 
@@ -193,7 +192,7 @@ impl Job {
         if let Some(plan) = set.get_plan() {
             self.phase = JobPhase::Running(plan.derive_report(self.get_id().get_report()));
         } else if set.is_closing() {
-            self.phase = JobPhase::Closing(Defaults::default());
+            self.phase = JobPhase::Closing;
         }
     }
 
@@ -253,7 +252,7 @@ impl Job {
     }
 
     pub(crate) fn is_closing(&self) -> bool {
-        matches!(self.phase, JobPhase::Closing(_))
+        matches!(self.phase, JobPhase::Closing)
     }
 
     pub(crate) fn has_ended(&self) -> bool {
@@ -263,7 +262,7 @@ impl Job {
     /// Returns the decided plan.
     pub(crate) fn get_plan(&self) -> Option<&HashedPlan> {
         match &self.phase {
-            JobPhase::Collecting | JobPhase::Closing(_) => None,
+            JobPhase::Collecting | JobPhase::Closing => None,
             JobPhase::Running(plan) | JobPhase::Ended(plan, _) => Some(plan),
         }
     }
@@ -281,12 +280,12 @@ impl Job {
     }
 
     pub(crate) fn get_slots(&self) -> &[Slot] {
-        &self.slots
+        self.slots.as_slice()
     }
 
     /// Returns the slot of `bank`, which a bank lacks if it has joined after the job's opening.
     pub(crate) fn get_slot(&self, bank: BankId) -> Result<&Slot, Refusal> {
-        (self.slots.get(bank.to_index())).ok_or_else(|| Refusal::JoinedLater(self.get_id()))
+        (self.get_slots().get(bank.to_index())).ok_or_else(|| Refusal::JoinedLater(self.get_id()))
     }
 
     pub(crate) fn get_bank_count(&self) -> usize {
@@ -335,7 +334,6 @@ impl Job {
     }
 
     pub(super) fn get_program_need(&self, roster: &Roster) -> ProgramNeed {
-        let has_input = |slot: &Slot| slot.find_end(Certainty::Probable).record.is_some();
         match self.get_plan() {
             Some(plan) if plan.value.check_runnable(roster).is_ok() => {
                 match self.program_state.is_admitted || self.has_ended() {
@@ -343,7 +341,7 @@ impl Job {
                     false => ProgramNeed::Input,
                 }
             }
-            None if self.slots.iter().any(has_input) => ProgramNeed::Input,
+            None if self.slots.get_summary().has_any_input => ProgramNeed::Input,
             _ => ProgramNeed::None,
         }
     }
@@ -394,37 +392,56 @@ impl Job {
         self.failure.as_ref()
     }
 
-    /// Returns the probable or decided closing.
-    pub(crate) fn get_closing(&self) -> Option<Closing> {
-        Some(self.closing.as_ref()?.value)
-    }
-
     pub(crate) fn get_decided_closing(&self) -> Option<Closing> {
         let closing = self.closing.as_ref()?;
-        closing.is_decided.then_some(closing.value)
+        (closing.certainty == Certainty::Decided).then_some(closing.value)
     }
 
     /// Returns whether the job has stopped collecting inputs at time `now`.
     pub(crate) fn should_close(&self, now: Timestamp) -> bool {
-        let has_input = |bank: BankId| {
-            let slot = self.slots.get(bank.to_index());
-            slot.is_none_or(|slot| slot.find_end(Certainty::Probable).fresh_count > 0)
-        };
-        let specification = self.instance.get_specification();
         now >= self.instance.get_deadline()
             || self.missed_range.is_some()
             || self.get_decided_closing().is_some()
-            || (!specification.waits_for_deadline && self.get_submitters().iter().all(has_input))
+            || self.get_input_support() == EndSupport::Permitted
+    }
+
+    /// Returns the support that the inputs give to closing the job before its deadline.
+    fn get_input_support(&self) -> EndSupport {
+        match self.slots.get_summary().input_certainty {
+            _ if self.instance.get_specification().waits_for_deadline => EndSupport::None,
+            None => EndSupport::None,
+            Some(Certainty::Probable) => EndSupport::Endorsed,
+            Some(Certainty::Accepted | Certainty::Decided) => EndSupport::Permitted,
+        }
+    }
+
+    pub(super) fn get_end_support(&self, register: JobRegister) -> EndSupport {
+        match register {
+            JobRegister::Slot { bank, position: 0 } if self.slots.is_submitter(bank) => {
+                self.ends.absence_support
+            }
+            _ => self.ends.closing_support,
+        }
+    }
+
+    /// Returns whether the undecided `register` gets a decision without any client.
+    pub(crate) fn is_end_permitted(&self, register: JobRegister) -> bool {
+        self.get_end_support(register) == EndSupport::Permitted
+    }
+
+    /// Returns whether every slot ends with values of this `certainty`.
+    pub(super) fn has_ended_slots(&self, certainty: Certainty) -> bool {
+        self.slots.get_summary().end_certainty >= Some(certainty)
     }
 
     /// Returns the plan if every register that it depends on has a value of this `certainty`.
     pub(crate) fn build_plan(&self, certainty: Certainty) -> Option<HashedPlan> {
-        let closing = self.closing.as_ref()?;
+        let closing = (self.closing.as_ref()).filter(|_| self.has_ended_slots(certainty))?;
         HashedPlan::from_registers(
             &self.roster,
             &self.instance,
             closing,
-            &self.slots,
+            self.get_slots(),
             certainty,
         )
     }
@@ -435,23 +452,61 @@ impl Job {
         (self.referenced_blobs.iter().copied())
             .filter(|_| self.report.is_none())
             .filter(|digest| !specification.iter_content().any(|id| id.digest == *digest))
+            .chain(iter_blobs(self.undecided_bundles.values().flatten()))
     }
 
-    /// Records the decided or probable `value` of the closing register or of a slot.
+    /// Returns whether the specification, or a probable or decided value of a slot, names the blob `digest`.
+    pub(crate) fn references_blob(&self, digest: Digest) -> bool {
+        self.referenced_blobs.contains(&digest)
+    }
+
+    /// Returns the referenced bundles of `bank`.
+    pub(crate) fn iter_bank_bundles(&self, bank: usize) -> impl Iterator<Item = &BundleId> {
+        let records = (self.get_slots().get(bank).into_iter()).flat_map(Slot::iter_records);
+        let undecided = self.undecided_bundles.range((bank, 0)..(bank + 1, 0));
+        (records.map(|record| &record.bundle))
+            .filter(|bundle| self.referenced_blobs.contains(&bundle.header.digest))
+            .chain(undecided.flat_map(|(_, bundles)| bundles))
+    }
+
+    /// Replaces the bundles that this party keeps for the undecided `register`.
+    pub(super) fn set_undecided_bundles(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        register: JobRegister,
+        mut bundles: Vec<BundleId>,
+    ) {
+        let JobRegister::Slot { bank, position } = register else {
+            return;
+        };
+        bundles.retain(|_| self.get_plan().is_none());
+        for id in bundles.iter().flat_map(BundleId::iter_content) {
+            content.add_reference(id, context.now + REPAIR_DELAY);
+        }
+        let replaced = match bundles.is_empty() {
+            true => self.undecided_bundles.remove(&(bank, position)),
+            false => self.undecided_bundles.insert((bank, position), bundles),
+        };
+        iter_blobs(replaced.iter().flatten())
+            .for_each(|digest| content.remove_reference(context, digest));
+    }
+
+    /// Records the `value` of `register`, and returns whether the job as a whole may take a step.
     pub(super) fn record_value(
         &mut self,
         now: Timestamp,
         content: &mut Content,
         register: JobRegister,
         value: &[u8],
-        is_decided: bool,
-    ) -> Result<(), postcard::Error> {
+        certainty: Certainty,
+    ) -> Result<bool, postcard::Error> {
         match register {
             JobRegister::Preparation {
                 amendment_count,
                 attempt,
                 ..
-            } if is_decided
+            } if certainty == Certainty::Decided
                 && amendment_count == self.get_revision()
                 && self.claim.as_ref().map(Claim::get_attempt) < Some(attempt) =>
             {
@@ -459,44 +514,56 @@ impl Job {
             }
             JobRegister::Closing if self.get_decided_closing().is_none() => {
                 let value = postcard::from_bytes(value)?;
-                self.closing = Some(Candidate { value, is_decided });
+                self.closing = Some(Candidate { value, certainty });
             }
             JobRegister::Slot { bank, position } if self.get_plan().is_none() => {
                 let value: SlotValue = postcard::from_bytes(value)?;
                 if let Some(record) = value.get_record().or(value.get_expired_record()) {
                     self.reference_blobs(now, content, record.bundle.iter_content());
                 }
-                if let Some(slot) = self.slots.get_mut(bank) {
-                    slot.record_value(position, Candidate { value, is_decided });
-                }
+                return Ok(self
+                    .slots
+                    .record_value(bank, position, Candidate { value, certainty }));
             }
             _ => {}
         }
-        Ok(())
+        Ok(true)
     }
 
-    pub(super) fn get_defaults(&mut self) -> Option<&mut Defaults> {
-        match &mut self.phase {
-            JobPhase::Closing(defaults) => Some(defaults),
-            _ => None,
-        }
-    }
-
-    /// Moves a job without a decided plan to the phase that the time and its registers imply.
-    pub(super) fn advance_phase(&mut self, context: &mut Context, content: &mut Content) {
+    /// Moves a job without a decided plan to the phase that its deadline and its registers imply.
+    pub(super) fn advance_phase(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        deadline_support: EndSupport,
+    ) {
         if let Some(plan) = self.build_plan(Certainty::Decided) {
             // No job takes an input from the last occurrence of a series.
             let inputs = (plan.value.inputs.iter().flatten())
-                .chain(self.slots.iter().filter_map(Slot::get_expired_record))
+                .chain(self.get_slots().iter().filter_map(Slot::get_expired_record))
                 .filter(|_| !plan.value.closing.is_end_of_series());
             let planned_blobs = inputs.flat_map(|record| record.bundle.iter_content());
             let digests = planned_blobs.map(|id| id.digest).collect();
             self.release_inputs_except(context, content, &digests);
-            self.phase = JobPhase::Running(plan);
-        } else if let Some(defaults) = self.get_defaults() {
-            defaults.has_refusal = false;
-        } else if self.should_close(context.get_confirmed_time()) {
-            self.phase = JobPhase::Closing(Defaults::default());
+            (self.phase, self.ends) = (JobPhase::Running(plan), Ends::default());
+            return;
+        }
+        self.slots.set_submitters(self.get_submitters());
+        let closing = self.get_decided_closing();
+        let takes_no_input =
+            self.missed_range.is_some() || matches!(closing, Some(Closing::Cancelled { .. }));
+        let absence_support = match takes_no_input {
+            true => EndSupport::Permitted,
+            false => deadline_support.max(self.ends.absence_support),
+        };
+        let closing_support = closing.map_or(self.get_input_support(), |_| EndSupport::Permitted);
+        self.ends.absence_support = absence_support;
+        self.ends.closing_support = (self.ends.closing_support)
+            .max(closing_support)
+            .max(absence_support);
+        self.ends.has_refusal = false;
+        if closing_support == EndSupport::Permitted || absence_support > EndSupport::None {
+            self.phase = JobPhase::Closing;
         }
     }
 
@@ -547,6 +614,10 @@ impl Job {
         content: &mut Content,
         input_digests: &BTreeSet<Digest>,
     ) {
+        let undecided_bundles = std::mem::take(&mut self.undecided_bundles);
+        for digest in iter_blobs(undecided_bundles.values().flatten()) {
+            content.remove_reference(context, digest);
+        }
         let specification_blobs = self.instance.get_specification().iter_content();
         let specification_digests: BTreeSet<_> = specification_blobs.map(|id| id.digest).collect();
 
@@ -573,4 +644,8 @@ impl Job {
             content.add_reference(id, now + REPAIR_DELAY);
         }
     }
+}
+
+fn iter_blobs<'a>(bundles: impl Iterator<Item = &'a BundleId>) -> impl Iterator<Item = Digest> {
+    bundles.flat_map(BundleId::iter_content).map(|id| id.digest)
 }

@@ -17,8 +17,6 @@ const INHERITED_OUTCOME: u8 = 66;
 const OUTCOME: u8 = 128;
 const DEALING: u8 = 129;
 
-/// The plan is a function of the registers before this index.
-pub(crate) const FIRST_PREPARATION_INDEX: RegisterIndex = RegisterIndex::from_kind(PREPARATION);
 /// The registers from this index on belong to the engine.
 pub(crate) const FIRST_ENGINE_INDEX: RegisterIndex = RegisterIndex::from_kind(OUTCOME);
 

@@ -4,20 +4,20 @@
 //! A report has its own digests and register group, and so its own preparation, labels and result.
 
 use bytes::Bytes;
-use quorate_agreement::register::{RegisterKey, Registers};
+use quorate_agreement::register::RegisterKey;
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{Closing, JobFailure, Plan, SlotValue};
+use quorate_api::plan::{BundleId, Closing, JobFailure, Plan, SlotValue};
 use quorate_api::request::AmendmentProposal;
 use quorate_api::specification::{JobInstance, Origin, get_table_id};
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_engine::decided_plan::Certainty;
 use quorate_transfer::content::Content;
-use quorate_types::ids::encode_value;
+use quorate_types::ids::{BankId, encode_value};
 use quorate_types::time::Timestamp;
 use serde::Serialize;
 
-use super::amendments::{AmendmentChain, encode_closing, read_amendments};
-use super::job::Defaults;
+use super::amendments::{AmendmentChain, ProposalKind, encode_closing, read_amendments};
+
 use super::list_changes::{InputMaps, iter_carried_lists};
 use super::{Directory, FIRST_ENGINE_INDEX, Job, JobRegister, JobRegisters};
 use crate::context::Context;
@@ -29,7 +29,7 @@ impl Directory {
         content: &mut Content,
         key: &RegisterKey,
         value: &[u8],
-        is_decided: bool,
+        certainty: Certainty,
     ) {
         let Some(id) = JobId::from_group(&key.group) else {
             return;
@@ -37,12 +37,47 @@ impl Directory {
         if let Some(job) = self.jobs.get_mut(&id)
             && let Some(register) = JobRegister::from_own_index(key.index, self.compiler_version)
         {
-            let outcome = job.record_value(context.now, content, register, value, is_decided);
-            if let Err(error) = outcome {
-                tracing::error!(job = %id, ?register, %error, "a register value does not decode");
+            let outcome = job.record_value(context.now, content, register, value, certainty);
+            if let JobRegister::Slot { bank, .. } = register {
+                self.mark_slot_changed(id.clone(), BankId::from_index(bank));
+            }
+            match outcome {
+                Ok(false) => return,
+                Ok(true) => {}
+                Err(error) => {
+                    tracing::error!(job = %id, ?register, %error, "a register value does not decode")
+                }
             }
         }
         self.changed_jobs.insert(id);
+    }
+
+    /// Lets the job of `key` reference the bundles that this party has a receipt for, or misses, in that register.
+    pub(super) fn update_undecided_bundles(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        key: &RegisterKey,
+    ) -> Option<()> {
+        let register @ JobRegister::Slot { bank, .. } = JobRegister::from_index(key.index)? else {
+            return None;
+        };
+        let id = JobId::from_group(&key.group)?;
+        let bundles = self
+            .registers
+            .iter_stored_values(key)
+            .filter_map(decode_bundle)
+            .collect();
+        self.jobs
+            .get_mut(&id)?
+            .set_undecided_bundles(context, content, register, bundles);
+        self.mark_slot_changed(id, BankId::from_index(bank));
+        Some(())
+    }
+
+    /// Returns the undecided inputs for which an earlier disk of this party may have given a receipt.
+    pub(crate) fn iter_missed_bundles(&self) -> impl Iterator<Item = BundleId> {
+        (self.registers.iter_missed_values()).filter_map(|(_, value)| decode_bundle(value))
     }
 
     /// Takes every step that the register values allow. Returns whether one decided the job's plan.
@@ -60,6 +95,7 @@ impl Directory {
         if !self.jobs.contains_key(id) {
             self.open_job(context, content, id);
         }
+        let passed_times = self.find_passed_times(context);
         let Some(job) = self
             .jobs
             .get_mut(id)
@@ -74,7 +110,7 @@ impl Directory {
         let last_inputs = ends_series.then(|| Vec::from_iter(job.iter_input_blobs()));
         match id.get_report() {
             Some(_) => self.follow_set(id),
-            None => job.advance_phase(context, content),
+            None => job.advance_phase(context, content, passed_times.get_end_support(job)),
         }
         let job = &self.jobs[id];
         let is_decided = job.get_plan().is_some();
@@ -86,10 +122,8 @@ impl Directory {
             content.pin_blob(digest, job.instance.get_deadline());
         }
         // A successor that has voted in every slot needs nothing from an undecided job.
-        let has_all_votes = |job: &Job| {
-            let mut slots = job.get_slots().iter();
-            job.is_closing() && slots.all(|slot| slot.find_end(Certainty::Probable).is_closed)
-        };
+        let has_all_votes =
+            |job: &Job| job.is_closing() && job.has_ended_slots(Certainty::Probable);
         let is_waiting = |id: &JobId| is_decided || !self.jobs.get(id).is_some_and(has_all_votes);
         let successors = (id.get_successor().into_iter()).chain(self.list_range_successors(job));
         let successors = Vec::from_iter(successors.filter(|id| has_closing && is_waiting(id)));
@@ -104,8 +138,8 @@ impl Directory {
                 (self.retained_blobs).add_blobs(context.now, content, id, expired_lists);
             }
             self.open_jobs.remove(id);
-        } else if job.is_closing() && id.get_report().is_none() {
-            self.propose_closing(context, content, id);
+        } else {
+            self.propose_ends(context, content, id);
         }
         is_decided
     }
@@ -140,37 +174,36 @@ impl Directory {
         self.changed_jobs.insert(id);
     }
 
-    /// Proposes `value`, and treats it as probable unless the register has a probable value.
+    /// Proposes `value` on the request of a client or a dealer.
     pub(crate) fn propose_value(
         &mut self,
         context: &Context,
         content: &mut Content,
         (id, register): (&JobId, JobRegister),
         value: &impl Serialize,
-        kind: ProposalKind,
     ) {
         let value = Bytes::from(match (register, self.jobs.get(id)) {
             (JobRegister::Closing, Some(job)) => encode_closing(job, encode_value(value)),
             _ => encode_value(value),
         });
-        let mut defaults = self.jobs.get_mut(id).and_then(Job::get_defaults);
-        let is_new = |defaults: &mut Defaults| defaults.proposed_registers.insert(register);
-        let propose = match kind {
-            ProposalKind::Requested => Registers::propose_value,
-            _ if defaults.as_deref_mut().is_some_and(is_new) => Registers::propose_default,
-            ProposalKind::Default => return,
-        };
         let key = id.to_register_key(register);
-
-        if let Err(error) = propose(&mut self.registers, key.clone(), value.clone()) {
-            // The next tick proposes a refused default again.
-            if let Some(defaults) = defaults {
-                defaults.has_refusal |= defaults.proposed_registers.remove(&register);
-            }
-            return tracing::warn!(job = %id, ?register, %error, "a proposal was refused");
+        match self.registers.propose_value(key.clone(), value.clone()) {
+            Ok(()) => self.record_proposal(context, content, &key, &value),
+            Err(error) => tracing::warn!(job = %id, ?register, %error, "a proposal was refused"),
         }
-        let probable = self.registers.get_probable(&key).cloned().unwrap_or(value);
-        self.record_value(context, content, &key, &probable, false);
+    }
+
+    /// Treats this party's proposal of `value` as probable, unless the register `key` has a probable value.
+    pub(super) fn record_proposal(
+        &mut self,
+        context: &Context,
+        content: &mut Content,
+        key: &RegisterKey,
+        value: &[u8],
+    ) {
+        if self.registers.get_probable(key).is_none() {
+            self.record_value(context, content, key, value, Certainty::Probable);
+        }
     }
 
     fn open_job(&mut self, context: &mut Context, content: &mut Content, id: &JobId) {
@@ -225,12 +258,23 @@ impl Directory {
         self.history.skipped_queue.add_job(&job);
         self.jobs.insert(id.clone(), job);
         self.open_jobs.insert(id.clone());
-        let decisions: Vec<_> = (self.registers.iter_group(&id.to_group()))
-            .take_while(|(key, _)| key.index < FIRST_ENGINE_INDEX)
-            .map(|(key, value)| (key.clone(), value.clone()))
-            .collect();
-        for (key, value) in decisions {
-            self.record_value(context, content, &key, &value, true);
+        let group = id.to_group();
+        let decisions = (self.registers.iter_group(&group))
+            .map(|(key, value)| (key.clone(), Some((value.clone(), Certainty::Decided))));
+        let votes = self.registers.iter_pending(&group).map(|(key, vote)| {
+            let vote = vote.map(|(value, is_accepted)| (value, Certainty::from_vote(is_accepted)));
+            (key.clone(), vote)
+        });
+        let values = decisions
+            .chain(votes)
+            .filter(|(key, _)| key.index < FIRST_ENGINE_INDEX);
+        for (key, value) in Vec::from_iter(values) {
+            if let Some((value, certainty)) = value {
+                self.record_value(context, content, &key, &value, certainty);
+            }
+            if self.registers.is_pending(&key) {
+                self.update_undecided_bundles(context, content, &key);
+            }
         }
         if let Some(program) = missing_program {
             self.programs.add_job(program, id.clone());
@@ -261,46 +305,6 @@ impl Directory {
             return true;
         };
         (self.find_closing(&predecessor)).is_some_and(|closing| !closing.is_end_of_series())
-    }
-
-    /// Proposes the value that ends each open register of the job.
-    fn propose_closing(&mut self, context: &Context, content: &mut Content, id: &JobId) {
-        let kind = ProposalKind::Default;
-        if let Some(key_epoch) = self.choose_key_epoch(id).filter(|_| self.is_ready()) {
-            let closing = Closing::new_run(&self.roster, key_epoch);
-            self.propose_value(context, content, (id, JobRegister::Closing), &closing, kind);
-        }
-        for bank in 0..self.jobs.get(id).map_or(0, Job::get_bank_count) {
-            // The search for a carried input can pass many missed occurrences.
-            let first = JobRegister::Slot { bank, position: 0 };
-            let is_proposed = self.jobs.get_mut(id).is_some_and(|job| {
-                let has_input = job.get_slots()[bank].find_end(Certainty::Probable).position > 0;
-                !has_input
-                    && job
-                        .get_defaults()
-                        .is_some_and(|defaults| defaults.proposed_registers.contains(&first))
-            });
-            if !is_proposed && let Some((position, value)) = self.find_slot_default(id, bank) {
-                let register = JobRegister::Slot { bank, position };
-                self.propose_value(context, content, (id, register), &value, kind);
-            }
-        }
-    }
-
-    fn find_slot_default(&self, id: &JobId, bank: usize) -> Option<(u32, SlotValue)> {
-        let job = self.jobs.get(id)?;
-        let slot = job.get_slots().get(bank)?;
-        if slot.find_end(Certainty::Decided).is_closed {
-            return None;
-        }
-        let end = slot.find_end(Certainty::Probable);
-        if end.is_at_limit() {
-            return None;
-        }
-        match end.position {
-            0 => Some((0, self.find_carried_value(&job.instance, bank)?)),
-            position => Some((position, SlotValue::Closed)),
-        }
     }
 
     /// Returns the job of the report `id`, if its set has that report.
@@ -470,20 +474,18 @@ impl Directory {
     }
 }
 
-/// The origin of a proposal.
-#[derive(Clone, Copy)]
-pub(crate) enum ProposalKind {
-    /// A client. One party's proposal suffices.
-    Requested,
-    /// This party, because the job closes. It takes effect when t+1 parties agree.
-    Default,
+fn decode_bundle(value: &Bytes) -> Option<BundleId> {
+    match postcard::from_bytes(value) {
+        Ok(SlotValue::Fresh(record)) => Some(record.bundle),
+        _ => None,
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use quorate_agreement::register::MAX_UNDECIDED_COUNT;
     use quorate_api::specification::Restatement;
-    use quorate_types::ids::BankId;
+    use quorate_types::ids::PartyId;
 
     use super::*;
     use crate::action::Outbox;
@@ -554,6 +556,7 @@ mod tests {
                 .unwrap();
         }
         context.now = directory.jobs[&id].instance.get_deadline();
+        directory.record_passed_deadline(context, PartyId(1), context.now);
         let key = id.to_register_key(JobRegister::Slot {
             bank: 0,
             position: 0,

@@ -8,7 +8,9 @@ mod announcements;
 mod archive;
 mod archiver;
 mod archiving;
+mod closing;
 mod end_times;
+mod expiry;
 mod failure_times;
 #[cfg(test)]
 pub(crate) mod fixture;
@@ -28,6 +30,7 @@ mod removal_rules;
 mod retained_blobs;
 mod retention;
 mod roster_changes;
+mod slots;
 #[cfg(test)]
 mod tests;
 
@@ -39,10 +42,11 @@ use bytes::Bytes;
 use quorate_agreement::register::{RegisterEvent, Registers};
 use quorate_api::plan::Closing;
 use quorate_circuit::Program;
+use quorate_engine::decided_plan::Certainty;
 use quorate_engine::lazy_program::LazyProgram;
 use quorate_engine::preparation::{BundleScheme, PreparedProgram};
 use quorate_transfer::content::Content;
-use quorate_types::ids::{Digest, MemberId, PartyId, PlanDigest};
+use quorate_types::ids::{BankId, Digest, MemberId, PartyId, PlanDigest};
 use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -55,6 +59,7 @@ pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
 use self::end_times::EndTimeProposals;
+use self::expiry::Expiry;
 use self::failure_times::FailureTimes;
 use self::history::History;
 pub use self::history::SeriesOutcomes;
@@ -64,11 +69,8 @@ pub(crate) use self::inheritance::{
 pub use self::input_refusals::InputRefusal;
 pub(crate) use self::job::Job;
 use self::job_id::GROUP_PREFIX;
-pub(crate) use self::job_id::{
-    FIRST_ENGINE_INDEX, FIRST_PREPARATION_INDEX, JobId, JobRegister, JobRegisters,
-};
+pub(crate) use self::job_id::{FIRST_ENGINE_INDEX, JobId, JobRegister, JobRegisters};
 pub(crate) use self::keys::KeyEpochs;
-pub(crate) use self::lifecycle::ProposalKind;
 use self::list_changes::ListChanges;
 pub(crate) use self::list_changes::{ComparedLists, InputMaps};
 pub(crate) use self::members::Members;
@@ -153,6 +155,9 @@ pub(crate) struct Directory {
     open_jobs: BTreeSet<JobId>,
     /// The jobs whose state or requests must be evaluated before the current event ends.
     changed_jobs: BTreeSet<JobId>,
+    /// The slots of which the same holds. Their evaluation does not depend on the number of banks.
+    changed_slots: BTreeSet<(JobId, BankId)>,
+    expiry: Expiry,
     programs: ProgramLoads,
     shared_programs: SharedPrograms,
     bundles: &'static dyn BundleScheme,
@@ -184,6 +189,8 @@ impl Directory {
         let groups = BTreeSet::from_iter(decisions.map(|(key, _)| &key.group[..]));
         Self {
             changed_jobs: groups.into_iter().filter_map(JobId::from_group).collect(),
+            changed_slots: BTreeSet::new(),
+            expiry: Expiry::default(),
             jobs: BTreeMap::new(),
             archive: Archive::default(),
             loads: ArchiveLoads::default(),
@@ -216,8 +223,8 @@ impl Directory {
         self.keys.handle_message(peer, message);
     }
 
-    /// Handles key rotation, deadlines and refused defaults.
-    pub(crate) fn handle_tick(&mut self, context: &Context) {
+    /// Handles key rotation, deadlines and refused proposals.
+    pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         if self.registers.is_synced() {
             self.keys.handle_tick(context);
             self.members.handle_tick(&mut self.registers);
@@ -233,13 +240,8 @@ impl Directory {
         for id in Vec::from_iter(cancelled_jobs.map(|(id, _)| id.clone())) {
             self.request_final_definition(&id);
         }
-        let is_late = |job: &mut Job| match job.get_defaults() {
-            Some(defaults) => defaults.has_refusal,
-            None => now >= job.instance.get_deadline() && !job.is_amendable,
-        };
-        let open_jobs = self.open_jobs.iter();
-        let late_jobs = open_jobs.filter(|id| self.jobs.get_mut(id).is_some_and(is_late));
-        self.changed_jobs.extend(late_jobs.cloned());
+        self.announce_passed_deadline(context);
+        self.mark_late_jobs(context);
     }
 
     pub(crate) fn handle_blob(
@@ -415,6 +417,14 @@ impl Directory {
         std::mem::take(&mut self.changed_jobs)
     }
 
+    pub(crate) fn mark_slot_changed(&mut self, id: JobId, bank: BankId) {
+        self.changed_slots.insert((id, bank));
+    }
+
+    pub(crate) fn take_changed_slots(&mut self) -> BTreeSet<(JobId, BankId)> {
+        std::mem::take(&mut self.changed_slots)
+    }
+
     pub(crate) fn install_list_change(&mut self, lists: ComparedLists) {
         self.changed_jobs
             .extend(self.list_changes.install_change(lists));
@@ -453,7 +463,9 @@ impl Directory {
                     }
                 }
                 RegisterEvent::Probable { key, .. } if key.index >= FIRST_ENGINE_INDEX => {}
-                RegisterEvent::StoredValuesChanged { .. } => {}
+                RegisterEvent::StoredValuesChanged { key } => {
+                    _ = self.update_undecided_bundles(context, content, &key)
+                }
                 RegisterEvent::Bound { group } => self.mark_changed(JobId::from_group(&group)),
                 RegisterEvent::Decided { key, value } if key.index >= FIRST_ENGINE_INDEX => {
                     if let Some(id) = JobId::from_group(&key.group)
@@ -463,15 +475,24 @@ impl Directory {
                         return Some(Command::PassDecision(id, register, value));
                     }
                 }
-                RegisterEvent::Probable { key, value, .. } => {
-                    self.record_value(context, content, &key, &value, false)
-                }
+                RegisterEvent::Probable {
+                    key,
+                    value,
+                    is_accepted,
+                } => self.record_value(
+                    context,
+                    content,
+                    &key,
+                    &value,
+                    Certainty::from_vote(is_accepted),
+                ),
                 RegisterEvent::Decided { key, value } => {
                     inheritance::apply_input_marker(context, content, (&key, &value));
                     if self.keys.handle_decision(context.now, &key, &value) {
                         return Some(Command::AdvanceAllJobs);
                     }
-                    self.record_value(context, content, &key, &value, true);
+                    self.record_value(context, content, &key, &value, Certainty::Decided);
+                    self.update_undecided_bundles(context, content, &key);
                 }
                 RegisterEvent::Deleted { group, .. } => {
                     self.keys.handle_deletion(&group);

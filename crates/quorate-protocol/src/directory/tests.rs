@@ -200,6 +200,7 @@ fn requests_and_responses_keep_their_format() {
         RequestBody::Withdraw,
         RequestBody::Transfer(Box::new(quorate_api::transfer::TransferRange {
             id: quorate_api::transfer::TransferId {
+                attempt: 0,
                 header: Digest([0x11; 32]),
                 bank: BankId(2),
                 job: job.clone(),
@@ -215,6 +216,7 @@ fn requests_and_responses_keep_their_format() {
             job: job.clone(),
             position: 1,
             proposal: Box::new(InputProposal::Confirmation { nonce: 5 }),
+            reports_holding: true,
         },
         RequestBody::GetResult(job.clone()),
         RequestBody::GetPartyStatus,
@@ -230,8 +232,8 @@ fn requests_and_responses_keep_their_format() {
         [requests.join(" "), responses.join(" ")].join(" "),
         concat!(
             "0700 07061111111111111111111111111111111111111111111111111111111111111111",
-            "020361403209040307000170 070703614032010105 070a03614032 070c ",
-            "07000a03614032 07050000000000 070b00"
+            "02036140320009040307000170 07070361403201010501 070a03614032 070c ",
+            "07000a03614032 0705000000000000 070b00"
         )
     );
 }

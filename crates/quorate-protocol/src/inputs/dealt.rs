@@ -33,7 +33,7 @@ use super::{
     BlobRanks, Consumer, EARLY_PRIORITY, InputOutput, InputRequest, InputStore, SavedInput,
 };
 use crate::context::Context;
-use crate::directory::{Directory, Job};
+use crate::directory::Directory;
 
 /// The most parts that are repaired at a time although no unended job reads them.
 const MAX_UNRANKED_PART_COUNT: usize = 4096;
@@ -144,9 +144,8 @@ impl InputStore for DealtInputs {
         Some(parts.iter().filter_map(|part| part.correction).collect())
     }
 
-    /// Retains the corrections of the headers that `job` references.
-    fn handle_job_changed(&mut self, now: Timestamp, job: &Job) {
-        (job.iter_input_blobs()).for_each(|header| self.headers.add_header(now, header));
+    fn retain_shares(&mut self, now: Timestamp, header: Digest) {
+        self.headers.add_header(now, header);
     }
 
     fn handle_released(&mut self, context: &Context, content: &mut Content, digest: Digest) {

@@ -36,7 +36,7 @@ pub(crate) use self::share_repair::{Holders, RepairMessage, WINDOW_BYTES};
 use self::sharing_check::ShareHash;
 pub(crate) use self::sums::{InputSums, Sources};
 use crate::context::Context;
-use crate::directory::{Directory, Job};
+use crate::directory::Directory;
 
 /// The inputs of a job that is not due are read after all other work.
 const EARLY_PRIORITY: u64 = u64::MAX;
@@ -125,7 +125,8 @@ pub(crate) trait InputStore: Send {
 
     fn handle_run_ended(&mut self, plan: PlanDigest) {}
 
-    fn handle_job_changed(&mut self, now: Timestamp, job: &Job) {}
+    /// Keeps this party's shares of the input whose `header` a job references.
+    fn retain_shares(&mut self, now: Timestamp, header: Digest) {}
 
     fn handle_blob(
         &mut self,

@@ -214,6 +214,9 @@ impl Components {
             FailureVote(vote) => Runs::handle_failure_vote(context, resources, peer, vote),
             FailureQuery(query) => resources.answer_failure_query(context, peer, query),
             LostInputs(message) => self.runs.handle_lost_inputs(message),
+            Retention(Announcement::PassedDeadline(deadline)) => {
+                (resources.directory).record_passed_deadline(context, peer, deadline)
+            }
             Retention(Announcement::LostPrograms(ids)) => {
                 self.runs.handle_lost_programs(context, peer, ids)
             }
@@ -431,11 +434,20 @@ impl Components {
                     self.service.restart_requests(id);
                 }
             } else {
-                let ids = directory.take_changed_jobs();
-                if ids.is_empty() {
+                let (ids, slots) = (
+                    directory.take_changed_jobs(),
+                    directory.take_changed_slots(),
+                );
+                if ids.is_empty() && slots.is_empty() {
                     return;
                 }
                 ids.iter().for_each(|id| self.advance_job(context, id));
+                let (resources, runs) = (&mut self.resources, &mut self.runs);
+                for (id, bank) in slots {
+                    Runs::advance_slot(context, resources, (&id, bank));
+                    self.service
+                        .serve_slot_requests(context, resources, runs, (&id, bank));
+                }
             }
         }
     }

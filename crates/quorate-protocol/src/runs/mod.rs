@@ -25,7 +25,7 @@ use quorate_component::storage::{StoredState, WriteId};
 use quorate_engine::decided_plan::{DecidedPlan, HashedPlan};
 use quorate_engine::engine::{Engine, RunStatus};
 use quorate_math::SharingParameters;
-use quorate_types::ids::{PartyId, PlanDigest};
+use quorate_types::ids::{BankId, PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use self::backlog::Backlog;
@@ -157,10 +157,36 @@ impl Runs {
         }
         self.repair_order.update_job(context.now, resources, id);
         resources.queue_failure_query(id);
-        if was_closing && id.get_report().is_none() {
+        let is_closing = resources.directory.get_job(id).is_some_and(Job::is_closing);
+        if (was_closing || is_closing) && id.get_report().is_none() {
             randomness::endorse_plan(&mut resources.directory, id);
         }
         randomness::bind_dealt_randomness(context, resources, id);
+    }
+
+    /// Applies a change of the slot of `bank` in the job `id`.
+    pub(crate) fn advance_slot(
+        context: &mut Context,
+        resources: &mut Resources,
+        (id, bank): (&JobId, BankId),
+    ) {
+        let Resources {
+            directory,
+            content,
+            inputs,
+            ..
+        } = resources;
+        let bank = bank.to_index();
+        directory.propose_slot_ends(context, content, id, bank);
+        let Some(job) = directory.get_job(id) else {
+            return;
+        };
+        for bundle in job.iter_bank_bundles(bank) {
+            inputs.retain_shares(context.now, bundle.header.digest);
+        }
+        if directory.is_synced() {
+            resources.load_early_inputs(context, id, bank..bank + 1);
+        }
     }
 
     /// Passes a change of the set `id`, such as the binding of its plan, to the ended reports that are computed again.
@@ -379,6 +405,7 @@ impl Runs {
             .iter_discarded_results(resources)
             .filter(|&(plan, _)| resources.engine.may_lack_result(context, plan));
         discarded_results.count()
+            + resources.count_missed_inputs()
             + resources.results.count_missing_results()
             + self.result_check.count_plans()
             + usize::from(!(self.register_lag).has_caught_up(context, &resources.directory))

@@ -14,7 +14,7 @@ use quorate_types::ids::JobDigest;
 
 use super::Resources;
 use crate::context::Context;
-use crate::directory::{Directory, FIRST_PREPARATION_INDEX, Job, JobRegister, JobRegisters};
+use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 
 /// Where the masks of all jobs come from.
 pub(crate) enum Randomness {
@@ -175,9 +175,7 @@ pub(super) fn endorse_plan(directory: &mut Directory, id: &JobId) {
     let group = id.to_group();
     if job.get_plan().is_some() {
         bind_decided_plan(directory, id);
-    } else if (directory.get_registers()).is_group_accepted(&group, FIRST_PREPARATION_INDEX)
-        && let Some(plan) = job.build_plan(Certainty::Probable)
-    {
+    } else if let Some(plan) = job.build_plan(Certainty::Accepted) {
         (directory.get_registers_mut()).endorse_probable_plan(&group, plan.digest);
     }
 }

@@ -64,7 +64,9 @@ impl RepairOrder {
             self.order.remove(&(job.rank, id.clone()));
         }
         let job = resources.directory.get_job(id);
-        job.inspect(|job| resources.inputs.handle_job_changed(now, job));
+        for digest in job.into_iter().flat_map(Job::iter_input_blobs) {
+            resources.inputs.retain_shares(now, digest);
+        }
         // An archived job has no inputs, and the archive repair counts its results.
         let is_archived = resources.directory.get_archive().contains_job(id);
         let Some(job) = job.filter(|job| !job.has_ended() && !is_archived) else {

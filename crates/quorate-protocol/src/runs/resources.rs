@@ -6,12 +6,12 @@ use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{Engine, RunState, RunStatus};
 use quorate_engine::preparation::Preparations;
 use quorate_transfer::content::Content;
-use quorate_types::ids::{BankId, BankSet, PlanDigest};
+use quorate_types::ids::{BankId, BankSet, Digest, PlanDigest};
 use serde::Serialize;
 
 use super::Outcomes;
 use crate::context::Context;
-use crate::directory::{Directory, Job, JobRegister, ProposalKind};
+use crate::directory::{Directory, Job, JobRegister};
 use crate::inputs::{InputStore, InputSums};
 use crate::results::{ResultRecord, Results};
 
@@ -35,8 +35,7 @@ impl Resources {
         register: (&JobId, JobRegister),
         value: &impl Serialize,
     ) {
-        let kind = ProposalKind::Requested;
-        (self.directory).propose_value(context, &mut self.content, register, value, kind);
+        (self.directory).propose_value(context, &mut self.content, register, value);
     }
 
     /// Returns whether this party has the committed result of `plan`, as a snapshot or as shares.
@@ -69,6 +68,29 @@ impl Resources {
     pub(crate) fn is_input_lost(&self, bundle: &BundleId) -> bool {
         (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
             || self.inputs.is_lost(&self.content, bundle.header.digest)
+    }
+
+    /// Returns the blobs of the referenced `bundle` that this party must hold, and whether that is all of them.
+    pub(crate) fn list_input_blobs(&self, bundle: &BundleId) -> (Vec<Digest>, bool) {
+        let share_blobs = self.inputs.list_share_blobs(bundle.header.digest);
+        let blobs = (bundle.iter_content().map(|id| id.digest))
+            .chain(share_blobs.iter().flatten().copied());
+        (blobs.collect(), share_blobs.is_some())
+    }
+
+    /// Returns the number of undecided inputs that this party lacks, although a receipt of its earlier disk
+    /// may still count for them.
+    pub(crate) fn count_missed_inputs(&self) -> usize {
+        let is_missing = |bundle: &BundleId| {
+            let (blobs, is_complete) = self.list_input_blobs(bundle);
+            let is_held =
+                is_complete && blobs.into_iter().all(|digest| self.content.is_held(digest));
+            !is_held && !self.is_input_lost(bundle)
+        };
+        self.directory
+            .iter_missed_bundles()
+            .filter(is_missing)
+            .count()
     }
 
     /// Returns the banks whose saved inputs to an unended `job` are proven to be gone.

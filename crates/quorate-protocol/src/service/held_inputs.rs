@@ -22,18 +22,15 @@ pub(super) enum Holding {
 }
 
 fn find_holding(context: &mut Context, resources: &mut Resources, bundle: &BundleId) -> Holding {
-    let (content, header) = (&mut resources.content, bundle.header.digest);
-    if !content.is_referenced(header) {
+    if !resources.content.is_referenced(bundle.header.digest) {
         return Holding::Held;
     }
-    let share_blobs = resources.inputs.list_share_blobs(header);
-    let blobs =
-        (bundle.iter_content().map(|id| id.digest)).chain(share_blobs.iter().flatten().copied());
-    let blobs = Vec::from_iter(blobs);
+    let ((blobs, is_complete), content) =
+        (resources.list_input_blobs(bundle), &mut resources.content);
     for &digest in &blobs {
         content.check_file(context, digest);
     }
-    if share_blobs.is_some() && blobs.iter().all(|&digest| content.is_held(digest)) {
+    if is_complete && blobs.iter().all(|&digest| content.is_held(digest)) {
         Holding::Held
     } else if blobs.iter().all(|&digest| content.is_stored(digest)) {
         Holding::Pending

@@ -4,6 +4,7 @@ mod capacity;
 mod corrections;
 mod held_content;
 mod held_inputs;
+mod input_commit;
 mod moved;
 mod pending;
 mod proposals;
@@ -28,16 +29,17 @@ use quorate_api::transfer::Strategy;
 use quorate_transfer::content::BlobCache;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{ClientId, Digest, MemberId, PartyId};
+use quorate_types::ids::{BankId, ClientId, Digest, MemberId, PartyId};
 use quorate_types::roster::LiveRoster;
 
 use self::capacity::Reservations;
 use self::corrections::{amend_series, read_amendment_register};
 use self::held_content::lacks_content;
 use self::held_inputs::AwaitedInputs;
+use self::input_commit::commit_input;
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
-use self::proposals::{cancel_job, commit_input, create_job, is_first_proposer, reserve_jobs};
+use self::proposals::{cancel_job, create_job, reserve_jobs};
 use self::reads::{
     Outcome, load_content, read_definition, read_occurrence, read_slot, send_chunks,
 };
@@ -263,17 +265,12 @@ impl Service {
             return requester
                 .send_response(context, ResponseBody::Refused(Refusal::UnknownJob(job)));
         }
-        let parameters = resources.directory.get_roster().get_parameters();
-        let is_left_to_peers = matches!(body, RequestBody::CommitInput { .. })
-            && previous_time.is_none()
-            && (requester.origin.relay)
-                .is_some_and(|path| !is_first_proposer(parameters, path.relay, context.party));
         let request = PendingRequest {
             job,
             body,
             received_at: previous_time.unwrap_or(context.now),
-            is_started: is_left_to_peers,
-            is_acknowledged: false,
+            is_started: false,
+            interim_response: None,
         };
         self.serve_request(context, resources, runs, requester, request);
     }
@@ -288,7 +285,7 @@ impl Service {
     ) {
         let job = resources.directory.get_job(id);
         if job.is_none_or(|job| job.get_plan().is_some()) {
-            self.uploads.remove_quotas(id);
+            self.uploads.remove_job(id);
         }
         if job.is_none() {
             self.releases.remove_job(id);
@@ -303,6 +300,23 @@ impl Service {
                 self.serve_request(context, resources, runs, requester, request);
             }
         }
+    }
+
+    /// Evaluates the requests of `bank` for the job `id`, in which its slot has changed.
+    pub(crate) fn serve_slot_requests(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        runs: &mut Runs,
+        (id, bank): (&JobId, BankId),
+    ) -> Option<()> {
+        let member = resources.directory.get_roster().get_bank_member(bank)?;
+        for requester in self.requests.find_member_requesters(id, member) {
+            if let Some(request) = self.requests.remove_request(requester) {
+                self.serve_request(context, resources, runs, requester, request);
+            }
+        }
+        Some(())
     }
 
     /// Answers the requests for the blob `digest`.
@@ -342,8 +356,14 @@ impl Service {
             body,
             received_at,
             is_started,
-            is_acknowledged,
+            interim_response,
         } = &mut request;
+        let mut send_interim_response = |context: &mut Context, body| {
+            let kind = Some(std::mem::discriminant(&body));
+            if std::mem::replace(interim_response, kind) != kind {
+                requester.send_response(context, body);
+            }
+        };
         let (directory, content) = (&mut resources.directory, &mut resources.content);
         let is_loaded = match body {
             RequestBody::GetStatus(_) => Ok(true),
@@ -404,14 +424,17 @@ impl Service {
             }
             RequestBody::GetSlot(_) => read_slot(resources, context.get_wall_time(), member, id),
             RequestBody::CommitInput {
-                position, proposal, ..
+                position,
+                proposal,
+                reports_holding,
+                ..
             } => {
                 let register = (&*id, member, *position);
-                let signer = (&*self.identity, &mut self.awaited_inputs);
-                match commit_input(context, resources, signer, register, proposal, is_started) {
-                    Ok(Some(body @ ResponseBody::InputMissing)) => {
-                        if !std::mem::replace(is_acknowledged, true) {
-                            requester.send_response(context, body);
+                let state = (&*self.identity, &mut self.awaited_inputs, &self.uploads);
+                match commit_input(context, resources, state, register, proposal, is_started) {
+                    Ok(Some(body @ (ResponseBody::InputMissing | ResponseBody::InputHeld))) => {
+                        if *reports_holding {
+                            send_interim_response(context, body);
                         }
                         Ok(None)
                     }
@@ -431,9 +454,8 @@ impl Service {
                     id,
                     *is_started,
                 );
-                if outcome.is_ok() && !*is_acknowledged && is_unfinished(context, resources, id) {
-                    *is_acknowledged = true;
-                    requester.send_response(context, ResponseBody::Unfinished);
+                if outcome.is_ok() && is_unfinished(context, resources, id) {
+                    send_interim_response(context, ResponseBody::Unfinished);
                 }
                 outcome
             }

@@ -1,11 +1,12 @@
 //! The client requests that a party has not answered yet.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::Discriminant;
 
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_PENDING_REQUEST_COUNT;
 use quorate_api::request::{RequestBody, Response, ResponseBody};
-use quorate_types::ids::ClientId;
+use quorate_types::ids::{ClientId, MemberId};
 use quorate_types::time::Timestamp;
 
 use super::relay::{ReturnPath, return_response};
@@ -54,8 +55,8 @@ pub(super) struct PendingRequest {
     pub(super) received_at: Timestamp,
     /// Whether the step that happens once has happened: a proposal, a load or a release.
     pub(super) is_started: bool,
-    /// Whether `Unfinished` or `InputMissing` was sent.
-    pub(super) is_acknowledged: bool,
+    /// The kind of the last response that has left the request pending.
+    pub(super) interim_response: Option<Discriminant<ResponseBody>>,
 }
 
 #[derive(Default)]
@@ -107,6 +108,24 @@ impl PendingRequests {
         requesters.into_iter().flatten().copied().collect()
     }
 
+    /// Like [`Self::find_requesters`], for the requests of `member` only.
+    pub(super) fn find_member_requesters(&self, job: &JobId, member: MemberId) -> Vec<Requester> {
+        let first = Requester::new(
+            ClientId {
+                member,
+                connection: 0,
+            },
+            0,
+        );
+        let requesters = self.by_job_name.get(&job.with_occurrence(None));
+        (requesters
+            .into_iter()
+            .flat_map(|requesters| requesters.range(first..)))
+        .take_while(|requester| requester.origin.client.member == member)
+        .copied()
+        .collect()
+    }
+
     pub(super) fn iter_requests(&self) -> impl Iterator<Item = (Requester, &PendingRequest)> {
         self.by_origin.iter().flat_map(|(&origin, requests)| {
             (requests.iter())
@@ -150,7 +169,7 @@ mod tests {
                 body: RequestBody::GetResult(get_job_id()),
                 received_at: Timestamp::default(),
                 is_started: false,
-                is_acknowledged: false,
+                interim_response: None,
             };
             requests.insert_request(Requester { request_id, ..full }, request);
         }

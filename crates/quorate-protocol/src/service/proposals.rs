@@ -1,36 +1,23 @@
-//! The client requests that propose a register value: creation, input and cancellation.
-
-use std::time::Duration;
+//! The creation and the cancellation of a job, each of which proposes a register value.
 
 use quorate_api::job_id::JobId;
-use quorate_api::limits::{MAX_CLOCK_SKEW, MAX_SUBMISSION_COUNT};
-use quorate_api::plan::{Closing, JobFailure, SlotValue};
+use quorate_api::limits::MAX_CLOCK_SKEW;
+use quorate_api::plan::{Closing, JobFailure};
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{InputProposal, ReservationState, ResponseBody};
+use quorate_api::request::{ReservationState, ResponseBody};
 use quorate_api::specification::{Definition, JobInstance};
-use quorate_api::statement::{BundleStored, InputSaved, sign_statement};
-use quorate_engine::decided_plan::{Certainty, ProposalState};
-use quorate_math::SharingParameters;
-use quorate_types::identity::{Identity, Signature};
-use quorate_types::ids::{BankId, MemberId, PartyId, encode_value};
-use quorate_types::roster::Roster;
+use quorate_types::identity::Signature;
+use quorate_types::ids::MemberId;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use super::capacity::Reservations;
 use super::corrections::{check_restatement, reserve_restatement};
-use super::held_inputs::{AwaitedInputs, Holding};
-use super::reads::{Outcome, get_bank, read_definition};
-use crate::context::Context;
-use crate::directory::{Cancellation, Directory, Job, JobRegister, JobRegisters};
-use crate::runs::{Resources, Runs};
 
-/// The average number of storage receipts that a party verifies per relayed input.
-const RECEIPT_CHECK_COUNT: usize = 11;
-/// How far the time of an input may be ahead of this party's. The parties' own times differ by less.
-const MAX_INPUT_TIME_LEAD: Duration = Duration::from_secs(5);
-/// How far it may be behind. It includes the queues of a slow link and of a busy party.
-const MAX_COMMIT_DELAY: Duration = Duration::from_secs(30);
+use super::reads::{Outcome, read_definition};
+use crate::context::Context;
+use crate::directory::{Cancellation, Directory, JobRegister};
+use crate::runs::{Resources, Runs};
 
 /// Checks a creation or an amendment before any party proposes it, so that a refusal is final.
 pub(super) fn reserve_jobs(
@@ -152,159 +139,6 @@ fn check_creation(
     check_restatement(directory, now, member, specification)
 }
 
-/// Returns whether `party` checks and proposes an input that `relay` passes on for the first time.
-/// The other parties vote for the proposal of these, and propose only if the request is repeated.
-pub(super) fn is_first_proposer(
-    parameters: SharingParameters,
-    relay: PartyId,
-    party: PartyId,
-) -> bool {
-    let party_count = parameters.party_count;
-    let distance = (party.to_index() + party_count - relay.to_index()) % party_count;
-    distance * parameters.get_quorum_size() < RECEIPT_CHECK_COUNT * party_count
-}
-
-/// Answers once the register at `position` of the member's slot is decided and this party holds the
-/// input. The answer `InputMissing` leaves the request pending.
-pub(super) fn commit_input(
-    context: &mut Context,
-    resources: &mut Resources,
-    (identity, awaited_inputs): (&Identity, &mut AwaitedInputs),
-    (id, member, position): (&JobId, MemberId, u32),
-    proposal: &InputProposal,
-    is_started: &mut bool,
-) -> Outcome {
-    let directory = &resources.directory;
-    let bank = get_bank(directory.get_roster(), member)?;
-    if position > MAX_SUBMISSION_COUNT {
-        return Err(Refusal::TooManyRevisions);
-    }
-    let Some(job) = directory.find_opened_job(context.get_wall_time(), id)? else {
-        return Ok(None);
-    };
-    if (job.instance.get_specification().get_restatement())
-        .is_some_and(|restatement| restatement.bank != bank)
-    {
-        return Err(Refusal::NotCorrectingBank(id.clone()));
-    }
-    let value = match proposal {
-        InputProposal::Input(record, _) => SlotValue::Fresh(record.clone()),
-        &InputProposal::Confirmation { nonce } => SlotValue::Confirmed { nonce },
-    };
-    let slot = job.get_slot(bank)?;
-    match slot.get_proposal_state(position, &value) {
-        ProposalState::Accepted { revision, record } => {
-            let (digest, record) = (job.input_digest, Box::new(record.clone()));
-            // Only the client that made the bundle can upload it to a closed slot.
-            let is_final = slot.find_end(Certainty::Decided).is_closed
-                && matches!(proposal, InputProposal::Confirmation { .. });
-            match awaited_inputs.watch_bundle(context, resources, id, &record.bundle) {
-                Holding::Held => {}
-                Holding::Pending => return Ok(None),
-                Holding::Lost if is_final => return Err(Refusal::JobClosed(id.clone())),
-                Holding::Missing | Holding::Lost => return Ok(Some(ResponseBody::InputMissing)),
-            }
-            let statement = InputSaved {
-                job: digest,
-                bank,
-                revision,
-                record: &record,
-            };
-            let signature = sign_statement(resources.directory.get_roster(), identity, &statement);
-            return Ok(Some(ResponseBody::InputSaved(record, signature)));
-        }
-        ProposalState::Superseded => return Ok(Some(ResponseBody::Superseded)),
-        ProposalState::Premature => return Ok(None),
-        ProposalState::Undecided => {}
-    }
-    // A closing party still supports an input that a peer has proposed, through the register.
-    if !job.is_collecting() || job.should_close(context.get_wall_time()) {
-        return Ok(None);
-    }
-    let was_started = std::mem::replace(is_started, true);
-    let register = JobRegister::Slot {
-        bank: bank.to_index(),
-        position,
-    };
-    // A peer has checked the proposal that this party votes for.
-    let probable = directory
-        .get_registers()
-        .get_probable(&id.to_register_key(register));
-    if probable.is_some_and(|probable| *probable == encode_value(&value)) {
-        return Ok(None);
-    }
-    if let InputProposal::Input(record, _) = proposal {
-        if context.wall_clock.is_unconfirmed {
-            return Ok(Some(ResponseBody::Busy));
-        }
-        if !is_time_plausible(directory, job, record.committed_at, context.get_wall_time()) {
-            return Ok(Some(ResponseBody::WrongTime));
-        }
-    }
-    if was_started {
-        return Ok(None);
-    }
-    check_proposal(directory.get_roster(), job, bank, position, proposal)
-        .map_err(Refusal::InvalidRequest)?;
-    // The disks of the storage receipts may be gone, and a slot must not decide an input that no party has.
-    if let InputProposal::Input(record, _) = proposal
-        && !resources.content.is_stored(record.bundle.header.digest)
-    {
-        return Ok(Some(ResponseBody::InputMissing));
-    }
-    resources.propose_value(context, (id, register), &value);
-    Ok(None)
-}
-
-/// Returns whether an input to `job` that arrives at the wall time `now` may have the time `committed_at`.
-fn is_time_plausible(
-    directory: &Directory,
-    job: &Job,
-    committed_at: Timestamp,
-    now: Timestamp,
-) -> bool {
-    // A correction is late by its own time, so that must not precede a window that has elapsed.
-    let source = (job.instance.get_specification().get_restatement())
-        .and_then(|restatement| directory.get_job(&restatement.source)?.get_plan());
-    let precedes_elapsed_window = source.is_some_and(|plan| {
-        plan.value.find_closed_windows(committed_at).len()
-            < plan.value.find_closed_windows(now).len()
-    });
-    committed_at - now <= MAX_INPUT_TIME_LEAD
-        && now - committed_at <= MAX_COMMIT_DELAY
-        && !precedes_elapsed_window
-}
-
-fn check_proposal(
-    roster: &Roster,
-    job: &Job,
-    bank: BankId,
-    position: u32,
-    proposal: &InputProposal,
-) -> Result<(), String> {
-    match proposal {
-        InputProposal::Confirmation { .. } if position == 0 => {
-            Err("the slot has no input to confirm".to_owned())
-        }
-        InputProposal::Confirmation { .. } => Ok(()),
-        InputProposal::Input(record, _) if record.occurrence != job.instance.occurrence => {
-            Err("the input names another occurrence".to_owned())
-        }
-        InputProposal::Input(record, _) if !record.has_valid_terms(roster, &job.instance, bank) => {
-            Err("the terms are not those of this input".to_owned())
-        }
-        InputProposal::Input(record, receipts) => {
-            let statement = BundleStored {
-                job: job.input_digest,
-                bank,
-                bundle: &record.bundle,
-            };
-            (receipts.verify_quorum(roster, &statement))
-                .map_err(|error| format!("storage receipts: {error}"))
-        }
-    }
-}
-
 /// Cancels a job or an occurrence. For a series, cancels its first occurrence that is not due.
 pub(super) fn cancel_job(
     context: &Context,
@@ -374,7 +208,8 @@ pub(super) fn cancel_job(
             Ok(None)
         }
         None => {
-            if job.get_closing().is_none() && !job.should_close(context.get_wall_time()) {
+            // This party may have endorsed running the job because of a partial upload.
+            if job.is_collecting() && !job.should_close(context.get_wall_time()) {
                 let id = job.instance.get_id();
                 resources.propose_value(context, (&id, JobRegister::Closing), cancellation);
             }

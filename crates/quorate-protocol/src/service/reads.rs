@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{CONTENT_CHUNK_BYTES, ResponseBody};
+use quorate_api::request::{CONTENT_CHUNK_BYTES, ResponseBody, SlotStatus};
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_transfer::content::BlobCache;
 use quorate_types::ids::{BankId, Digest, MemberId};
@@ -116,6 +116,20 @@ pub(super) fn read_slot(
     let job = directory.find_opened_job(now, id)?;
     let slot = job.map(|job| job.get_slot(bank)).transpose()?;
     let status = slot.and_then(|slot| slot.get_settled_status());
+
+    let status = status.map(|status| {
+        let (bank, position) = (bank.to_index(), status.position);
+        let key = id.to_register_key(JobRegister::Slot { bank, position });
+        let has_undecided_input = directory
+            .get_registers()
+            .iter_stored_values(&key)
+            .next()
+            .is_some();
+        SlotStatus {
+            has_undecided_input,
+            ..status
+        }
+    });
     resources.directory.request_final_definition(id);
     Ok(status.map(ResponseBody::Slot))
 }

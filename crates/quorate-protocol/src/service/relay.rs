@@ -25,8 +25,8 @@ use super::pending::Origin;
 use super::{Requester, ServiceOutput};
 use crate::context::Context;
 
-/// Every bank's submissions are relayed by its own party, so the limit grows with the cluster.
-const ORIGIN_COUNT_PER_PARTY: usize = 256;
+/// Every bank's submissions are relayed, so the limit grows with the number of banks.
+const ORIGIN_COUNT_PER_BANK: usize = 256;
 /// A request or response of up to this size does not wait behind bulk data.
 const MAX_CONTROL_BYTES: usize = 8 << 10;
 
@@ -191,7 +191,7 @@ impl Relay {
     }
 
     fn is_full(&self) -> bool {
-        let scaled_count = ORIGIN_COUNT_PER_PARTY * self.roster.get_parties().len();
+        let scaled_count = ORIGIN_COUNT_PER_BANK * self.roster.get_bank_count();
         self.relayed_origins.len() >= MAX_PENDING_REQUEST_COUNT.max(scaled_count)
     }
 

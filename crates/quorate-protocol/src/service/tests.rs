@@ -3,11 +3,10 @@ use std::sync::Arc;
 use quorate_api::plan::{Closing, JobFailure};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
-use quorate_math::SharingParameters;
-use quorate_types::identity::Identity;
-use quorate_types::ids::{ClientId, MemberId, PartySet};
 
-use super::proposals::is_first_proposer;
+use quorate_types::identity::Identity;
+use quorate_types::ids::{ClientId, MemberId};
+
 use super::{Requester, Service};
 use crate::action::{Action, Outbox};
 use crate::context::Context;
@@ -68,18 +67,4 @@ fn a_result_request_of_a_recipient_waits_until_the_job_ends_or_its_connection_cl
         [(0, ResponseBody::Failed(JobFailure::Cancelled))]
     ));
     assert_eq!(service.iter_awaited_jobs().count(), 0);
-}
-
-#[test]
-fn receipt_checks_per_relayed_input_do_not_grow_with_the_cluster() {
-    for (party_count, expected_proposer_count) in [(4, 4), (16, 16), (31, 17), (100, 17)] {
-        let parameters = SharingParameters::new(party_count, (party_count - 1) / 3).unwrap();
-        let parties = PartySet::with_all(party_count);
-        for relay in parties.iter() {
-            let proposers = parties
-                .iter()
-                .filter(|&party| is_first_proposer(parameters, relay, party));
-            assert_eq!(proposers.count(), expected_proposer_count);
-        }
-    }
 }

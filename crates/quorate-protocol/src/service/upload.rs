@@ -4,6 +4,7 @@ mod link_reservation;
 mod list_prefetch;
 mod list_uploads;
 mod verification_load;
+mod verified_bundles;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use quorate_api::limits::{
     MAX_BUNDLE_BYTES, MAX_BUNDLE_PART_COUNT, MAX_COUNTERPARTY_LIST_BYTES, MAX_PROGRAM_BYTES,
 };
 use quorate_api::names::get_member_name;
+use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::statement::{BundleStored, sign_statement};
@@ -38,6 +40,8 @@ use self::link_reservation::LinkReservation;
 use self::list_prefetch::ListPrefetch;
 use self::list_uploads::{ListUploads, OfferOutcome};
 use self::verification_load::{VerificationCost, VerificationLoad};
+pub(super) use self::verified_bundles::BundleState;
+use self::verified_bundles::VerifiedBundles;
 use super::reads::{Outcome, get_bank};
 use super::upload_quota::UploadQuota;
 use super::{Requester, ServiceOutput};
@@ -64,9 +68,11 @@ pub struct VerifiedUpload {
     cost: VerificationCost,
     pinned_until: Timestamp,
     blobs: Vec<(Digest, Bytes)>,
-    /// With the receipt of a bundle, which is sent once the blobs are durable.
-    result: Result<Option<Signature>, Refusal>,
+    result: Verification,
 }
+
+/// For a bundle: its ID, and the receipt that is sent once the blobs are durable.
+type Verification = Result<Option<(BundleId, Signature)>, Refusal>;
 
 struct UnwrittenUpload {
     uploader: Uploader,
@@ -83,6 +89,7 @@ pub(crate) struct Uploads {
     /// Per open job and bank, the bundles that were stored.
     quotas: BTreeMap<JobId, BTreeMap<BankId, UploadQuota>>,
     unverified: VerificationLoad,
+    verified_bundles: VerifiedBundles,
     unwritten: Vec<UnwrittenUpload>,
     list_prefetch: ListPrefetch,
     list_uploads: ListUploads,
@@ -102,6 +109,7 @@ impl Uploads {
             identity,
             quotas: BTreeMap::new(),
             unverified: VerificationLoad::default(),
+            verified_bundles: VerifiedBundles::default(),
             unwritten: Vec::new(),
             list_prefetch: ListPrefetch::default(),
             list_uploads: ListUploads::default(),
@@ -123,7 +131,17 @@ impl Uploads {
         self.transfers.get_uploaded_bytes()
     }
 
-    pub(super) fn remove_quotas(&mut self, id: &JobId) {
+    pub(super) fn get_bundle_state(
+        &self,
+        content: &Content,
+        slot: (&JobId, BankId),
+        bundle: &BundleId,
+    ) -> BundleState {
+        self.verified_bundles.get_state(content, slot, bundle)
+    }
+
+    pub(super) fn remove_job(&mut self, id: &JobId) {
+        self.verified_bundles.remove_job(id);
         self.quotas.remove(id);
     }
 
@@ -269,10 +287,25 @@ impl Uploads {
             (context.outbox).send_message(context.peers, refusal.into(), Delivery::Control);
         }
         let content = &mut resources.content;
-        let receipt = match upload.result {
-            Ok(receipt) if !upload.blobs.is_empty() => receipt,
-            result => return self.finish_upload(context, upload.uploader, result),
+        let (bundle, receipt) = match upload.result.map(Option::unzip) {
+            Ok(verified) if !upload.blobs.is_empty() => verified,
+            result => {
+                return self.finish_upload(
+                    context,
+                    upload.uploader,
+                    result.map(|(_, receipt)| receipt),
+                );
+            }
         };
+        if let (Uploader::Transfer(id), Some(bundle)) = (&upload.uploader, bundle)
+            && is_open(&resources.directory, &id.job)
+        {
+            let blobs = upload.blobs.iter().map(|&(digest, _)| digest).collect();
+            self.verified_bundles.insert_bundle(id, bundle, blobs);
+            resources
+                .directory
+                .mark_slot_changed(id.job.clone(), id.bank);
+        }
         let priority = match &upload.uploader {
             Uploader::Transfer(id) => {
                 (self.roster.get_bank_party(id.bank)).map_or(0, |own_party| {
@@ -301,7 +334,7 @@ impl Uploads {
     pub(crate) fn handle_written(
         &mut self,
         context: &mut Context,
-        directory: &Directory,
+        directory: &mut Directory,
         digest: Digest,
         result: &Result<(), WriteError>,
     ) {
@@ -311,8 +344,12 @@ impl Uploads {
                 && (result.is_err() || upload.remaining_blobs.is_empty())
         });
         for upload in Vec::from_iter(ended) {
+            if let Uploader::Transfer(id) = &upload.uploader {
+                self.verified_bundles.finish_writes(id, result.is_ok());
+                directory.mark_slot_changed(id.job.clone(), id.bank);
+            }
             if let (Ok(()), Uploader::Transfer(id)) = (result, &upload.uploader)
-                && (directory.get_job(&id.job)).is_some_and(|job| job.get_plan().is_none())
+                && is_open(directory, &id.job)
             {
                 let quotas = self.quotas.entry(id.job.clone()).or_default();
                 let quota = quotas.entry(id.bank).or_default();
@@ -447,7 +484,8 @@ impl Uploads {
                     bank,
                     bundle: &input.bundle,
                 };
-                Ok(Some(sign_statement(&roster, &identity, &statement)))
+                let receipt = sign_statement(&roster, &identity, &statement);
+                Ok(Some((input.bundle, receipt)))
             },
         );
         Ok(true)
@@ -462,9 +500,7 @@ impl Uploads {
         cost: VerificationCost,
         pinned_until: Timestamp,
         get_blobs: impl FnOnce() -> Vec<Bytes> + Send + 'static,
-        verify: impl FnOnce(&mut Vec<Bytes>, &[ContentId]) -> Result<Option<Signature>, Refusal>
-        + Send
-        + 'static,
+        verify: impl FnOnce(&mut Vec<Bytes>, &[ContentId]) -> Verification + Send + 'static,
     ) {
         self.unverified.add_task(cost);
         context.outbox.spawn_task(cost.get_priority(), move || {
@@ -486,11 +522,14 @@ impl Uploads {
     }
 }
 
+fn is_open(directory: &Directory, id: &JobId) -> bool {
+    (directory.get_job(id)).is_some_and(|job| job.get_plan().is_none())
+}
+
 /// Returns whether `job` has no use for the bundle with this `header`. A planned input that arrives late
 /// is still taken, or else peers would have to repair it.
 fn is_closed_to(job: &Job, header: Digest) -> bool {
-    let is_planned = || job.iter_input_blobs().any(|digest| digest == header);
-    (job.get_plan().is_some() && !is_planned()) || job.get_failure().is_some()
+    (job.get_plan().is_some() && !job.references_blob(header)) || job.get_failure().is_some()
 }
 
 /// Lets a busy disk first write the bundles whose quorum `party` belongs to. That of a bank consists of its
@@ -570,7 +609,7 @@ mod tests {
         let finish_write = |(blob, result): (&Bytes, _)| {
             uploads.handle_written(
                 context,
-                &resources.directory,
+                &mut resources.directory,
                 Digest::from_bytes(blob),
                 &result,
             );

@@ -24,5 +24,6 @@ mod rollback;
 mod seeds;
 mod slow_uplink;
 mod stage_snapshots;
+mod submission_hops;
 mod tail;
 mod wire_forms;

@@ -164,6 +164,7 @@ mod tests {
     /// Announces a transfer of `bank`, and admits it if it fits.
     fn request_admission(banks: &mut [BankTransfers], bank: usize, size_bytes: u64) -> bool {
         let id = TransferId {
+            attempt: 0,
             header: Digest([banks[bank].transfers.len() as u8; 32]),
             bank: BankId::from_index(bank),
             job: "job".parse().unwrap(),

@@ -642,7 +642,7 @@ impl Receiver {
 
 fn perform_output(context: &mut Context, output: Output) {
     // The prefix itself tags the header when a peer fetches it as a blob.
-    let get_group = |id: &TransferId| !id.header.to_prefix();
+    let get_group = |id: &TransferId| !id.header.to_prefix() ^ (u64::from(id.attempt) << 32);
     match output {
         Output::Send(parties, range) => {
             let delivery = Delivery::Bulk {

@@ -63,6 +63,7 @@ fn build_range(index: u64) -> TransferRange {
         ]],
     };
     let id = TransferId {
+        attempt: 0,
         header: Digest::from_bytes(&bundle.header),
         bank: BANK,
         job: "job".parse().unwrap(),

@@ -479,6 +479,7 @@ async fn a_restatement_needs_the_consent_of_its_bank_and_the_windows_of_all() {
             .send_request(
                 1,
                 RequestBody::CommitInput {
+                    reports_holding: false,
                     job: job.get_id(),
                     position: 0,
                     proposal,

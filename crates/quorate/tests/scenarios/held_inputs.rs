@@ -4,14 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
-use quorate_client::{ClientError, Job, JobParameters};
+use quorate_client::{ClientError, Job, JobParameters, StoredInput};
 use quorate_protocol::directory::DirectoryConfig;
 
 use crate::amendments::choose_parameters;
 use crate::cluster::{Cluster, build_parameters, build_values, get_refusal, sleep_seconds};
 use crate::completeness::wipe_each_disk;
 
-async fn start_job(is_dealt: bool) -> (Cluster, Job) {
+pub async fn start_job(is_dealt: bool) -> (Cluster, Job) {
     let cluster =
         Cluster::start_with_parameters(choose_parameters(is_dealt), DirectoryConfig::default())
             .await;
@@ -82,6 +82,14 @@ async fn a_repeated_submission_to_a_closed_job_fails_without_a_quorum_of_holders
     );
 }
 
+/// Lets the slot of `bank` decide `input`, for a command that does not learn of it.
+async fn decide_input(cluster: &Cluster, bank: usize, input: &StoredInput) {
+    let client = &cluster.banks[bank];
+    let outcome = client.commit_input(input.clone(), client.compute_deadline(Duration::ZERO));
+    assert_eq!(outcome.await.unwrap_err().get_exit_status(), 3);
+    sleep_seconds(1).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_submission_that_its_slot_has_decided_outlasts_a_refused_second_upload() {
     let (cluster, job) = start_job(false).await;
@@ -91,7 +99,7 @@ async fn a_submission_that_its_slot_has_decided_outlasts_a_refused_second_upload
     );
     let input = bank.store_input(&job, build_values(100), false, cluster.get_deadline());
     let input = input.await.unwrap();
-    sleep_seconds(1).await;
+    decide_input(&cluster, 0, &input).await;
     cluster.stop_parties(1..4);
     for node in &mut cluster.lock_world().nodes[1..] {
         (node.blobs, node.is_disk_full) = (initial_blobs.clone(), true);
@@ -113,6 +121,7 @@ async fn a_cancellation_ends_the_repeated_upload_of_a_decided_input() {
     let bank = &cluster.banks[3];
     let input = bank.store_input(&job, build_values(100), false, cluster.get_deadline());
     let input = input.await.unwrap();
+    decide_input(&cluster, 3, &input).await;
     cluster.stop_parties([2]);
     cluster.lock_world().nodes[2].blobs = initial_blobs;
     cluster.lock_world().nodes[2].is_disk_full = true;

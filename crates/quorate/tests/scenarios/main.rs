@@ -16,6 +16,7 @@ mod key_epochs;
 mod limits;
 mod members;
 mod packet_filter;
+mod partial_uploads;
 mod recovery;
 mod repair;
 mod results;

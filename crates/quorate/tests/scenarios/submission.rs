@@ -6,10 +6,10 @@ use bytes::Bytes;
 use quorate_api::limits::MAX_REVISION_COUNT;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, RequestBody, ResponseBody};
-use quorate_api::statement::Signatures;
+
 use quorate_api::transfer::{BundleData, TransferId, TransferRange};
 use quorate_circuit::Program;
-use quorate_client::{ClientError, InputReceipt, Job, PolicyViolation};
+use quorate_client::{Channel, ClientError, Environment, InputReceipt, Job, PolicyViolation};
 use quorate_component::storage::BlobName;
 use quorate_protocol::message::Message;
 use quorate_types::ids::{BankId, Digest, PartyId};
@@ -23,6 +23,7 @@ use crate::world::{LATENCY, Packet};
 /// Returns a whole upload as one range.
 pub fn build_range(job: &Job, bank: u16, header: Bytes, parts: Vec<Bytes>) -> TransferRange {
     let id = TransferId {
+        attempt: 0,
         header: Digest::from_bytes(&header),
         bank: BankId(bank),
         job: job.get_id(),
@@ -188,22 +189,19 @@ async fn a_slot_takes_only_its_own_banks_stored_bundle() {
         .unwrap();
     let receipt = cluster.submit_input(&job, 0, 1).await.unwrap();
     let build_upload = |bank| rebuild_upload(&cluster, &job, bank, &receipt);
-    let build_commit = |signatures| RequestBody::CommitInput {
+    let commit = RequestBody::CommitInput {
         job: job.get_id(),
         position: 0,
-        proposal: Box::new(InputProposal::Input(receipt.record.clone(), signatures)),
+        proposal: Box::new(InputProposal::Input(receipt.record.clone())),
+        reports_holding: true,
     };
-    for request in [
-        build_upload(0),
-        build_upload(1),
-        build_commit(Signatures::default()),
-        build_commit(receipt.signatures.clone()),
-    ] {
-        let response = cluster.send_request(1, request.clone()).await;
-        assert!(
-            matches!(response, ResponseBody::Refused(Refusal::InvalidRequest(_))),
-            "{response:?}"
-        );
+    deliver_commit(&cluster, 1, commit.clone()).await;
+    for request in [build_upload(0), build_upload(1), commit] {
+        match (&request, cluster.send_request(1, request.clone()).await) {
+            (RequestBody::Transfer(_), ResponseBody::Refused(Refusal::InvalidRequest(_)))
+            | (RequestBody::CommitInput { .. }, ResponseBody::InputMissing) => {}
+            (_, response) => panic!("{response:?}"),
+        }
         let response = cluster.send_request(cluster.banks.len(), request).await;
         assert!(
             matches!(response, ResponseBody::Refused(Refusal::NotBank)),
@@ -259,6 +257,18 @@ async fn nothing_is_sent_for_a_job_outside_the_policy_or_for_invalid_values() {
     }
 }
 
+/// Returns the exit status of a submission that fails because of full disks.
+async fn submit_to_full_disks(cluster: &Cluster, job: &Job, bank: usize, amount: i64) -> u8 {
+    let client = &cluster.banks[bank];
+    let deadline = client.compute_deadline(JOB_DEADLINE / 3);
+    let error = (client
+        .submit_input(job, build_values(amount), false, deadline)
+        .await)
+        .unwrap_err();
+    assert!(error.to_string().ends_with("the disk is full"), "{error}");
+    error.get_exit_status()
+}
+
 #[tokio::test(start_paused = true)]
 async fn full_disks_refuse_an_input_and_lose_nothing() {
     let cluster = Cluster::start_default().await;
@@ -273,10 +283,13 @@ async fn full_disks_refuse_an_input_and_lose_nothing() {
     };
     cluster.submit_inputs(&job, 0..2, 1).await;
     set_disks_full(true);
-    assert_eq!(
-        get_refusal(cluster.submit_input(&job, 2, 5).await),
-        Refusal::Storage("the disk is full".to_owned())
-    );
+    // The first attempt has been proposed, so its outcome is unknown.
+    for expected_status in [3, 1] {
+        assert_eq!(
+            submit_to_full_disks(&cluster, &job, 2, 5).await,
+            expected_status
+        );
+    }
     set_disks_full(false);
     cluster.submit_input(&job, 2, 7).await.unwrap();
     tokio::time::sleep(JOB_DEADLINE).await;
@@ -328,6 +341,13 @@ async fn an_upload_that_arrives_after_the_plan_needs_no_repair() {
     assert_eq!(blob_counts[0], blob_counts[1]);
 }
 
+/// Sends `commit` in the name of `bank` to all parties, and waits for the first party's answer.
+async fn deliver_commit(cluster: &Cluster, bank: usize, commit: RequestBody) {
+    let mut channel = cluster.build_environment(bank).open_channel();
+    channel.send_request(cluster.roster.get_parties(), &commit);
+    cluster.send_request(bank, commit).await;
+}
+
 /// Lets a replacement of bank 0 time out, and returns its commit request, which no party received.
 async fn intercept_commit(cluster: &Cluster, job: &Job, amount: i64) -> RequestBody {
     let client = &cluster.banks[0];
@@ -363,7 +383,7 @@ async fn a_replacement_that_timed_out_never_overwrites_a_later_successful_submis
             )
             .await
             .unwrap();
-        cluster.send_request(0, delayed_commit).await;
+        deliver_commit(&cluster, 0, delayed_commit).await;
         cluster.submit_inputs(&job, 1..4, 0).await;
         assert_eq!(cluster.wait_for_total(&job).await, amount.into());
     }
@@ -380,7 +400,7 @@ async fn repeated_amounts_that_lose_to_a_delayed_replacement_are_uploaded_again_
         let (client, deadline) = (&cluster.banks[0], cluster.get_deadline());
         let input = client.store_input(&job, build_values(100), is_replacement, deadline);
         let input = input.await.unwrap();
-        cluster.send_request(0, delayed_commit).await;
+        deliver_commit(&cluster, 0, delayed_commit).await;
         let outcome = client.commit_input(input, deadline).await;
         cluster.submit_inputs(&job, 1..4, 0).await;
         let total = cluster.wait_for_total(&job).await;
@@ -423,9 +443,8 @@ async fn retries_during_full_disks_do_not_lock_a_bank_out() {
         (cluster.lock_world().nodes[..2].iter_mut()).for_each(|node| node.is_disk_full = is_full)
     };
     set_disks_full(true);
-    for amount in 0..70 {
-        let refusal = get_refusal(cluster.submit_input(&job, 3, amount).await);
-        assert!(matches!(refusal, Refusal::Storage(_)), "{refusal}");
+    for amount in 0..300 {
+        submit_to_full_disks(&cluster, &job, 3, amount).await;
     }
     set_disks_full(false);
     cluster.submit_inputs(&job, 0..4, 69).await;

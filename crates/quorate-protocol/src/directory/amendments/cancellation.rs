@@ -12,7 +12,8 @@ use quorate_types::ids::encode_value;
 use quorate_types::signed::Signed;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Directory, Job, JobRegister, JobRegisters, ProposalKind};
+use super::ProposalKind;
+use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 
 /// The value of the closing register of a cancelled job. Up to release 0.3.0 it has no signature.
 #[derive(Serialize, Deserialize)]

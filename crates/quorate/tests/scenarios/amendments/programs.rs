@@ -74,7 +74,7 @@ async fn an_input_is_not_carried_into_a_program_whose_ranges_it_has_not_proven()
         let approve_both_programs = |mut packet| {
             if let Packet::Request(_, _, request) = &mut packet
                 && let RequestBody::CommitInput { proposal, .. } = &mut request.body
-                && let InputProposal::Input(record, _) = &mut **proposal
+                && let InputProposal::Input(record) = &mut **proposal
             {
                 let mut terms = record.get_terms().unwrap().clone();
                 terms.policy.programs.truncate(1);

@@ -1,10 +1,10 @@
 //! Inputs of a user's program that are outside their declared ranges.
 
 use quorate_api::input_upload::InputFormat;
-use quorate_api::plan::InputRecord;
+use quorate_api::plan::{InputRecord, SlotValue};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, RequestBody, Response, ResponseBody};
-use quorate_api::statement::{BundleStored, Signatures, sign_statement};
+
 use quorate_circuit::Program;
 use quorate_circuit::custom::{Input, ProgramBuilder};
 use quorate_client::{ClientError, Job, JobParameters, JobStatus};
@@ -12,7 +12,7 @@ use quorate_component::storage::BlobName;
 use quorate_math::SharingParameters;
 use quorate_protocol::directory::InputRefusal;
 use quorate_sim::altered_client::alter_client;
-use quorate_types::ids::{BankId, Digest, PartyId};
+use quorate_types::ids::{BankId, Digest, PartyId, encode_value};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -169,7 +169,7 @@ async fn a_proof_may_take_longer_than_the_progress_timeout() {
 fn downgrade_record(mut packet: Packet) -> Vec<Packet> {
     if let Packet::Request(_, _, request) = &mut packet
         && let RequestBody::CommitInput { proposal, .. } = &mut request.body
-        && let InputProposal::Input(record, _) = &mut **proposal
+        && let InputProposal::Input(record) = &mut **proposal
     {
         record.has_skipped_ids = None;
     }
@@ -214,7 +214,7 @@ async fn inputs_of_an_earlier_release_are_tested_in_further_layers() {
     }
 }
 
-/// Saves the `elements` of bank-01 as release 0.3.0 did, without a range proof.
+/// Leaves the `elements` of bank-01 as release 0.3.0 could: stored without a range proof, and endorsed by one party.
 async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
     let (roster, digest) = (&cluster.roster, job.instance.compute_digest());
     let format = InputFormat {
@@ -229,24 +229,14 @@ async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
         &mut ChaCha20Rng::seed_from_u64(1),
     );
     let upload = (format.build_upload(&cluster.identities[0], &[part], random)).unwrap();
-    let statement = BundleStored {
-        job: digest,
-        bank: BankId(0),
-        bundle: &upload.bundle,
-    };
-    let store_bundle = |party: PartyId| {
+    for party in roster.get_parties().iter() {
         let index = party.to_index();
         cluster.stop_parties([index]);
         let blobs = (upload.data.get_parts(party).unwrap().iter()).chain([&upload.data.header]);
         let blobs = blobs.map(|blob| (BlobName::Content(Digest::from_bytes(blob)), blob.clone()));
         cluster.lock_world().nodes[index].blobs.extend(blobs);
         cluster.start_parties([index]);
-        (
-            party,
-            sign_statement(roster, &cluster.identities[index], &statement),
-        )
-    };
-    let receipts = Signatures(roster.get_parties().iter().map(store_bundle).collect());
+    }
     sleep_seconds(1).await;
     let record = InputRecord {
         approved_recipients: Vec::new(),
@@ -257,16 +247,19 @@ async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
         terms: None,
         has_skipped_ids: None,
     };
-    let request = RequestBody::CommitInput {
-        job: job.get_id(),
-        position: 0,
-        proposal: Box::new(InputProposal::Input(record, receipts)),
-    };
-    let response = cluster.send_request(0, request).await;
-    assert!(
-        matches!(response, ResponseBody::InputSaved(..)),
-        "{response:?}"
-    );
+    let key = encode_value(&(
+        b"r\x01\x02\x00",
+        format!("j{}", job.get_id()),
+        [2u8, 0, 0, 0],
+    ));
+    let vote = encode_value(&(
+        [2u8, 0, 0, 1],
+        encode_value(&SlotValue::Fresh(record)),
+        [0u8, 1],
+    ));
+    cluster.stop_parties([0]);
+    (cluster.lock_world().nodes[0].stored.records).insert(key, vote.into());
+    cluster.start_parties([0]);
 }
 
 #[tokio::test(start_paused = true)]

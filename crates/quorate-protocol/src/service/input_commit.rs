@@ -1,0 +1,205 @@
+//! A bank's proposal for a register of its slot.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_agreement::register::ProposeError;
+use quorate_api::job_id::JobId;
+use quorate_api::limits::{MAX_BUNDLE_PART_COUNT, MAX_SUBMISSION_COUNT};
+use quorate_api::plan::{InputRecord, SlotValue};
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{InputProposal, ResponseBody};
+use quorate_api::statement::{InputSaved, sign_statement};
+use quorate_engine::decided_plan::{Certainty, ProposalState};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{BankId, MemberId, encode_value};
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+
+use super::held_inputs::{AwaitedInputs, Holding};
+use super::reads::{Outcome, get_bank};
+use super::upload::{BundleState, Uploads};
+use crate::context::Context;
+use crate::directory::{Directory, Job, JobRegister, JobRegisters};
+use crate::runs::Resources;
+
+/// How far the time of an input may be ahead of this party's. The parties' own times differ by less.
+const MAX_INPUT_TIME_LEAD: Duration = Duration::from_secs(5);
+/// How far it may be behind. It includes the queues of a slow link and of a busy party.
+const MAX_COMMIT_DELAY: Duration = Duration::from_secs(30);
+
+/// Answers once the register at `position` of the member's slot is decided and this party holds the
+/// input. The answers `InputMissing` and `InputHeld` leave the request pending.
+pub(super) fn commit_input(
+    context: &mut Context,
+    resources: &mut Resources,
+    (identity, awaited_inputs, uploads): (&Identity, &mut AwaitedInputs, &Uploads),
+    (id, member, position): (&JobId, MemberId, u32),
+    proposal: &InputProposal,
+    is_started: &mut bool,
+) -> Outcome {
+    let directory = &resources.directory;
+    let bank = get_bank(directory.get_roster(), member)?;
+    if position > MAX_SUBMISSION_COUNT {
+        return Err(Refusal::TooManyRevisions);
+    }
+    let Some(job) = directory.find_opened_job(context.get_wall_time(), id)? else {
+        return Ok(None);
+    };
+    if (job.instance.get_specification().get_restatement())
+        .is_some_and(|restatement| restatement.bank != bank)
+    {
+        return Err(Refusal::NotCorrectingBank(id.clone()));
+    }
+    let value = match proposal {
+        InputProposal::Input(record) => SlotValue::Fresh(record.clone()),
+        &InputProposal::Confirmation { nonce } => SlotValue::Confirmed { nonce },
+    };
+    let slot = job.get_slot(bank)?;
+    match slot.get_proposal_state(position, &value) {
+        ProposalState::Accepted { revision, record } => {
+            let (digest, record) = (job.input_digest, Box::new(record.clone()));
+            // Only the client that made the bundle can upload it to a closed slot.
+            let is_final = slot.find_end(Certainty::Decided).is_closed
+                && matches!(proposal, InputProposal::Confirmation { .. });
+            match awaited_inputs.watch_bundle(context, resources, id, &record.bundle) {
+                Holding::Held => {}
+                Holding::Pending => return Ok(None),
+                Holding::Lost if is_final => return Err(Refusal::JobClosed(id.clone())),
+                Holding::Missing | Holding::Lost => return Ok(Some(ResponseBody::InputMissing)),
+            }
+            let statement = InputSaved {
+                job: digest,
+                bank,
+                revision,
+                record: &record,
+            };
+            let signature = sign_statement(resources.directory.get_roster(), identity, &statement);
+            return Ok(Some(ResponseBody::InputSaved(record, signature)));
+        }
+        ProposalState::Superseded => return Ok(Some(ResponseBody::Superseded)),
+        ProposalState::Premature => return Ok(None),
+        ProposalState::Undecided => {}
+    }
+    let register = JobRegister::Slot {
+        bank: bank.to_index(),
+        position,
+    };
+    if !std::mem::replace(is_started, true) {
+        check_proposal(directory.get_roster(), job, bank, position, proposal)
+            .map_err(|cause| Refusal::InvalidRequest(cause.to_owned()))?;
+        match proposal {
+            InputProposal::Input(_) => (resources.directory.get_registers_mut())
+                .expect_value(&id.to_register_key(register), encode_value(&value).into()),
+            InputProposal::Confirmation { .. } if job.is_end_permitted(register) => {}
+            InputProposal::Confirmation { .. } => {
+                resources.propose_value(context, (id, register), &value)
+            }
+        }
+    }
+    let InputProposal::Input(record) = proposal else {
+        return Ok(None);
+    };
+    let state = uploads.get_bundle_state(&resources.content, (id, bank), &record.bundle);
+    let value = encode_value(&value).into();
+    vote_for_input(
+        context,
+        &mut resources.directory,
+        (id, bank, register),
+        (record, value),
+        state,
+    )
+}
+
+/// Adds this party's receipt for the input `record`, whose encoded slot value is `value`.
+fn vote_for_input(
+    context: &Context,
+    directory: &mut Directory,
+    (id, bank, register): (&JobId, BankId, JobRegister),
+    (record, value): (&InputRecord, Bytes),
+    state: BundleState,
+) -> Outcome {
+    let (key, registers) = (id.to_register_key(register), directory.get_registers());
+    if registers.has_own_receipt(&key, &value) {
+        return Ok(Some(ResponseBody::InputHeld));
+    }
+    // After its deadline, a party endorses the end first. Its clock may be fast, so a ballot still gets its receipt.
+    let is_open = |job: &&Job| {
+        let deadline = job.instance.get_deadline();
+        let is_in_time = context.get_wall_time() < deadline
+            || (record.committed_at < deadline && registers.get_probable(&key).is_some());
+        is_in_time && !job.is_end_permitted(register)
+    };
+    let Some(job) = directory.get_job(id).filter(is_open) else {
+        return Ok(None);
+    };
+    if state == BundleState::Missing {
+        return Ok(Some(ResponseBody::InputMissing));
+    }
+    // The first party with a receipt has checked the time.
+    if !registers.has_any_receipt(&key, &value) {
+        if context.wall_clock.is_unconfirmed {
+            return Ok(Some(ResponseBody::Busy));
+        }
+        if !is_time_plausible(directory, job, record.committed_at, context.get_wall_time()) {
+            return Ok(Some(ResponseBody::WrongTime));
+        }
+    }
+    // A slow link carries explicit shares only for a quorum that includes the bank's own party.
+    let roster = directory.get_roster();
+    let is_urgent =
+        roster.get_parameters().is_dealt && roster.get_bank_party(bank) == Some(context.party);
+    let registers = directory.get_registers_mut();
+    if state == BundleState::Verified {
+        registers.reserve_receipt(key, value);
+        return Ok(None);
+    }
+    match registers.add_receipt(key, value, is_urgent) {
+        Ok(()) => Ok(Some(ResponseBody::InputHeld)),
+        Err(ProposeError::TooManyReceipts(_)) => Err(Refusal::TooManyUploads),
+        Err(_) => Ok(Some(ResponseBody::Busy)),
+    }
+}
+
+/// Returns whether an input to `job` that arrives at the wall time `now` may have the time `committed_at`.
+fn is_time_plausible(
+    directory: &Directory,
+    job: &Job,
+    committed_at: Timestamp,
+    now: Timestamp,
+) -> bool {
+    // A correction is late by its own time, so that must not precede a window that has elapsed.
+    let source = (job.instance.get_specification().get_restatement())
+        .and_then(|restatement| directory.get_job(&restatement.source)?.get_plan());
+    let precedes_elapsed_window = source.is_some_and(|plan| {
+        plan.value.find_closed_windows(committed_at).len()
+            < plan.value.find_closed_windows(now).len()
+    });
+    committed_at - now <= MAX_INPUT_TIME_LEAD
+        && now - committed_at <= MAX_COMMIT_DELAY
+        && !precedes_elapsed_window
+}
+
+fn check_proposal(
+    roster: &Roster,
+    job: &Job,
+    bank: BankId,
+    position: u32,
+    proposal: &InputProposal,
+) -> Result<(), &'static str> {
+    match proposal {
+        InputProposal::Confirmation { .. } if position == 0 => {
+            Err("the slot has no input to confirm")
+        }
+        InputProposal::Input(record) if record.occurrence != job.instance.occurrence => {
+            Err("the input names another occurrence")
+        }
+        InputProposal::Input(record) if record.bundle.parts.len() > MAX_BUNDLE_PART_COUNT => {
+            Err("the input has too many parts")
+        }
+        InputProposal::Input(record) if !record.has_valid_terms(roster, &job.instance, bank) => {
+            Err("the terms are not those of this input")
+        }
+        _ => Ok(()),
+    }
+}
