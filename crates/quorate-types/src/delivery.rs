@@ -36,6 +36,9 @@ pub struct SendTag {
     pub sequence: u64,
 }
 
+/// From this size on, the priority of a [`TrafficClass::Live`] message also orders it among those for other peers.
+pub const MIN_PACED_BYTES: usize = 16 << 10;
+
 /// The priority of uploaded ranges in [`TrafficClass::CatchUp`]. Only the data that a client waits for
 /// precedes them.
 pub const RANGE_PRIORITY: u64 = 1;

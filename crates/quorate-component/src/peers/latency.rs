@@ -46,15 +46,39 @@ impl LatencyMatrix {
     /// Sorts `parties` by the time in which each hears from `quorum_size` of them, itself included.
     pub fn sort_by_quorum_latency(&self, parties: PartySet, quorum_size: usize) -> Vec<PartyId> {
         let mut sorted = Vec::from_iter(parties.iter());
-        sorted.sort_by_cached_key(|&party| {
-            let row = &self.rows[party.to_index()];
-            let mut times: Vec<u8> = (parties.without_party(party).iter())
-                .map(|peer| row.get(peer.to_index()).copied().unwrap_or(u8::MAX))
-                .collect();
-            times.sort_unstable();
-            times.into_iter().take(quorum_size - 1).max()
-        });
+        sorted.sort_by_cached_key(|&party| self.find_quorum_time(party, parties, quorum_size));
         sorted
+    }
+
+    /// Returns by how many units the link from `sender` is shorter than the one that completes the quorum of
+    /// `receiver` among `parties`. A negative margin means that the receiver has a quorum without it.
+    pub fn compute_margin(
+        &self,
+        (sender, receiver): (PartyId, PartyId),
+        parties: PartySet,
+        quorum_size: usize,
+    ) -> i16 {
+        let time = self.get_time(receiver, sender);
+        i16::from(
+            self.find_quorum_time(receiver, parties, quorum_size)
+                .unwrap_or(time),
+        ) - i16::from(time)
+    }
+
+    fn find_quorum_time(
+        &self,
+        party: PartyId,
+        parties: PartySet,
+        quorum_size: usize,
+    ) -> Option<u8> {
+        let peers = parties.without_party(party).iter();
+        let mut times = Vec::from_iter(peers.map(|peer| self.get_time(party, peer)));
+        let index = times.len().min(quorum_size - 1).checked_sub(1)?;
+        Some(*times.select_nth_unstable(index).1)
+    }
+
+    fn get_time(&self, party: PartyId, peer: PartyId) -> u8 {
+        (self.rows[party.to_index()].get(peer.to_index()).copied()).unwrap_or(u8::MAX)
     }
 }
 
@@ -72,5 +96,9 @@ mod tests {
         let sort_parties = |count| matrix.sort_by_quorum_latency(PartySet::with_all(count), 3);
         assert_eq!(sort_parties(4), [3, 2, 0, 1].map(PartyId));
         assert_eq!(sort_parties(3), [1, 0, 2].map(PartyId));
+        let margins = [(3, 4), (1, 4), (2, 4), (2, 3)].map(|(sender, count)| {
+            matrix.compute_margin((PartyId(sender), PartyId(0)), PartySet::with_all(count), 3)
+        });
+        assert_eq!(margins, [8, 0, -11, 0]);
     }
 }

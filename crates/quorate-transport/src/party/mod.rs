@@ -6,6 +6,7 @@ mod clients;
 mod datagram_tests;
 mod fence;
 mod greeting;
+mod pacer;
 mod peer;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use tokio_util::sync::DropGuard;
 use self::clients::Clients;
 pub use self::fence::FENCE_REASON;
 use self::fence::Fence;
+use self::pacer::{PacedMessage, Pacer};
 use self::peer::Peer;
 use crate::channel::Traffic;
 use crate::config::TransportConfig;
@@ -92,6 +94,7 @@ struct PartyState {
     /// Indexed by lane, so that bulk messages cannot block control messages.
     peer_budgets: [InboundBudget; 2],
     clients: Clients,
+    pacer: Pacer,
     handle_event: Box<dyn Fn(PartyEvent) + Send + Sync>,
 }
 
@@ -118,6 +121,15 @@ impl PartyEndpoint {
                 ..
             } = &*state;
             fence.detect_duplicate(connector, own_party, *process).await;
+        });
+        let state = shared.clone();
+        shared.connector.spawn_task(async move {
+            let send_message = |message: PacedMessage| {
+                if let Some(peer) = state.peers.get(message.receiver.to_index()) {
+                    (peer.get_channel(Lane::Bulk)).push_message(message.pieces, message.delivery);
+                }
+            };
+            state.pacer.release_messages(send_message).await
         });
         for party in shared
             .connector
@@ -155,6 +167,7 @@ impl PartyEndpoint {
                 InboundBudget::create_for_uploads(),
             ],
             clients: Clients::new(),
+            pacer: Pacer::default(),
             handle_event: Box::new(handle_event),
         });
         listener.add_service(&shared);
@@ -173,6 +186,9 @@ impl PartyEndpoint {
 
     /// Queues the concatenation of `pieces` for those of `receivers` that have a connection.
     pub fn send_message(&self, receivers: PartySet, pieces: &[Bytes], delivery: Delivery) {
+        if self.shared.pacer.push_message(receivers, pieces, delivery) {
+            return;
+        }
         let lane = match delivery {
             Delivery::Control => Lane::Control,
             Delivery::Bulk { .. } => Lane::Bulk,
@@ -185,6 +201,7 @@ impl PartyEndpoint {
 
     /// Drops the queued messages, started or not, whose tag has `group` and a sequence in `sequences`.
     pub fn cancel_sends(&self, receivers: PartySet, group: u64, sequences: Range<u64>) {
+        (self.shared.pacer).cancel_messages(receivers, group, &sequences);
         for peer in self.select_peers(receivers) {
             peer.get_channel(Lane::Bulk)
                 .cancel_messages(group, &sequences);

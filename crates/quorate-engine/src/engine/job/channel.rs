@@ -58,11 +58,20 @@ impl Channel {
         (self.build_message(body, Bytes::new())).send_to(context, receivers, Delivery::Control);
     }
 
-    pub(crate) fn send_piece(self, context: &mut Context, receivers: PartySet, piece: Piece) {
+    /// Sends `piece` at the rank of its layer plus `rank_offset`.
+    pub(crate) fn send_piece(
+        self,
+        context: &mut Context,
+        receivers: PartySet,
+        piece: Piece,
+        rank_offset: u64,
+    ) {
         let is_first_hop = matches!(piece.kind, PieceKind::SymbolShares(_));
         let delivery = Delivery::Bulk {
             class: TrafficClass::Live,
-            priority: self.get_layer_rank(piece.header.layer),
+            priority: self
+                .get_layer_rank(piece.header.layer)
+                .saturating_add(rank_offset),
             tag: Some(SendTag {
                 group: self.plan.0.to_prefix(),
                 sequence: self.get_sequence(piece.header.layer) + u64::from(!is_first_hop),

@@ -12,7 +12,7 @@ use crate::engine::wire_form::{Capacity, LayerDemand, WireForm, compute_coded_fa
 const MAX_BACKGROUND_EXTRA_BYTES: usize = 64 << 10;
 
 /// Returns the members that are likely to send their shares of `layer` in time.
-fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> PartySet {
+pub(crate) fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> PartySet {
     let is_lag_visible = context.engine.mode.layer_announcement_interval.is_zero();
     let is_current = |&peer: &PartyId| {
         let progress = job.reports.get_progress(peer).unwrap_or_default();

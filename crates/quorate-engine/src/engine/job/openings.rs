@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 
+use quorate_component::peers::timeouts::MAX_LAG_LAYER_COUNT;
+use quorate_types::delivery::MIN_PACED_BYTES;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
+use super::coding::find_senders;
 use super::layers::Layers;
 use super::state::JobView;
 use crate::engine::error::AttemptError;
@@ -266,5 +269,30 @@ fn send_piece(context: &mut JobContext, job: &JobView, receivers: PartySet, piec
         .find_peers(context.peer_view.relaying.relayed_peers, |peer| {
             peer.attempt == attempt && peer.is_lagging(layer)
         });
-    (job.channel).send_piece(context, receivers - finished_peers - lagging_peers, piece);
+    let (channel, receivers) = (job.channel, receivers - finished_peers - lagging_peers);
+    // If jobs run strictly in order, an offset could pass the rank of the next job.
+    if piece.payload.len() < MIN_PACED_BYTES || channel.rank_per_layer == 0 {
+        return channel.send_piece(context, receivers, piece, 0);
+    }
+    let (senders, quorum_size) = (
+        find_senders(context, job, layer),
+        context.parameters.get_quorum_size(),
+    );
+    for receiver in receivers.iter() {
+        // The copies that complete a quorum go first. Spare ones yield to the next layers of other jobs.
+        let margin = (context.engine.latencies).compute_margin(
+            (context.party, receiver),
+            senders,
+            quorum_size,
+        );
+        let spare_offset =
+            u64::from(margin < 0) * u64::from(MAX_LAG_LAYER_COUNT) * channel.rank_per_layer;
+        let rank_offset = spare_offset + u64::from(margin.unsigned_abs());
+        channel.send_piece(
+            context,
+            PartySet::from_iter([receiver]),
+            piece.clone(),
+            rank_offset,
+        );
+    }
 }
