@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use mimalloc::MiMalloc;
 
-/// The smallest buffer, which is larger than a TLS record.
-const MIN_BUFFER_BYTES: usize = 18 << 10;
+/// The smallest buffer. Above it, the partly used pages of mimalloc would take a fifth of the memory.
+const MIN_BUFFER_BYTES: usize = 2 << 10;
 
 /// Free space stays resident for one to two of these intervals after the load has dropped.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
