@@ -21,7 +21,8 @@ const OPEN_PREPARATION_PERCENT: usize = 44;
 const DISPLACEMENT_DELAY: Duration = Duration::from_secs(30);
 /// The stage that prepares an open job starts only while all stages stay within this limit.
 const BACKGROUND_PERCENT: usize = 20;
-const PREPARED_MASK_PERCENT: usize = 17;
+/// Touching a new page costs more than deriving the masks in it, so only the first jobs keep theirs.
+const PREPARED_MASK_PERCENT: usize = 4;
 /// The limit for the segments of open jobs.
 const OPEN_POOL_PERCENT: usize = 25;
 /// The limit for a job's uncertified stages before its last one. Small stages always run ahead.
