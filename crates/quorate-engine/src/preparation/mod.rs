@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::pairwise_keys::PairwiseKeys;
+use quorate_component::peers::timeouts::DEALING_REPEAT_INTERVAL;
 use quorate_transfer::content::Content;
 use quorate_types::continuity::ContinuityValue;
 use quorate_types::entropy::Entropy;
@@ -39,7 +40,7 @@ use crate::dealer_timers::{ReplacementTimer, SlowDealerBackoff};
 use crate::job_order::Priority;
 use crate::preparation::context::Context;
 
-/// Without an event, the demands are evaluated at this interval.
+/// Without an event, the demands are evaluated at this interval, unless all are open jobs that have their bundles.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// An evaluation can send a message to every peer, so a large cluster pauses after it for what
 /// [`scale_timeout`] adds to this time.
@@ -222,6 +223,14 @@ impl Preparations {
         // The others form a claim without a standby, whose link may be slow.
         let is_dealing = !self.generations.values().all(Generation::is_claimed)
             && !context.peer_view.standbys.contains(context.party);
+        let is_settled = |demand: &Demand| {
+            !demand.position.priority.is_due()
+                && (self.get_preparation(demand.position.job))
+                    .is_some_and(|known| known.inputs.is_some())
+        };
+        if !is_dealing && !demands.is_empty() && demands.iter().all(is_settled) {
+            self.next_advance_at = context.now + DEALING_REPEAT_INTERVAL;
+        }
         if let Some(message) = (self.holdings).set_own(context.now, holdings.collect(), is_dealing)
         {
             let peers = context.peers;
