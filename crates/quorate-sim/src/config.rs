@@ -48,7 +48,11 @@ impl ClusterConfig {
         Self {
             parameters,
             bank_count: parameters.party_count,
-            engine: EngineConfig::default(),
+            // A small budget also applies during faults.
+            engine: EngineConfig {
+                outage_budget_bytes: 0,
+                ..EngineConfig::default()
+            },
             directory: DirectoryConfig {
                 retention: Duration::from_secs(7 * 24 * 3600),
                 ..DirectoryConfig::default()
