@@ -66,7 +66,23 @@ stay below would take 1.7 MB. Four products of two masks per pair take 80 kB, an
 
 Reordering the one-hot digits by the published key takes 1.7 ms as an operation of the machine. Index lists or conditional swaps were estimated at 5 to 8 ms.
 
+## A second attempt
+
+A build that rejected a quarter of all survivor counts, and failed the overflow check of another quarter, ran 6 jobs on real processes. All results were right.
+The median wait was 3.0 s and the longest 16 s, and a job took 86 MB on average, because a retry sends every layer in the direct form. So retries must stay near one per million jobs.
+
 ## CPU
 
-One cleartext run of these gadgets takes about 33 ms without the generation of masks, on a loaded Zen 5. The profile is flat: clearing buffers takes 4 ms,
-matrix products and sums 3 ms, copies 3 ms and index lists 2 ms. Reading views in their packed form made no difference that this machine could measure.
+Milliseconds per party for the whole circuit on shares, at 11 parties, on a loaded Zen 5. Repeated runs differ by up to 20%, and none was timed on an idle machine.
+The evaluation first took 118 ms, of which AES had about 50.
+
+| change | before | after | kept |
+| --- | --- | --- | --- |
+| one gather per plane instead of one per chunk, and an overflow test without transpositions: the shuffle's stage | 13.3 | 6.8 to 8.9 | yes |
+| GFNI for packed shares: their products, conversions and spreading | 14.2 | about 9 | yes |
+| one schedule for the memory estimate and the evaluation | 9.4 | 4.7, by omitting one of two equal calls | yes |
+| views read in their packed form | | no measurable change | yes |
+| sums by key in registers, or in blocks of rows | 4.3 | 4.2; 4.8 | no |
+
+In real parties, building and scheduling the stages took 48 ms against 17 ms in a loop, because of page faults and cold caches. Page faults in the compute threads took 82 ms per job
+over the first 10 jobs. In a later burst of 30, those threads took 121 ms per job during the wait, three times the due stages' time in one process with cached masks.

@@ -289,15 +289,23 @@ fn a_retry_after_corrupted_memory_continues_from_the_committed_layer() -> TestRe
         let mut simulation = start_configured_variant(seed, |config| {
             config.latency = Duration::from_millis(200)..=Duration::from_millis(250);
         })?;
-        // From the first stored snapshot on, no layer opens until a client has seen its commit.
-        let mut has_snapshot = false;
-        simulation.set_message_filter(move |_, message| {
-            if let Message::Engine(engine::Message::Progress { jobs, .. }) = message {
-                has_snapshot |= jobs.iter().any(|(_, progress)| progress.stored.is_some());
+        // From the first stored snapshot on, no layer opens until a client has seen its commit. With PRSS the
+        // job can end before that snapshot is announced, so the first vote on the second stage identifies it.
+        let (mut blocked_layer, is_prss) = (u32::MAX, seed & 1 == 0);
+        simulation.set_message_filter(move |_, message| match message {
+            Message::Engine(engine::Message::Progress { jobs, .. })
+                if jobs.iter().any(|(_, progress)| progress.stored.is_some()) =>
+            {
+                blocked_layer = 0
             }
-            if let Some(payload) = get_piece(message).filter(|_| has_snapshot) {
-                payload.clear();
-            }
+            Message::Engine(engine::Message::Job { body, payload, .. }) => match body {
+                Body::Check(claim, _) if is_prss && claim.layer > 1 => {
+                    blocked_layer = blocked_layer.min(claim.layer)
+                }
+                Body::Piece(header, _) if header.layer >= blocked_layer => payload.clear(),
+                _ => {}
+            },
+            _ => {}
         });
         start_job(&mut simulation, "job");
         simulation.run_until_commit(Duration::from_secs(60))?;
