@@ -308,7 +308,10 @@ impl KeySetup {
     {
         let parameters = self.roster.get_parameters();
         if contributions.len() != parameters.threshold + 1
-            || !contributions.is_sorted_by(|first, second| first.signer < second.signer)
+            || !(contributions
+                .iter()
+                .map(|signed| self.roster.get_party(signed.signer)))
+            .is_sorted_by(|first, second| first < second)
         {
             return Err(KeySetupError::Malformed);
         }

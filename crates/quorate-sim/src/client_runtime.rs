@@ -8,13 +8,17 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_api::request::{Request, RequestBody, Response};
+use quorate_api::request::{Request, RequestBody, Response, ResponseBody};
 use quorate_client::{Channel, ChannelEvent, Environment};
+use quorate_protocol::host::Chain;
+use quorate_types::identity::Identity;
 use quorate_types::ids::{ClientId, MemberId, PartyId, PartySet};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::channel::{self, find_machines, find_party};
 use crate::event::START_TIMESTAMP;
 use crate::history::{Event, EventKind};
 use crate::network::Signal;
@@ -28,8 +32,10 @@ type BoxedTask = Pin<Box<dyn Future<Output = ()> + Send>>;
 pub enum Command {
     Connect(ClientId),
     Disconnect(ClientId),
-    Send(ClientId, PartySet, Request),
-    /// Drops the queued uploads with this request ID.
+    Send(ClientId, Roster, PartySet, Request),
+    /// Asks this machine for what follows this version.
+    QueryChain(ClientId, PartyId, u32),
+    /// Drops the queued uploads to these machines with this request ID.
     Cancel(ClientId, PartySet, u64),
     WakeAt(Duration, Waker),
 }
@@ -51,6 +57,19 @@ struct State {
     tasks: BTreeMap<u64, BoxedTask>,
     ready_tasks: BTreeSet<u64>,
     events: Vec<Event>,
+    processes: BTreeMap<ClientId, Process>,
+    /// The key files of all members.
+    identities: Vec<Arc<Identity>>,
+    /// The roster file of each member that has followed a change of the parties.
+    stored_rosters: BTreeMap<MemberId, Roster>,
+}
+
+/// A connected client.
+struct Process {
+    /// The roster whose parties it has dialed.
+    roster: Roster,
+    chain: Chain,
+    wakers: Vec<Waker>,
 }
 
 /// A handle to the state that all clients of one simulation share.
@@ -68,7 +87,7 @@ impl Wake for TaskWaker {
 }
 
 impl ClientRuntime {
-    pub fn new(random: ChaCha8Rng, is_reusing_seed: bool) -> Self {
+    pub fn new(random: ChaCha8Rng, is_reusing_seed: bool, identities: Vec<Arc<Identity>>) -> Self {
         Self(Arc::new(Mutex::new(State {
             now: Duration::ZERO,
             random,
@@ -80,6 +99,9 @@ impl ClientRuntime {
             tasks: BTreeMap::new(),
             ready_tasks: BTreeSet::new(),
             events: Vec::new(),
+            processes: BTreeMap::new(),
+            identities,
+            stored_rosters: BTreeMap::new(),
         })))
     }
 
@@ -149,7 +171,12 @@ impl ClientRuntime {
         }
     }
 
-    pub fn deliver_signal(&self, client: ClientId, party: PartyId, signal: Signal) {
+    pub fn deliver_signal(&self, client: ClientId, machine: PartyId, signal: Signal) {
+        let party = (self.0.lock().processes.get(&client))
+            .and_then(|process| find_party(&process.roster, machine));
+        let Some(party) = party else {
+            return;
+        };
         let (request_ids, event) = match signal {
             Signal::Connected => {
                 self.0.lock().connections.insert((client, party));
@@ -160,8 +187,18 @@ impl ClientRuntime {
                 return;
             }
             Signal::Frame(frame) => {
+                let frame = match channel::Channel::unwrap_frame(frame) {
+                    (channel::Channel::Refusal, _) => return self.query_chain(client, machine),
+                    (channel::Channel::ChainUpdate, update) => {
+                        return self.apply_chain_update(client, &update);
+                    }
+                    (_, frame) => frame,
+                };
                 let Response { id, body } =
                     postcard::from_bytes(&frame).expect("a party sent the frame");
+                if matches!(body, ResponseBody::Moved) {
+                    self.query_chain(client, machine);
+                }
                 (id..=id, ChannelEvent::Response(party, body))
             }
         };
@@ -174,14 +211,57 @@ impl ClientRuntime {
         wakers.into_iter().for_each(Waker::wake);
     }
 
+    fn query_chain(&self, client: ClientId, machine: PartyId) {
+        let known_version = self.0.lock().processes[&client]
+            .chain
+            .get_roster()
+            .get_version();
+        self.push_command(Command::QueryChain(client, machine, known_version));
+    }
+
+    fn apply_chain_update(&self, client: ClientId, update: &[u8]) {
+        let wakers = self.0.lock().processes.get_mut(&client).map(|process| {
+            process
+                .chain
+                .apply_update(postcard::from_bytes(update).expect("a party sent the frame"));
+            std::mem::take(&mut process.wakers)
+        });
+        wakers.into_iter().flatten().for_each(Waker::wake);
+    }
+
+    pub fn add_identity(&self, identity: Arc<Identity>) {
+        self.0.lock().identities.push(identity);
+    }
+
+    pub fn find_identity(&self, roster: &Roster, member: MemberId) -> Option<Arc<Identity>> {
+        let (keys, state) = (roster.get_member(member)?.keys, self.0.lock());
+        state
+            .identities
+            .iter()
+            .find(|identity| identity.get_public_keys() == keys)
+            .cloned()
+    }
+
+    /// Returns the roster file of `member`, if it has followed a change of the parties.
+    pub fn get_stored_roster(&self, member: MemberId) -> Option<Roster> {
+        self.0.lock().stored_rosters.get(&member).cloned()
+    }
+
     /// Starts a client process. It disconnects when the environment is dropped.
-    pub fn connect_client(&self, member: MemberId) -> SimulatedEnvironment {
+    pub fn connect_client(&self, member: MemberId, roster: &Roster) -> SimulatedEnvironment {
         let client = ClientId {
             member,
             connection: self.allocate_id(),
         };
         self.push_command(Command::Connect(client));
+        let process = Process {
+            roster: roster.clone(),
+            chain: Chain::new(roster.clone()),
+            wakers: Vec::new(),
+        };
+        self.0.lock().processes.insert(client, process);
         SimulatedEnvironment {
+            roster: roster.clone(),
             runtime: self.clone(),
             client,
         }
@@ -216,10 +296,12 @@ impl ClientRuntime {
 pub struct SimulatedEnvironment {
     runtime: ClientRuntime,
     client: ClientId,
+    roster: Roster,
 }
 
 impl Drop for SimulatedEnvironment {
     fn drop(&mut self) {
+        self.runtime.0.lock().processes.remove(&self.client);
         self.runtime.push_command(Command::Disconnect(self.client));
     }
 }
@@ -233,6 +315,7 @@ impl Environment for SimulatedEnvironment {
         SimulatedChannel {
             runtime: self.runtime.clone(),
             key,
+            roster: self.roster.clone(),
         }
     }
 
@@ -244,6 +327,47 @@ impl Environment for SimulatedEnvironment {
             .range(keys)
             .map(|&(_, party)| party)
             .collect()
+    }
+
+    fn store_chain(&self, chain: &Roster) {
+        let stored_version = self
+            .runtime
+            .get_stored_roster(self.client.member)
+            .map(|roster| roster.get_version());
+        if chain.get_epoch_version() > 0 && stored_version < Some(chain.get_version()) {
+            self.runtime
+                .0
+                .lock()
+                .stored_rosters
+                .insert(self.client.member, chain.clone());
+        }
+    }
+
+    fn wait_for_chain(&self, known_version: u32) -> impl Future<Output = Roster> + Send {
+        poll_fn(move |context| {
+            let mut state = self.runtime.0.lock();
+            let process = state
+                .processes
+                .get_mut(&self.client)
+                .expect("the environment exists");
+            if process.chain.get_roster().get_version() > known_version {
+                return Poll::Ready(process.chain.get_roster().clone());
+            }
+            process
+                .wakers
+                .retain(|waker| !waker.will_wake(context.waker()));
+            process.wakers.push(context.waker().clone());
+            Poll::Pending
+        })
+    }
+
+    fn reconnect(&self, chain: &Roster) -> Option<(Self, Arc<Identity>)> {
+        let identity = self.runtime.find_identity(chain, self.client.member)?;
+        self.runtime.push_command(Command::Disconnect(self.client));
+        Some((
+            self.runtime.connect_client(self.client.member, chain),
+            identity,
+        ))
     }
 
     fn get_time(&self) -> Timestamp {
@@ -275,6 +399,7 @@ pub struct SimulatedChannel {
     runtime: ClientRuntime,
     /// The client and the request ID.
     key: (ClientId, u64),
+    roster: Roster,
 }
 
 impl Drop for SimulatedChannel {
@@ -288,6 +413,7 @@ impl Channel for SimulatedChannel {
         let (client, id) = self.key;
         self.runtime.push_command(Command::Send(
             client,
+            self.roster.clone(),
             parties,
             Request {
                 id,
@@ -298,8 +424,11 @@ impl Channel for SimulatedChannel {
 
     fn cancel_uploads(&mut self, parties: PartySet) {
         let (client, id) = self.key;
-        self.runtime
-            .push_command(Command::Cancel(client, parties, id));
+        self.runtime.push_command(Command::Cancel(
+            client,
+            find_machines(&self.roster, parties),
+            id,
+        ));
     }
 
     async fn receive_event(&mut self, deadline: Timestamp) -> Option<ChannelEvent> {

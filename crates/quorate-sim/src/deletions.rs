@@ -7,10 +7,11 @@ use quorate_api::plan::{Closing, Plan};
 use quorate_api::request::RequestBody;
 use quorate_component::storage::BlobName;
 use quorate_engine::engine::list_snapshot_names;
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 
+use crate::channel::find_machines;
 use crate::history::{EventKind, FaultKind};
-use crate::process::CLOCK_STEP;
+use crate::process::{CLOCK_STEP, Machine};
 use crate::simulation::Simulation;
 
 /// Smaller parts of different inputs can be equal.
@@ -31,6 +32,7 @@ pub(crate) struct Deletions {
     /// The programs, lists and tables. No run outlasts their pins.
     uploaded_content: BTreeSet<BlobName>,
     released_plans: BTreeMap<String, Plan>,
+    retired_epoch_count: usize,
 }
 
 impl Deletions {
@@ -49,12 +51,20 @@ impl Deletions {
 }
 
 impl Simulation {
-    /// Records that `party` deletes the blob `name`.
-    pub(crate) fn observe_deletion(&mut self, party: PartyId, name: BlobName) {
+    /// Records that `party` deletes the blob `name` in the epoch with the first version `store`.
+    pub(crate) fn observe_deletion(&mut self, party: PartyId, store: u32, name: BlobName) {
         let machine = &self.machines[party.to_index()];
-        let has_file = |name| machine.disk.image.blobs.contains_key(&name);
-        let Some(process) =
-            (machine.party.as_ref()).filter(|_| has_file(name) && !self.may_expire_jobs())
+        let has_file = |name| {
+            machine
+                .disk
+                .image
+                .get_store(store)
+                .is_some_and(|image| image.blobs.contains_key(&name))
+        };
+        let Some(process) = machine
+            .iter_parties()
+            .find(|process| process.get_roster().get_epoch_version() == store)
+            .filter(|_| has_file(name) && !self.may_expire_jobs())
         else {
             return;
         };
@@ -78,6 +88,55 @@ impl Simulation {
             name,
             archived_jobs,
         });
+    }
+
+    /// Checks that the new parties hold the released results, if `party` is the first to erase an epoch.
+    pub(crate) fn observe_retirement(&mut self, party: PartyId) {
+        let chain = &self.machines[party.to_index()].chain;
+        let retired_count = chain.iter_retired_epochs().count();
+        let observed = &mut self.observer.deletions;
+        let Some(roster) = chain
+            .iter_live_epochs()
+            .last()
+            .filter(|_| retired_count > observed.retired_epoch_count)
+        else {
+            return;
+        };
+        observed.retired_epoch_count = retired_count;
+        let (store, observed) = (roster.get_epoch_version(), &self.observer.deletions);
+        let damaging_faults = self
+            .faults
+            .iter()
+            .filter(|fault| FaultKind::DAMAGING.contains(&fault.kind));
+        let damaged = PartySet::from_iter(damaging_faults.flat_map(|fault| fault.parties.iter()));
+        for (job, plan) in &observed.released_plans {
+            if self.may_expire_jobs()
+                || plan
+                    .closing
+                    .find_roster(&roster)
+                    .is_none_or(|own| own.get_version() >= store)
+            {
+                continue;
+            }
+            for report in
+                (self.oracle.0.get(job)).map_or(vec![None], |script| script.list_reports())
+            {
+                let name = BlobName::Result(plan.compute_digest().derive_report(report));
+                let is_holder = |id: &PartyId| {
+                    let image = self.machines[id.to_index()].disk.image.get_store(store);
+                    damaged.contains(*id)
+                        || image.is_some_and(|image| image.blobs.contains_key(&name))
+                };
+                let holders = find_machines(&roster, roster.get_parties())
+                    .iter()
+                    .filter(is_holder);
+                if holders.count() < roster.get_parameters().get_quorum_size() {
+                    let data = format!("the epoch with a result of job {job}");
+                    self.clients
+                        .record_event(EventKind::NeededDataDeleted { party, data });
+                }
+            }
+        }
     }
 
     /// Records an event for each deleted blob and key epoch that a retained job needs.
@@ -116,11 +175,12 @@ impl Simulation {
                 }
             }
             // An archived result consists of shares, and needs no keys.
-            let is_archived = (self.machines.iter().flat_map(|machine| &machine.party))
+            let is_archived = (self.machines.iter().flat_map(Machine::iter_parties))
                 .any(|process| process.is_job_archived(&plan.job.get_id()));
             for (party, machine) in self.roster.get_parties().iter().zip(&self.machines) {
                 if let (Closing::Run { key_epoch, .. }, Some(process)) =
-                    (plan.closing, &machine.party)
+                    (plan.closing, machine.get_party())
+                    && process.get_roster().get_epoch_version() == 0
                     && process.is_key_epoch_deleted(key_epoch)
                     && !is_archived
                     && !self.may_expire_jobs()

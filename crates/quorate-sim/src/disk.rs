@@ -7,7 +7,8 @@ use bytes::Bytes;
 use quorate_component::storage::{
     BlobName, DiskCondition, ReadError, ReadResult, RecordKey, StoredState, WriteError, WriteId,
 };
-use quorate_types::ids::PartyId;
+use quorate_protocol::party::PartyEvent;
+use quorate_types::ids::{Digest, PartyId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -26,7 +27,36 @@ pub struct DiskImage {
     pub records: BTreeMap<RecordKey, Bytes>,
     /// `None` is a file whose checksum does not match.
     pub blobs: BTreeMap<BlobName, Option<Bytes>>,
+    /// By its first version, the store of each roster epoch after the first.
+    pub later_stores: BTreeMap<u32, DiskImage>,
 }
+
+impl DiskImage {
+    /// Returns the image with all its stores damaged.
+    pub fn mark_damaged(mut self) -> Self {
+        (self.later_stores.values_mut()).for_each(|store| store.condition = DiskCondition::Damaged);
+        self.condition = DiskCondition::Damaged;
+        self
+    }
+
+    /// Returns the store of the epoch with the first version `store`, if it exists.
+    pub fn get_store(&self, store: u32) -> Option<&Self> {
+        match store {
+            0 => Some(self),
+            _ => self.later_stores.get(&store),
+        }
+    }
+
+    fn open_store(&mut self, store: u32) -> &mut Self {
+        match store {
+            0 => self,
+            _ => (self.later_stores.entry(store)).or_insert_with(|| Self::default().mark_damaged()),
+        }
+    }
+}
+
+/// The fingerprint and the first version of the epoch that an operation belongs to.
+pub type StoreId = (Digest, u32);
 
 pub enum DiskOperation {
     WriteRecords(WriteId, Vec<(RecordKey, Option<Bytes>)>),
@@ -69,7 +99,7 @@ pub struct Disk {
     party: PartyId,
     planted_bug: Option<PlantedBug>,
     random: ChaCha8Rng,
-    pending: BTreeMap<u64, (Duration, DiskOperation)>,
+    pending: BTreeMap<u64, (Duration, StoreId, DiskOperation)>,
     operation_count: u64,
 }
 
@@ -89,12 +119,22 @@ impl Disk {
         }
     }
 
-    pub fn load_state(&self, incarnation: u64) -> StoredState {
+    pub fn load_state(&mut self, store: u32, incarnation: u64) -> StoredState {
+        let image = self.image.open_store(store);
         StoredState {
-            condition: self.image.condition,
+            condition: image.condition,
             incarnation,
-            records: self.image.records.clone(),
-            blobs: self.image.blobs.keys().copied().collect(),
+            records: image.records.clone(),
+            blobs: image.blobs.keys().copied().collect(),
+        }
+    }
+
+    pub fn erase_store(&mut self, store: u32) {
+        self.pending.retain(|_, (_, (_, other), _)| *other != store);
+        self.image.later_stores.remove(&store);
+        if store == 0 {
+            (self.image.records, self.image.blobs) = Default::default();
+            self.image.condition = DiskCondition::Damaged;
         }
     }
 
@@ -102,6 +142,7 @@ impl Disk {
     pub fn start_operation(
         &mut self,
         queue: &mut EventQueue,
+        store: StoreId,
         operation: DiskOperation,
     ) -> Option<ProcessEvent> {
         let early_id = operation
@@ -115,67 +156,79 @@ impl Disk {
         };
         let own_time = queue.get_time() + self.random.random_range(Duration::ZERO..max_latency);
         let time = (self.pending.values())
-            .filter(|(_, earlier)| earlier.get_ordering_key() == operation.get_ordering_key())
-            .fold(own_time, |time, &(earlier_time, _)| time.max(earlier_time));
+            .filter(|(_, other, earlier)| {
+                *other == store && earlier.get_ordering_key() == operation.get_ordering_key()
+            })
+            .fold(own_time, |time, &(earlier_time, ..)| time.max(earlier_time));
         self.operation_count += 1;
-        self.pending.insert(self.operation_count, (time, operation));
+        self.pending
+            .insert(self.operation_count, (time, store, operation));
         queue.schedule_at(time, Event::Disk(self.party, self.operation_count));
-        early_id.map(|id| ProcessEvent::Written(id, Ok(())))
+        early_id.map(|id| ProcessEvent::Party(store.0, PartyEvent::Written(id, Ok(())).into()))
     }
 
     /// Applies an operation that no crash has dropped, and returns what the party learns.
     pub fn complete_operation(&mut self, operation_id: u64) -> Option<ProcessEvent> {
-        let (_, operation) = self.pending.remove(&operation_id)?;
+        let (_, (epoch, store), operation) = self.pending.remove(&operation_id)?;
         if let DiskOperation::ReadBlob(name) = operation {
-            return Some(ProcessEvent::Read(name, self.read_blob(name)));
+            return Some(ProcessEvent::Party(
+                epoch,
+                PartyEvent::Read(name, self.read_blob(store, name)).into(),
+            ));
         }
         let write_id = operation
             .get_write_id()
             .filter(|_| !self.is_acknowledging_early());
-        let outcome = self.apply_operation(operation);
-        Some(ProcessEvent::Written(write_id?, outcome))
+        let outcome = self.apply_operation(store, operation);
+        Some(ProcessEvent::Party(
+            epoch,
+            PartyEvent::Written(write_id?, outcome).into(),
+        ))
     }
 
     /// Keeps a random prefix of each sequence of unfinished operations. The write that is torn
     /// fails its checksum, and is lost like those after it.
     pub fn interrupt_operations(&mut self) {
         let mut torn_keys = BTreeSet::new();
-        for (_, operation) in std::mem::take(&mut self.pending).into_values() {
-            let key = operation.get_ordering_key();
+        for (_, (_, store), operation) in std::mem::take(&mut self.pending).into_values() {
+            let key = (store, operation.get_ordering_key());
             if torn_keys.contains(&key)
                 || self.random.random_bool(0.5)
-                || self.apply_operation(operation).is_err()
+                || self.apply_operation(store, operation).is_err()
             {
                 torn_keys.insert(key);
             }
         }
     }
 
-    /// Makes about half of the blobs unreadable, and perhaps some records.
+    /// Makes about half of the blobs of the latest store unreadable, and perhaps some records.
     pub fn corrupt_files(&mut self) {
-        for blob in self.image.blobs.values_mut() {
+        let last_store = self.image.later_stores.keys().last().copied();
+        let image = self.image.open_store(last_store.unwrap_or(0));
+        for blob in image.blobs.values_mut() {
             blob.take_if(|_| self.random.random_bool(0.5));
         }
         if self.random.random_bool(0.5) {
-            self.image
-                .records
-                .retain(|_, _| self.random.random_bool(0.8));
-            self.image.condition = DiskCondition::Damaged;
+            image.records.retain(|_, _| self.random.random_bool(0.8));
+            image.condition = DiskCondition::Damaged;
         }
     }
 
-    fn read_blob(&mut self, name: BlobName) -> ReadResult {
+    fn read_blob(&mut self, store: u32, name: BlobName) -> ReadResult {
         if self.error_count > 0 {
             return Err(ReadError::Failed(IO_ERROR_MESSAGE.into()));
         }
-        let data = self.image.blobs.get(&name).ok_or(ReadError::Missing)?;
+        let image = self.image.open_store(store);
+        let data = image.blobs.get(&name).ok_or(ReadError::Missing)?;
         data.clone().ok_or_else(|| {
-            self.image.blobs.remove(&name);
+            image.blobs.remove(&name);
             ReadError::Corrupted
         })
     }
 
-    fn apply_operation(&mut self, operation: DiskOperation) -> Result<(), WriteError> {
+    fn apply_operation(&mut self, store: u32, operation: DiskOperation) -> Result<(), WriteError> {
+        let is_discarding_blobs = self.is_discarding_blobs();
+        let image = self.image.open_store(store);
         match operation {
             DiskOperation::WriteRecords(..) | DiskOperation::MarkIntact if self.full_count > 1 => {
                 return Err(WriteError::DiskFull);
@@ -189,19 +242,19 @@ impl Disk {
             DiskOperation::WriteRecords(_, records) => {
                 for (key, value) in records {
                     match value {
-                        Some(value) => self.image.records.insert(key, value),
-                        None => self.image.records.remove(&key),
+                        Some(value) => image.records.insert(key, value),
+                        None => image.records.remove(&key),
                     };
                 }
             }
-            DiskOperation::MarkIntact => self.image.condition = DiskCondition::Intact,
-            DiskOperation::WriteBlob(..) if self.is_discarding_blobs() => {}
+            DiskOperation::MarkIntact => image.condition = DiskCondition::Intact,
+            DiskOperation::WriteBlob(..) if is_discarding_blobs => {}
             DiskOperation::WriteBlob(_, name, data) => {
                 self.written_blobs.insert(name);
-                self.image.blobs.insert(name, Some(data));
+                image.blobs.insert(name, Some(data));
             }
             DiskOperation::DeleteBlob(name) => {
-                self.image.blobs.remove(&name);
+                image.blobs.remove(&name);
             }
             DiskOperation::ReadBlob(_) => {}
         }

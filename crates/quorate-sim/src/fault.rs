@@ -1,7 +1,8 @@
 //! The faults that a simulation can start and end.
 
-use quorate_component::storage::DiskCondition;
+use quorate_protocol::host::Chain;
 use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::roster::Roster;
 
 use crate::disk::DiskImage;
 use crate::history::{EventKind, FaultKind};
@@ -168,10 +169,7 @@ impl Simulation {
 
     fn damage_disk(&mut self, kind: FaultKind, party: PartyId) {
         let machine = &mut self.machines[party.to_index()];
-        let mark_damaged = |image| DiskImage {
-            condition: DiskCondition::Damaged,
-            ..image
-        };
+        let mark_damaged = DiskImage::mark_damaged;
         if matches!(kind, FaultKind::RestoredDisk | FaultKind::RestoredMachine) {
             machine.restored_incarnation = Some(machine.incarnation + 1);
         }
@@ -181,6 +179,7 @@ impl Simulation {
             FaultKind::LostVolume => {
                 machine.disk.image = mark_damaged(DiskImage::default());
                 machine.start_count = 0;
+                machine.chain = Chain::new(Roster::clone(&self.roster));
             }
             FaultKind::RestoredMachine => {
                 machine.disk.image = machine.backup.clone();

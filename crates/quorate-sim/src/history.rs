@@ -24,6 +24,17 @@ pub struct History {
     pub events: Vec<Event>,
 }
 
+impl History {
+    /// Yields n and t of each roster epoch.
+    pub(crate) fn iter_parameters(&self) -> impl Iterator<Item = SharingParameters> {
+        let later = self.events.iter().filter_map(|event| match event.kind {
+            EventKind::PartiesChanged(parameters) => Some(parameters),
+            _ => None,
+        });
+        std::iter::once(self.parameters).chain(later)
+    }
+}
+
 /// One observation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
@@ -48,6 +59,8 @@ impl InputSeed {
 pub enum EventKind {
     /// All parties have stopped, and start with the next compiler version. Unfinished jobs start again.
     CompilerUpgraded,
+    /// A change of the parties was proposed, which leads to these n and t.
+    PartiesChanged(SharingParameters),
     /// A finished report of a set is running again.
     ReportRestarted,
     /// The creation of a job succeeded. From here on its recipient waits for the result.
@@ -79,6 +92,8 @@ pub enum EventKind {
         bank: BankId,
         /// The number of parties that have made the whole input durable.
         durable_count: usize,
+        /// 2t+1, in the epoch that has saved it.
+        quorum_size: usize,
     },
     /// A status request was answered by a quorum.
     StatusReceived {

@@ -64,6 +64,8 @@ pub enum Impairment {
 
 pub enum NetworkEvent {
     Dial(Route),
+    /// The receiver sees a new connection, if the link is open.
+    Reset(Route),
     /// The receiver notices that the link is gone, unless it has been reopened.
     Timeout(Route),
     /// The link with this ID has transmitted a chunk of a bulk frame.
@@ -132,6 +134,20 @@ impl Network {
             self.schedule_dial(queue, (endpoint, peer), Duration::ZERO);
         }
         self.endpoints.insert(endpoint);
+    }
+
+    /// Reports each open link of `endpoint` as a new connection, at both ends.
+    pub fn reset_links(&mut self, queue: &mut EventQueue, endpoint: Endpoint) {
+        for &route in self
+            .links
+            .keys()
+            .filter(|route| [route.0, route.1].contains(&endpoint))
+        {
+            queue.schedule_after(
+                self.get_latency(route) * 3,
+                Event::Network(NetworkEvent::Reset(route)),
+            );
+        }
     }
 
     /// Closes the links of `endpoint`. Its peers are notified at once unless it `is_silent`.
@@ -237,6 +253,9 @@ impl Network {
     ) -> Vec<(Route, Signal)> {
         match event {
             NetworkEvent::Dial(route) => return self.open_links(route),
+            NetworkEvent::Reset(route) if self.links.contains_key(&route) => {
+                return vec![(route, Signal::Connected)];
+            }
             NetworkEvent::Timeout(route) if !self.links.contains_key(&route) => {
                 return vec![(route, Signal::Disconnected)];
             }

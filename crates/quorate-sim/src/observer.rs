@@ -11,11 +11,14 @@ use quorate_component::storage::{BlobName, DiskCondition};
 use quorate_engine::engine::{self, Body, PieceKind, PoolBody, list_snapshot_names};
 use quorate_evaluation::dealing::SegmentId;
 use quorate_math::{Field, ShareIndex, reconstruct_vector};
+use quorate_protocol::host::Role;
 use quorate_protocol::message::Message;
 use quorate_transfer::transfer::Assembly;
 use quorate_types::ids::{ClientId, Digest, PartyId, PartySet, PlanDigest};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
+use crate::channel::{find_machines, find_party};
 use crate::config::PlantedBug;
 use crate::deletions::Deletions;
 use crate::event::START_TIMESTAMP;
@@ -73,27 +76,33 @@ impl Simulation {
             .filter(|(job, _)| !failed_jobs.contains(*job))
             .flat_map(|(job, blobs)| blobs.iter().map(move |&name| (job, name)))
             .collect();
-        self.machines.iter().all(|machine| {
-            let image = &machine.disk.image;
-            let is_archived = |job: &String| {
-                (machine.party.iter().zip(job.parse()))
-                    .any(|(party, id)| party.is_job_archived(&id))
-            };
-            machine
-                .party
-                .as_ref()
-                .is_some_and(|party| party.get_statistics().is_ready)
-                && image.condition == DiskCondition::Intact
-                && required_blobs.iter().all(|&(job, name)| match name {
-                    BlobName::Checkpoint(plan) => {
-                        (list_snapshot_names(plan).into_iter())
-                            .any(|slot| image.blobs.contains_key(&BlobName::Checkpoint(slot)))
-                            || is_archived(job)
-                    }
-                    BlobName::Result(_) => image.blobs.contains_key(&name),
-                    name => image.blobs.contains_key(&name) || is_archived(job),
+        let roster = self.get_latest_roster();
+        self.list_unerased_machines().is_empty()
+            && find_machines(&roster, roster.get_parties())
+                .iter()
+                .all(|id| {
+                    let machine = &self.machines[id.to_index()];
+                    let image = machine.disk.image.get_store(roster.get_epoch_version());
+                    let Some((party, image)) = machine.get_party().zip(image) else {
+                        return false;
+                    };
+                    // The inputs and snapshots of an earlier epoch have no equal in this one.
+                    let is_archived = |job: &String| {
+                        roster.get_epoch_version() > 0
+                            || job.parse().is_ok_and(|id| party.is_job_archived(&id))
+                    };
+                    party.get_statistics().is_ready
+                        && image.condition == DiskCondition::Intact
+                        && required_blobs.iter().all(|&(job, name)| match name {
+                            BlobName::Checkpoint(plan) => {
+                                (list_snapshot_names(plan).into_iter()).any(|slot| {
+                                    image.blobs.contains_key(&BlobName::Checkpoint(slot))
+                                }) || is_archived(job)
+                            }
+                            BlobName::Result(_) => image.blobs.contains_key(&name),
+                            name => image.blobs.contains_key(&name) || is_archived(job),
+                        })
                 })
-        })
     }
 
     /// Reports planted amounts in `data`, which is a `kind` of data at a party.
@@ -108,7 +117,7 @@ impl Simulation {
 
     pub(crate) fn observe_message(
         &mut self,
-        sender: PartyId,
+        (sender, role): (PartyId, &Role),
         receivers: PartySet,
         message: &Message,
     ) {
@@ -131,9 +140,10 @@ impl Simulation {
         self.observe_consumed_segment(sender, *plan);
         let preparation = self.observe_used_preparation(sender, *plan, *attempt);
         if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
-            self.observe_first_layer((*plan, *attempt, preparation), header.field, sender, prefix);
+            self.observe_first_layer((*plan, *attempt, preparation), header.field, role, prefix);
         }
-        let party = self.machines[sender.to_index()].party.as_ref();
+        let party = (self.machines[sender.to_index()].iter_parties())
+            .find(|party| party.get_roster().get_epoch() == role.roster.get_epoch());
         let keys = party.and_then(|party| party.get_key_digest(*plan));
         let segment = party.and_then(|party| party.get_consumed_segment(*plan));
         let has_own_shares = matches!(kind, PieceKind::Shares | PieceKind::SymbolShares(_));
@@ -173,7 +183,12 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn observe_request(&mut self, parties: PartySet, request: &RequestBody) {
+    pub(crate) fn observe_request(
+        &mut self,
+        roster: &Roster,
+        parties: PartySet,
+        request: &RequestBody,
+    ) {
         self.observer.deletions.record_request(request);
         let RequestBody::Transfer(range) = request else {
             return;
@@ -206,7 +221,7 @@ impl Simulation {
             };
             for (index, part) in &parts {
                 // With dealt randomness each party gets another ciphertext.
-                let is_dealt = self.roster.get_parameters().is_dealt;
+                let is_dealt = roster.get_parameters().is_dealt;
                 let copy = is_dealt.then(|| Digest::from_bytes(part));
                 self.observe_masked_value(
                     format!("part {index} of bundle {digest:?} ({copy:?})"),
@@ -216,7 +231,12 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn observe_response(&mut self, client: ClientId, response: &Response) {
+    pub(crate) fn observe_response(
+        &mut self,
+        roster: &Roster,
+        client: ClientId,
+        response: &Response,
+    ) {
         match (&response.body, self.roster.get_bank(client.member)) {
             (ResponseBody::InputSaved(record, _), Some(bank)) => {
                 let Some((job, header)) = self
@@ -232,11 +252,12 @@ impl Simulation {
                         .iter_content()
                         .map(|blob| BlobName::Content(blob.digest))
                 };
-                let parameters = self.roster.get_parameters();
-                let machines = self.roster.get_parties().iter().zip(&self.machines);
+                let parameters = roster.get_parameters();
+                let machines = (self.roster.get_parties().iter().zip(&self.machines))
+                    .filter_map(|(id, machine)| Some((find_party(roster, id)?, machine)));
                 let holders = machines.filter(|(party, machine)| {
                     let parts = (parameters.is_dealt)
-                        .then(|| DealtHeader::decode_parts(&header, &self.roster, *party));
+                        .then(|| DealtHeader::decode_parts(&header, roster, *party));
                     let corrections = parts
                         .into_iter()
                         .flatten()
@@ -257,6 +278,7 @@ impl Simulation {
                     job,
                     bank,
                     durable_count,
+                    quorum_size: parameters.get_quorum_size(),
                 });
             }
             (ResponseBody::ResultShare(share), Some(_)) => {
@@ -314,8 +336,7 @@ impl Simulation {
     pub(crate) fn observe_dealing_faults(&mut self, party: PartyId) {
         let machine = &mut self.machines[party.to_index()];
         let Some(process) = machine
-            .party
-            .as_ref()
+            .get_party()
             .filter(|_| self.config.parameters.is_dealt)
         else {
             return;
@@ -348,8 +369,8 @@ impl Simulation {
         plan: PlanDigest,
         attempt: u32,
     ) -> Option<PlanDigest> {
-        let party = self.machines[sender.to_index()].party.as_ref()?;
-        let preparation = party.get_used_preparation(plan, engine::Attempt(attempt))?;
+        let preparation = (self.machines[sender.to_index()].iter_parties())
+            .find_map(|party| party.get_used_preparation(plan, engine::Attempt(attempt)))?;
         if self.observer.used_preparations.insert((preparation, plan)) {
             (self.clients).record_event(EventKind::PreparationUsed { preparation, plan });
         }
@@ -357,8 +378,10 @@ impl Simulation {
     }
 
     fn observe_consumed_segment(&mut self, sender: PartyId, plan: PlanDigest) {
-        if let Some(party) = &self.machines[sender.to_index()].party
-            && let Some((attempt, id)) = party.get_consumed_segment(plan)
+        let segment = self.machines[sender.to_index()]
+            .iter_parties()
+            .find_map(|party| party.get_consumed_segment(plan));
+        if let Some((attempt, id)) = segment
             && self.observer.consumed_segments.insert((id, plan, attempt))
         {
             let segment = format!("{id:?}");
@@ -375,12 +398,16 @@ impl Simulation {
         &mut self,
         key: AttemptKey,
         field: Field,
-        sender: PartyId,
+        sender: &Role,
         prefix: [u8; 16],
     ) {
-        let quorum_size = self.config.parameters.get_quorum_size();
+        let quorum_size = sender.roster.get_parameters().get_quorum_size();
         let shares = self.observer.first_shares.entry(key).or_default();
-        if shares.insert(sender.to_share_index(), prefix).is_none() && shares.len() == quorum_size {
+        if shares
+            .insert(sender.party.to_share_index(), prefix)
+            .is_none()
+            && shares.len() == quorum_size
+        {
             let shares: Vec<_> = shares
                 .iter()
                 .map(|(&party, share)| (party, &share[..]))

@@ -1,25 +1,26 @@
-//! Runs the production [`Party`] on a simulated machine.
+//! Runs the production [`Host`] on a simulated machine.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_api::request::Request;
-use quorate_component::storage::{BlobName, ReadResult, WriteError, WriteId};
 use quorate_protocol::action::Action;
+use quorate_protocol::host::{Chain, Host, HostAction, Role};
 use quorate_protocol::message::{Message, TaskOutput};
 use quorate_protocol::party::InvariantViolation::SecondDecision;
-use quorate_protocol::party::{Party, PartyConfig};
-use quorate_types::delivery::Delivery;
-use quorate_types::ids::{PartyId, encode_value};
+use quorate_protocol::party::{Party, PartyEvent};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use rand::Rng;
 
+use crate::channel::{Channel, find_machines};
 use crate::config::PlantedBug;
 use crate::corruption::{
     corrupt_read, corrupt_response, encode_corrupted_frame, run_corrupted_task,
 };
-use crate::disk::{Disk, DiskImage, DiskOperation};
+use crate::disk::{Disk, DiskImage, DiskOperation, StoreId};
 use crate::event::{Event, START_TIMESTAMP};
 use crate::history::DealingFault;
 use crate::network::{Endpoint, Signal};
@@ -33,16 +34,21 @@ const MAX_TASK_TIME: Duration = Duration::from_millis(4);
 pub enum ProcessEvent {
     Tick,
     Network(Endpoint, Signal),
-    Written(WriteId, Result<(), WriteError>),
-    Read(BlobName, ReadResult),
-    Computed(TaskOutput),
+    /// The end of a disk operation or of a task of this epoch.
+    Party(Digest, Box<PartyEvent>),
 }
 
 /// The machine of one party. The counts are those of active faults.
 pub struct Machine {
     pub disk: Disk,
     pub backup: DiskImage,
-    pub party: Option<Party>,
+    pub host: Option<Host>,
+    /// By epoch, the open stores and endpoints of the process.
+    pub roles: BTreeMap<Digest, Role>,
+    /// The chain file.
+    pub chain: Chain,
+    /// The key files.
+    pub identities: Vec<Arc<Identity>>,
     pub incarnation: u64,
     /// The incarnation in the state file, which can be lost or restored.
     pub start_count: u64,
@@ -64,11 +70,14 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(disk: Disk, clock_skew: Duration) -> Self {
+    pub fn new(disk: Disk, clock_skew: Duration, chain: Chain, identity: Arc<Identity>) -> Self {
         Self {
             disk,
             backup: DiskImage::default(),
-            party: None,
+            host: None,
+            roles: BTreeMap::new(),
+            chain,
+            identities: vec![identity],
             incarnation: 0,
             start_count: 0,
             backup_start_count: 0,
@@ -83,6 +92,16 @@ impl Machine {
             dealing_fault_counts: Default::default(),
             deferred_events: Vec::new(),
         }
+    }
+
+    /// Yields the running parties, that of the earlier epoch first.
+    pub fn iter_parties(&self) -> impl DoubleEndedIterator<Item = &Party> {
+        self.host.iter().flat_map(Host::iter_parties)
+    }
+
+    /// Returns the running party of the latest epoch.
+    pub fn get_party(&self) -> Option<&Party> {
+        self.iter_parties().next_back()
     }
 
     /// Returns the monotonic time, which is far below the wall time and lower after every restart.
@@ -103,26 +122,29 @@ impl Simulation {
     /// Starts the process of `party`, unless it runs or a fault keeps it stopped.
     pub(crate) fn start_process(&mut self, party: PartyId) {
         let machine = &mut self.machines[party.to_index()];
-        if machine.party.is_some() || machine.stop_count > 0 {
+        if machine.host.is_some() || machine.stop_count > 0 {
             return;
         }
         machine.incarnation += 1;
         machine.start_count += 1;
         machine.dealing_fault_counts = Default::default();
-        let config = PartyConfig {
-            party,
-            roster: Arc::clone(&self.roster),
-            identity: Arc::clone(&self.identities[party.to_index()]),
-            engine: self.config.engine.clone(),
-            directory: self.config.directory,
-        };
-        let stored = machine.disk.load_state(machine.start_count);
-        let seed: [u8; 32] = match self.config.planted_bug {
+        let mut seed: [u8; 32] = match self.config.planted_bug {
             Some(PlantedBug::RepeatedContinuityValue) => [party.0; 32],
             _ => self.random.random(),
         };
         let now = machine.read_clock(self.queue.get_time());
-        machine.party = Some(Party::new(config, stored, now, seed));
+        let create_entropy = move || {
+            let next_seed = Digest::from_bytes(&seed).0;
+            std::mem::replace(&mut seed, next_seed).into()
+        };
+        let settings = (self.config.engine.clone(), self.config.directory);
+        machine.host = Some(Host::new(
+            settings,
+            machine.chain.clone(),
+            machine.identities.clone(),
+            create_entropy,
+        ));
+        self.update_layout(party, now);
         self.network
             .add_endpoint(&mut self.queue, Endpoint::Party(party));
         self.handle_process_event(party, ProcessEvent::Tick);
@@ -131,7 +153,8 @@ impl Simulation {
     /// Ends the process of `party`. Its peers do not notice at once if the end `is_silent`.
     pub(crate) fn stop_process(&mut self, party: PartyId, is_silent: bool) {
         let machine = &mut self.machines[party.to_index()];
-        machine.party = None;
+        machine.host = None;
+        machine.roles.clear();
         machine.deferred_events.clear();
         machine.disk.interrupt_operations();
         self.network
@@ -143,56 +166,76 @@ impl Simulation {
         let _span = tracing::error_span!("party", ?time, %id).entered();
         let machine = &mut self.machines[id.to_index()];
         let (now, wall_time) = (machine.read_clock(time), machine.read_wall_clock(time));
-        let Some(party) = &mut machine.party else {
+        let Some(host) = &mut machine.host else {
             return;
         };
         if machine.freeze_count > 0 {
             return machine.deferred_events.push(event);
         }
-        party.set_wall_time(now, wall_time);
+        host.iter_parties_mut()
+            .for_each(|party| party.set_wall_time(now, wall_time));
         match event {
             ProcessEvent::Tick => {
                 let next_tick = Event::Process(id, machine.incarnation, ProcessEvent::Tick);
                 self.queue.schedule_after(TICK_INTERVAL, next_tick);
-                let routes = (self.roster.get_parties().iter())
-                    .map(|peer| (Endpoint::Party(id), Endpoint::Party(peer)));
-                party.set_round_trip_times(
-                    routes
-                        .map(|route| Some(2 * self.network.get_latency(route)))
-                        .collect(),
-                );
-                party.handle_tick(now);
+                for party in host.iter_parties_mut() {
+                    let routes = (party.get_roster().get_roles().parties.into_iter())
+                        .map(|peer| (Endpoint::Party(id), Endpoint::Party(PartyId(peer.0 as u8))));
+                    party.set_round_trip_times(
+                        routes
+                            .map(|route| Some(2 * self.network.get_latency(route)))
+                            .collect(),
+                    );
+                }
+                host.handle_tick(now);
                 self.observe_dealing_faults(id);
             }
-            ProcessEvent::Network(peer, signal) => deliver_signal(party, now, peer, signal),
-            ProcessEvent::Written(write_id, outcome) => {
-                party.handle_written(now, write_id, outcome)
-            }
-            ProcessEvent::Read(name, mut data) => {
-                if machine.corruption_count > 0 {
-                    corrupt_read(&mut data, &mut self.random);
+            ProcessEvent::Network(peer, signal) => _ = self.deliver_signal(id, now, peer, signal),
+            ProcessEvent::Party(epoch, mut event) => {
+                if let PartyEvent::Read(_, data) = &mut *event
+                    && machine.corruption_count > 0
+                {
+                    corrupt_read(data, &mut self.random);
                 }
-                party.handle_read(now, name, data);
+                host.handle_event(now, epoch, *event);
             }
-            ProcessEvent::Computed(output) => party.handle_computed(now, output),
         }
-        let party = self.machines[id.to_index()].party.as_ref();
-        // Beyond the limit on rollbacks, a register can decide twice (`docs/continuity.md`).
-        if let Some(Err(violation)) = party.map(Party::check_invariants)
-            && !(self.observer.has_lost_decisions && matches!(violation, SecondDecision(_)))
-        {
-            panic!("{id:?} at {now:?}: {violation}");
+        for party in self.machines[id.to_index()].iter_parties() {
+            // Beyond the limit on rollbacks, a register can decide twice (`docs/continuity.md`).
+            if let Err(violation) = party.check_invariants()
+                && !(self.observer.has_lost_decisions && matches!(violation, SecondDecision(_)))
+            {
+                panic!("{id:?} at {now:?}: {violation}");
+            }
         }
-        while let Some(action) = self.machines[id.to_index()]
-            .party
-            .as_mut()
-            .and_then(Party::poll_action)
+        while let Some(host) = &mut self.machines[id.to_index()].host
+            && let Some(action) = host.poll_action()
         {
-            self.perform_action(id, action);
+            match action {
+                HostAction::Party(epoch, action) => self.perform_action(id, epoch, action),
+                HostAction::SendHandover(envelope) => _ = self.send_envelope(id, &envelope),
+                HostAction::FetchChain(party) => {
+                    let roster = host.get_chain().get_roster();
+                    let channel = Channel::ChainQuery(roster.get_version());
+                    for peer in find_machines(roster, PartySet::from_iter([party])).iter() {
+                        self.send_on_channel(
+                            (Endpoint::Party(id), Endpoint::Party(peer)),
+                            channel,
+                            Bytes::new(),
+                        );
+                    }
+                }
+                HostAction::UpdateLayout => self.update_layout(id, now),
+            }
         }
     }
 
-    fn perform_action(&mut self, party: PartyId, action: Action) {
+    fn perform_action(&mut self, party: PartyId, epoch: Digest, action: Action) {
+        let Some(role) = self.machines[party.to_index()].roles.get(&epoch).cloned() else {
+            return;
+        };
+        let (roster, channel) = (&role.roster, Channel::from_roster(&role.roster));
+        let store = (epoch, roster.get_epoch_version());
         if let Some(digest) = &self.config.action_digest {
             digest.append_action(self.get_time(), party, &action);
         }
@@ -205,10 +248,10 @@ impl Simulation {
                 delivery,
             } => {
                 assert!(
-                    !receivers.contains(party),
+                    !receivers.contains(role.party),
                     "{party} sends a message to itself"
                 );
-                self.observe_message(party, receivers, &message);
+                self.observe_message((party, &role), receivers, &message);
                 let unfiltered_frame = (!self.unfiltered_receivers.is_empty())
                     .then(|| Bytes::from(message.clone().to_frame().concat()));
                 if let Some(filter) = &mut self.message_filter {
@@ -222,14 +265,14 @@ impl Simulation {
                     false => Bytes::from(message.to_frame().concat()),
                 };
                 self.search_cleartext("message", &frame);
-                for receiver in receivers.iter() {
+                for receiver in find_machines(roster, receivers).iter() {
                     let frame = (unfiltered_frame.as_ref())
                         .filter(|_| self.unfiltered_receivers.contains(receiver))
                         .unwrap_or(&frame);
                     self.network.send_frame(
                         &mut self.queue,
                         (sender, Endpoint::Party(receiver)),
-                        frame.clone(),
+                        channel.wrap_frame(frame.clone()),
                         delivery,
                     );
                 }
@@ -239,7 +282,7 @@ impl Simulation {
                 group,
                 sequences,
             } => {
-                for receiver in receivers.iter().map(Endpoint::Party) {
+                for receiver in find_machines(roster, receivers).iter().map(Endpoint::Party) {
                     self.network
                         .cancel_frames((sender, receiver), group, &sequences);
                 }
@@ -248,34 +291,33 @@ impl Simulation {
                 client,
                 mut response,
             } => {
-                self.observe_response(client, &response);
+                self.observe_response(roster, client, &response);
                 if is_corrupting {
                     let recipient = &self.identities[usize::from(client.member.0)];
-                    corrupt_response(&mut response, party, recipient, &mut self.random);
+                    corrupt_response(&mut response, role.party, recipient, &mut self.random);
                 }
                 tracing::trace!("to {client:?}: {:.300}", format!("{response:?}"));
                 let route = (sender, Endpoint::Client(client));
                 let frame = Bytes::from(encode_value(&response));
                 self.search_cleartext("response", &frame);
-                self.network
-                    .send_frame(&mut self.queue, route, frame, Delivery::Control);
+                self.send_on_channel(route, channel, frame);
             }
             Action::WriteRecords { id, records } => {
                 for value in records.iter().flat_map(|(_, value)| value) {
                     self.search_cleartext("record", value);
                 }
-                self.access_disk(party, DiskOperation::WriteRecords(id, records))
+                self.access_disk(party, store, DiskOperation::WriteRecords(id, records))
             }
             Action::WriteBlob { id, name, data, .. } => {
                 self.search_cleartext("blob", &data);
-                self.access_disk(party, DiskOperation::WriteBlob(id, name, data))
+                self.access_disk(party, store, DiskOperation::WriteBlob(id, name, data))
             }
-            Action::ReadBlob(name) => self.access_disk(party, DiskOperation::ReadBlob(name)),
+            Action::ReadBlob(name) => self.access_disk(party, store, DiskOperation::ReadBlob(name)),
             Action::DeleteBlob(name) => {
-                self.observe_deletion(party, name);
-                self.access_disk(party, DiskOperation::DeleteBlob(name))
+                self.observe_deletion(party, store.1, name);
+                self.access_disk(party, store, DiskOperation::DeleteBlob(name))
             }
-            Action::MarkDiskIntact => self.access_disk(party, DiskOperation::MarkIntact),
+            Action::MarkDiskIntact => self.access_disk(party, store, DiskOperation::MarkIntact),
             Action::Compute(task) => {
                 let output = if is_corrupting {
                     run_corrupted_task(task)
@@ -283,7 +325,10 @@ impl Simulation {
                     Some((task.run)())
                 };
                 if let Some(output) = output {
-                    self.schedule_completion(party, ProcessEvent::Computed(output));
+                    self.schedule_completion(
+                        party,
+                        ProcessEvent::Party(epoch, PartyEvent::Computed(output).into()),
+                    );
                 }
             }
         }
@@ -294,43 +339,28 @@ impl Simulation {
         self.machines[party.to_index()].task_delay = delay;
     }
 
-    fn access_disk(&mut self, party: PartyId, operation: DiskOperation) {
+    fn access_disk(&mut self, party: PartyId, store: StoreId, operation: DiskOperation) {
         let disk = &mut self.machines[party.to_index()].disk;
-        if let Some(event) = disk.start_operation(&mut self.queue, operation) {
+        if let Some(event) = disk.start_operation(&mut self.queue, store, operation) {
             self.schedule_completion(party, event);
         }
     }
 
     fn schedule_completion(&mut self, party: PartyId, event: ProcessEvent) {
-        let (added_delay, max_delay) = match event {
-            ProcessEvent::Computed(TaskOutput::Engine(_)) => (
-                self.machines[party.to_index()].task_delay,
-                self.config.max_evaluation_time,
-            ),
+        let (added_delay, max_delay) = match &event {
+            ProcessEvent::Party(_, event)
+                if matches!(**event, PartyEvent::Computed(TaskOutput::Engine(_))) =>
+            {
+                (
+                    self.machines[party.to_index()].task_delay,
+                    self.config.max_evaluation_time,
+                )
+            }
             _ => (Duration::ZERO, MAX_TASK_TIME),
         };
         let delay = added_delay + self.random.random_range(Duration::ZERO..max_delay);
         let incarnation = self.machines[party.to_index()].incarnation;
         self.queue
             .schedule_after(delay, Event::Process(party, incarnation, event));
-    }
-}
-
-fn deliver_signal(party: &mut Party, now: Timestamp, peer: Endpoint, signal: Signal) {
-    match (peer, signal) {
-        (Endpoint::Party(peer), Signal::Frame(frame)) => {
-            if let Ok(message) = Message::from_frame(frame) {
-                party.handle_message(now, peer, message);
-            }
-        }
-        (Endpoint::Party(peer), signal) => {
-            party.handle_connection_change(now, peer, matches!(signal, Signal::Connected));
-        }
-        (Endpoint::Client(client), Signal::Frame(frame)) => {
-            let request: Request = postcard::from_bytes(&frame).expect("a client sent the frame");
-            party.handle_request(now, client, request);
-        }
-        // A new connection of a client process ends its previous one.
-        (Endpoint::Client(client), _) => party.handle_client_closed(now, client),
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_math::SharingParameters;
 use quorate_types::ids::{BankSet, PartySet};
+use quorate_types::roster::Roster;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -15,6 +16,7 @@ use crate::config::ClusterConfig;
 use crate::corrections::{add_corrections, add_series_corrections};
 use crate::history::{History, InputSeed};
 use crate::oracle::ReportShape;
+use crate::party_changes::{PartyChange, draw_party_changes};
 use crate::random_program::RandomProgram;
 use crate::rollback::Rollback;
 use crate::schedule::{ScheduleBuilder, ScheduledFault};
@@ -47,6 +49,8 @@ pub const FIRST_DEALT_SEED: u64 = 1_000_000_000;
 pub const FIRST_PROGRAM_SEED: u64 = FIRST_DEALT_SEED / 2;
 /// In the second half of the seeds of each kind, most banks run no party.
 pub const FIRST_MANY_BANKS_SEED: u64 = FIRST_PROGRAM_SEED / 2;
+/// In the second half of each of those ranges, the parties change while the jobs run.
+pub const FIRST_EPOCH_SEED: u64 = FIRST_MANY_BANKS_SEED / 2;
 /// How long the jobs run after the last rollback and their deadlines.
 const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
 /// The jobs of one in this many seeds are report sets.
@@ -72,6 +76,8 @@ pub struct Scenario {
     pub repeats_faults: bool,
     /// If not empty, another run has these rollbacks in place of `faults`.
     pub rollbacks: Vec<Rollback>,
+    /// The changes of the parties while the jobs run.
+    pub party_changes: Vec<PartyChange>,
 }
 
 /// What a scenario concentrates on. Uniformly random faults rarely meet these cases.
@@ -95,7 +101,25 @@ enum Step {
 impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn from_seed(seed: u64) -> Self {
-        Self::draw_scenario(seed, true)
+        let scenario = Self::draw_scenario(seed, true);
+        match seed % FIRST_MANY_BANKS_SEED >= FIRST_EPOCH_SEED {
+            true => scenario.with_party_changes(),
+            false => scenario,
+        }
+    }
+
+    fn with_party_changes(mut self) -> Self {
+        let (random, config) = (&mut ChaCha8Rng::seed_from_u64(self.seed), &self.config);
+        let (roster, _) = Roster::generate_with_banks(config.parameters, config.bank_count, random);
+        // The first seal then falls into any phase of the jobs.
+        let delay = random.random_range(Duration::ZERO..Duration::from_secs(6));
+        self.jobs.iter_mut().for_each(|job| job.delay += delay);
+        Self {
+            party_changes: draw_party_changes(roster, &mut self.faults, self.seed),
+            is_timed: false,
+            rollbacks: Vec::new(),
+            ..self
+        }
     }
 
     /// Like [`Self::from_seed`], without amendments, restatements, early archiving and
@@ -212,6 +236,7 @@ impl Scenario {
             is_timed,
             repeats_faults: archive_delay.is_some(),
             rollbacks,
+            party_changes: Vec::new(),
         };
         match is_extended && is_timed && parameters.is_dealt && random.random_bool(0.5) {
             true => scenario.with_changing_outages(),
@@ -261,6 +286,7 @@ impl Scenario {
         }
         let mut simulation = Simulation::new(self.config.clone(), self.seed);
         (self.jobs.iter()).for_each(|job| simulation.start_job(job.clone()));
+        simulation.start_party_changes(&self.party_changes);
         let history = self.run_faults(&mut simulation, Some(self.backup_time))?;
         if !self.repeats_faults {
             return Ok(history);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorate_client::Policy;
 use quorate_component::storage::BlobName;
+use quorate_protocol::host::Chain;
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyStatistics;
 use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
@@ -17,6 +18,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::altered_client::{Forgeries, Forgery};
+use crate::channel::{Channel, find_machines};
 use crate::checker::{Property, RESUME_TIMEOUT, Violation, check_history};
 use crate::client_runtime::{ClientRuntime, Command};
 use crate::config::{ClusterConfig, PlantedBug};
@@ -78,11 +80,14 @@ impl Simulation {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (roster, identities) =
             Roster::generate_with_banks(config.parameters, config.bank_count, &mut random);
-        let build_machine = |party| {
+        let identities = Vec::from_iter(identities.into_iter().map(Arc::new));
+        let build_machine = |party: PartyId| {
             let disk = Disk::new(party, config.planted_bug, ChaCha8Rng::from_rng(&mut random));
             Machine::new(
                 disk,
                 random.random_range(Duration::ZERO..=config.max_clock_skew),
+                Chain::new(roster.clone()),
+                identities[party.to_index()].clone(),
             )
         };
         let is_reusing_seed = config.planted_bug == Some(PlantedBug::RepeatedSeed);
@@ -93,9 +98,13 @@ impl Simulation {
                 Roster::clone(&roster),
                 ChaCha8Rng::from_rng(&mut random),
             ),
-            clients: ClientRuntime::new(ChaCha8Rng::from_rng(&mut random), is_reusing_seed),
+            clients: ClientRuntime::new(
+                ChaCha8Rng::from_rng(&mut random),
+                is_reusing_seed,
+                identities.clone(),
+            ),
             roster: Arc::new(roster),
-            identities: identities.into_iter().map(Arc::new).collect(),
+            identities,
             queue: EventQueue::default(),
             faults: Vec::new(),
             observer: Observer::default(),
@@ -123,8 +132,7 @@ impl Simulation {
     pub fn get_statistics(&self, party: PartyId) -> Option<PartyStatistics> {
         Some(
             self.machines[party.to_index()]
-                .party
-                .as_ref()?
+                .get_party()?
                 .get_statistics(),
         )
     }
@@ -163,7 +171,7 @@ impl Simulation {
 
     /// Lets every later process have the next compiler version. No party may be running.
     pub fn upgrade_compiler(&mut self) {
-        assert!(self.machines.iter().all(|machine| machine.party.is_none()));
+        assert!(self.machines.iter().all(|machine| machine.host.is_none()));
         self.config.directory.compiler_version += 1;
         self.observer.first_shares.clear();
         self.clients.record_event(EventKind::CompilerUpgraded);
@@ -300,7 +308,7 @@ impl Simulation {
         (history, violations)
     }
 
-    fn get_workload(&self) -> Workload {
+    pub(crate) fn get_workload(&self) -> Workload {
         Workload {
             runtime: self.clients.clone(),
             roster: Arc::clone(&self.roster),
@@ -354,8 +362,16 @@ impl Simulation {
                     self.network
                         .remove_endpoint(&mut self.queue, Endpoint::Client(client), false)
                 }
-                Command::Send(client, parties, request) => {
-                    self.observe_request(parties, &request.body);
+                Command::QueryChain(client, machine, known_version) => {
+                    let route = (Endpoint::Client(client), Endpoint::Party(machine));
+                    self.send_on_channel(
+                        route,
+                        Channel::ChainQuery(known_version),
+                        Default::default(),
+                    );
+                }
+                Command::Send(client, roster, parties, request) => {
+                    self.observe_request(&roster, parties, &request.body);
                     tracing::trace!(
                         "{:?} {client:?} to {parties:?}: {:.200}",
                         self.get_time(),
@@ -374,7 +390,8 @@ impl Simulation {
                     };
                     let frame = bytes::Bytes::from(encode_value(&request));
                     self.search_cleartext("request", &frame);
-                    for party in parties.iter() {
+                    let frame = Channel::from_roster(&roster).wrap_frame(frame);
+                    for party in find_machines(&roster, parties).iter() {
                         let route = (Endpoint::Client(client), Endpoint::Party(party));
                         self.network
                             .send_frame(&mut self.queue, route, frame.clone(), delivery);

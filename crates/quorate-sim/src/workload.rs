@@ -34,7 +34,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// A bank stops retrying after this many commands with an unknown outcome.
 const MAX_SUBMIT_ATTEMPT_COUNT: usize = 3;
-const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
+pub(crate) const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
 
 /// Runs scripts. Each command is a new client process. An error that no fault explains panics.
 #[derive(Clone)]
@@ -191,7 +191,6 @@ impl Workload {
     /// Returns whether the job has one.
     pub async fn fetch_result(&self, name: String) -> bool {
         let id = parse_id(&name);
-        let bank = self.runtime.connect_client(MemberId(0));
         let client = self.start_risk_desk();
         let job = client
             .get_job(&id, NO_DEADLINE)
@@ -201,6 +200,9 @@ impl Workload {
             Program::ReportSet(set) => Some(set),
             _ => None,
         };
+        let bank = self
+            .runtime
+            .connect_client(MemberId(0), client.get_roster());
         bank.open_channel().send_request(
             self.roster.get_parties(),
             &RequestBody::GetResult(id.with_report(set.map(|_| 0))),
@@ -412,16 +414,17 @@ impl Workload {
         self.runtime.sleep_for(RETRY_DELAY).await;
     }
 
-    fn start_risk_desk(&self) -> Client<SimulatedEnvironment> {
+    pub fn start_risk_desk(&self) -> Client<SimulatedEnvironment> {
         self.start_client(MemberId(self.roster.get_parameters().party_count as u16))
     }
 
-    fn start_client(&self, member: MemberId) -> Client<SimulatedEnvironment> {
-        let identity = Arc::clone(&self.identities[usize::from(member.0)]);
-        let environment = self.runtime.connect_client(member);
+    pub fn start_client(&self, member: MemberId) -> Client<SimulatedEnvironment> {
+        let roster = (self.runtime.get_stored_roster(member)).map_or(self.roster.clone(), Arc::new);
+        let identity = (self.runtime.find_identity(&roster, member))
+            .unwrap_or_else(|| Arc::clone(&self.identities[usize::from(member.0)]));
         Client::new(
-            environment,
-            Arc::clone(&self.roster),
+            self.runtime.connect_client(member, &roster),
+            roster,
             identity,
             self.policy.clone(),
         )

@@ -165,6 +165,7 @@ impl Submitter {
                 job: self.job.job.get_id().to_string(),
                 bank: self.bank,
                 durable_count: (damaged_parties | holders).len(),
+                quorum_size: cluster.get_roster().get_parameters().get_quorum_size(),
             });
         }
     }

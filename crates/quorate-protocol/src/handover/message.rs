@@ -7,6 +7,7 @@ use quorate_api::plan::JobFailure;
 use quorate_types::identity::Signature;
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::signed::Signable;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// A message for parties of the other epoch.
@@ -38,6 +39,8 @@ pub enum Query {
     Ranges(Vec<(Digest, u64)>),
     /// Answered with the `Outcomes` of those of the jobs that have ended.
     Outcomes(Vec<JobId>),
+    /// With the sender's monotonic time. Answered with `Layers`.
+    Layers(JobId, Timestamp),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub enum Answer {
     /// The blob is lost, or is no public blob of the old epoch.
     Denial(Digest),
     Outcomes(Vec<(JobId, Option<SignedFailure>)>),
+    /// The fields of the query, and the job's layer and committed layer.
+    Layers(JobId, Timestamp, (u32, u32)),
 }
 
 /// With a signature on [`crate::directory::InheritedFailure`].

@@ -5,6 +5,7 @@
 
 mod blobs;
 pub(crate) mod keys;
+mod layers;
 pub(crate) mod message;
 mod outcomes;
 pub(crate) mod predecessor;

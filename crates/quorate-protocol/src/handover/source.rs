@@ -14,11 +14,12 @@ use quorate_types::time::Timestamp;
 
 use super::blobs::BlobServer;
 use super::keys::{build_nonce_key, build_seal_rules, propose_value};
+use super::layers;
 use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, Status};
 use super::outcomes::list_outcomes;
 use crate::context::Context;
 use crate::directory::{Directory, REMOVAL_RULES};
-use crate::runs::Resources;
+use crate::runs::{Resources, Runs};
 
 /// A new party that has recently announced its progress.
 struct NewParty {
@@ -61,7 +62,7 @@ impl HandoverSource {
     pub(crate) fn handle_query(
         &mut self,
         context: &mut Context,
-        resources: &mut Resources,
+        (resources, runs): (&mut Resources, &mut Runs),
         (successor, party): (Digest, PartyId),
         query: Query,
     ) {
@@ -83,6 +84,12 @@ impl HandoverSource {
             Query::Log(start) => vec![Answer::Log(directory.get_registers().read_log_page(start))],
             _ if !self.has_reported() => return,
             Query::Ranges(ranges) => self.blobs.handle_query(context, resources, party, ranges),
+            Query::Layers(id, sent_at) => Vec::from_iter(layers::answer_query(
+                context,
+                (resources, runs),
+                id,
+                sent_at,
+            )),
             Query::Outcomes(ids) => vec![Answer::Outcomes(list_outcomes(
                 resources,
                 &self.identity,

@@ -10,6 +10,7 @@ use quorate_types::time::Timestamp;
 
 use super::blobs::BlobDownloads;
 use super::keys::{build_retirement_key, propose_value};
+use super::layers;
 use super::message::{Answer, EpochRetired, Progress};
 use super::outcomes::OutcomeQueries;
 use super::predecessor::Predecessor;
@@ -48,7 +49,7 @@ impl HandoverTarget {
     pub(crate) fn handle_answer(
         &mut self,
         context: &mut Context,
-        resources: &mut Resources,
+        (resources, runs): (&mut Resources, &mut Runs),
         party: PartyId,
         answer: Answer,
     ) {
@@ -56,6 +57,10 @@ impl HandoverTarget {
         match answer {
             Answer::Status(status) => predecessor.record_status(context.now, party, *status),
             Answer::Log(_) => {}
+            Answer::Layers(id, sent_at, layers) => {
+                let id = layers::record_answer((runs, predecessor), party, (id, sent_at, layers));
+                resources.directory.mark_changed(id)
+            }
             Answer::Range(digest, offset, data) => (self.blobs).handle_range(
                 context,
                 (content, predecessor),
@@ -83,13 +88,14 @@ impl HandoverTarget {
         &mut self,
         context: &Context,
         resources: &mut Resources,
-        runs: &Runs,
+        runs: &mut Runs,
     ) -> Option<Signatures> {
         let now = context.now;
         let is_synced = resources.directory.is_synced();
         self.synced_at = self.synced_at.or(is_synced.then_some(now));
         self.blobs
             .handle_tick(now, &mut resources.content, &mut self.predecessor);
+        layers::send_queries(now, runs, &mut self.predecessor);
         if !self.predecessor.is_progress_due(now) {
             return None;
         }

@@ -16,7 +16,7 @@ impl Components {
         self.source
             .handle_tick(context.now, &mut resources.directory, self.target.is_none());
         if let Some(target) = &mut self.target
-            && let Some(certificate) = target.handle_tick(context, resources, &self.runs)
+            && let Some(certificate) = target.handle_tick(context, resources, &mut self.runs)
         {
             self.retirement = Some(certificate);
         }
@@ -32,6 +32,8 @@ impl Components {
         self.resources.content.set_predecessor(target.is_some());
         self.service.get_host_mut().has_predecessor = target.is_some();
         self.target = target;
+        let awaited_jobs = std::mem::take(&mut self.runs.inherited_progress).into_keys();
+        self.resources.directory.mark_changed(awaited_jobs);
     }
 }
 
@@ -44,7 +46,7 @@ impl Party {
         message: HandoverMessage,
     ) {
         self.run_handler(now, |context, components| {
-            let resources = &mut components.resources;
+            let resources = (&mut components.resources, &mut components.runs);
             match (message, &mut components.target) {
                 (HandoverMessage::Query(query), _) => {
                     (components.source).handle_query(context, resources, (successor, sender), query)

@@ -66,6 +66,7 @@ pub(crate) struct Runs {
     register_lag: RegisterLag,
     /// The plans of the unarchived jobs that have finished in an earlier roster epoch.
     inherited_results: BTreeSet<PlanDigest>,
+    pub(crate) inherited_progress: BTreeMap<JobId, inherited::InheritedProgress>,
     /// Whether the jobs without a plan continue in the next roster epoch.
     pub(crate) has_moved: bool,
     /// What the previous roster epoch in this process uses of the memory budget.
@@ -88,6 +89,7 @@ impl Runs {
             result_check: ResultCheck::default(),
             register_lag: RegisterLag::default(),
             inherited_results: BTreeSet::new(),
+            inherited_progress: BTreeMap::new(),
             has_moved: false,
             other_epoch_bytes: 0,
         }

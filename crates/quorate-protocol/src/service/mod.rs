@@ -47,8 +47,8 @@ pub(crate) use self::relay::RelayMessage;
 use self::relay::{Relay, forward_request};
 use self::release::Releases;
 pub(crate) use self::release::ViewShare;
-pub(crate) use self::status::HostStatus;
-use self::status::{get_party_status, is_unfinished, list_jobs, read_status};
+pub(crate) use self::status::{HostStatus, read_status};
+use self::status::{get_party_status, is_unfinished, list_jobs};
 use self::upload::{Uploads, VerifiedUpload};
 use crate::context::Context;
 use crate::directory::Directory;
@@ -444,7 +444,14 @@ impl Service {
             RequestBody::CancelJob(_, signature) => {
                 cancel_job(context, resources, (member, *received_at), (id, *signature))
             }
-            RequestBody::GetStatus(_) => read_status(context, resources, runs, id),
+            RequestBody::GetStatus(_) => match read_status(context, resources, runs, id) {
+                Ok(Some(ResponseBody::Status(mut view))) if self.host.has_predecessor => {
+                    let is_current =
+                        runs.add_inherited_progress(resources, &mut view, *received_at);
+                    Ok(is_current.then_some(ResponseBody::Status(view)))
+                }
+                outcome => outcome,
+            },
             RequestBody::GetResult(_) => {
                 let outcome = (self.releases).request_result(
                     context,

@@ -33,7 +33,7 @@ pub(crate) struct HostStatus {
 }
 
 /// Reports a job; for a series, the occurrence that opened last.
-pub(super) fn read_status(
+pub(crate) fn read_status(
     context: &Context,
     resources: &Resources,
     runs: &Runs,

@@ -27,7 +27,10 @@ pub(super) fn list_quorum_periods(
     }
     changes.sort_by_key(|&(time, ..)| time);
 
-    let slack = history.parameters.party_count - history.parameters.get_quorum_size();
+    let slack = (history
+        .iter_parameters()
+        .map(|epoch| epoch.party_count - epoch.get_quorum_size()))
+    .fold(usize::MAX, usize::min);
     let mut faults = BTreeMap::new();
     let mut periods = Vec::new();
     let mut period_start = Some(Duration::ZERO);

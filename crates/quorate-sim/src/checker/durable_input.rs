@@ -5,15 +5,19 @@ use super::job_record::Jobs;
 use crate::history::{EventKind, History};
 
 pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
-    let quorum_size = history.parameters.get_quorum_size();
+    let threshold = history
+        .iter_parameters()
+        .map(|epoch| epoch.threshold)
+        .fold(0, usize::max);
     let mut violations = Vec::new();
     for event in &history.events {
         if let EventKind::InputInspected {
             job,
             bank,
             durable_count,
+            quorum_size,
         } = &event.kind
-            && *durable_count < quorum_size
+            && *durable_count < *quorum_size
         {
             violations.push(format!(
                 "job {job}: the input of {bank} was reported as saved with {durable_count} durable copies; expected {quorum_size}"
@@ -36,10 +40,7 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
             .iter()
             .any(|period| Some(period.start) <= job.ended_at && job.created_at <= Some(period.end));
         if let Some(reason) = job.failure
-            && saved_times.len()
-                >= job
-                    .restatement
-                    .map_or(history.parameters.threshold + 2, |_| 1)
+            && saved_times.len() >= job.restatement.map_or(threshold + 2, |_| 1)
             && !may_exhaust_attempts
             && !job.may_be_cancelled
         {

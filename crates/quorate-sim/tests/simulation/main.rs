@@ -13,6 +13,7 @@ mod faulty_memory;
 mod filtered_programs;
 mod long_absences;
 mod memory_budget;
+mod party_changes;
 mod planted_amounts;
 mod planted_bugs;
 mod preparation;

@@ -83,6 +83,7 @@ fn sixteen_parties_keep_p3_if_five_fail_and_others_restart_while_the_job_is_open
             is_timed: true,
             repeats_faults: false,
             rollbacks: Vec::new(),
+            party_changes: Vec::new(),
         };
         if let Err(error) = scenario.with_changing_outages().run_simulation() {
             panic!("seed {seed}: {error}");

@@ -1,0 +1,215 @@
+//! Parties that leave, return and change their keys or their threshold while the jobs run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_types::identity::Identity;
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::roster::{Roster, RosterChange};
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::channel::find_machines;
+use crate::history::{EventKind, FaultKind};
+use crate::schedule::ScheduledFault;
+use crate::simulation::Simulation;
+use crate::workload::{NO_DEADLINE, Workload};
+
+/// How long a bank tries to approve a change. It outlasts every fault that ends.
+const APPROVAL_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// A change of the parties. It names machines, whose banks all stay.
+#[derive(Clone, Debug, Default)]
+pub struct PartyChange {
+    /// The time from the previous change's effect to the proposal.
+    pub delay: Duration,
+    /// Those that stop running a party.
+    pub removed: PartySet,
+    /// Those that start again.
+    pub added: PartySet,
+    /// Those that get new keys.
+    pub rekeyed: PartySet,
+    /// The new t.
+    pub threshold: Option<usize>,
+}
+
+impl PartyChange {
+    /// Returns the change of the roster, and the new keys of each machine.
+    fn generate_keys(
+        &self,
+        random: &mut ChaCha8Rng,
+    ) -> (RosterChange, Vec<(PartyId, Arc<Identity>)>) {
+        let identities = Vec::from_iter(
+            self.rekeyed
+                .iter()
+                .map(|id| (id, Arc::new(Identity::generate_keys(random)))),
+        );
+        let change = RosterChange {
+            threshold: self.threshold,
+            removed_parties: self.removed.iter().map(|id| id.to_string()).collect(),
+            added_parties: self
+                .added
+                .iter()
+                .map(|id| (id.to_string(), format!("{id}:7400")))
+                .collect(),
+            replaced_keys: (identities.iter())
+                .map(|(id, identity)| (id.to_string(), identity.get_public_keys()))
+                .collect(),
+            ..RosterChange::default()
+        };
+        (change, identities)
+    }
+}
+
+/// Draws one to three changes of `first_roster`, and brings `faults` within the assumptions of every epoch.
+pub(crate) fn draw_party_changes(
+    first_roster: Roster,
+    faults: &mut Vec<ScheduledFault>,
+    seed: u64,
+) -> Vec<PartyChange> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let (machines, mut rosters, mut changes) =
+        (first_roster.get_parties(), vec![first_roster], Vec::new());
+    let change_count = random.random_range(1..=3);
+    while changes.len() < change_count {
+        let roster = &rosters[changes.len()];
+        let parties = find_machines(roster, roster.get_parties());
+        let mut choose_subset = |candidates: PartySet| {
+            let count = [0, 0, 1, 1, 2, candidates.len()][random.random_range(0..6)];
+            PartySet::from_iter(candidates.iter().choose_multiple(random, count))
+        };
+        let change = PartyChange {
+            removed: choose_subset(parties),
+            added: choose_subset(machines - parties),
+            rekeyed: choose_subset(parties),
+            threshold: random.random_bool(0.3).then(|| random.random_range(1..=3)),
+            delay: Duration::from_millis(random.random_range(0..3000)),
+        };
+        if let Ok(successor) = roster.apply_change(change.generate_keys(random).0)
+            && successor.get_epoch() != roster.get_epoch()
+        {
+            rosters.push(successor);
+            changes.push(change);
+        }
+    }
+    restrict_faults(faults, &rosters);
+    changes
+}
+
+fn restrict_faults(faults: &mut Vec<ScheduledFault>, rosters: &[Roster]) {
+    let parameters = || rosters.iter().map(Roster::get_parameters);
+    let threshold = parameters().map(|epoch| epoch.threshold).min().unwrap_or(0);
+    let slack = parameters()
+        .map(|epoch| epoch.party_count - epoch.get_quorum_size())
+        .min()
+        .unwrap_or(0);
+    let is_damaging =
+        |kind| FaultKind::DAMAGING.contains(&kind) || kind == FaultKind::CorruptedMemory;
+    let damaged = (faults.iter().filter(|fault| is_damaging(fault.kind)))
+        .flat_map(|fault| fault.parties.iter());
+    let damaged = PartySet::from_iter(PartySet::from_iter(damaged).iter().take(threshold));
+    // Whatever moves to new parties is stored as shares, of which t+1 must remain.
+    let absent_count = if damaged.is_empty() {
+        slack
+    } else {
+        slack.min(threshold - damaged.len())
+    };
+    for fault in faults.iter_mut() {
+        let delay = fault.start * (rosters.len() as u32 - 1);
+        (fault.start, fault.end) = (fault.start + delay, fault.end.map(|end| end + delay));
+        if fault.kind == FaultKind::RestoredMachine
+            && parameters().any(|epoch| epoch.party_count + damaged.len() > 4 * epoch.threshold + 1)
+        {
+            fault.kind = FaultKind::RestoredDisk;
+        }
+        fault.parties = match fault.kind {
+            kind if is_damaging(kind) => fault.parties & damaged,
+            FaultKind::FastClock | FaultKind::SlowClock => {
+                fault.parties.iter().take(threshold).collect()
+            }
+            kind if fault.end.is_none() && kind != FaultKind::LinkCut => {
+                // A bank that is cut off for good could not approve that its inputs move.
+                fault.kind = if kind == FaultKind::Freeze {
+                    kind
+                } else {
+                    FaultKind::Kill
+                };
+                fault.parties.iter().take(absent_count).collect()
+            }
+            _ => fault.parties,
+        };
+    }
+    faults.retain(|fault| !fault.parties.is_empty());
+}
+
+impl Simulation {
+    /// Starts to propose `changes`, one after another. All banks approve them.
+    pub fn start_party_changes(&mut self, changes: &[PartyChange]) {
+        let mut steps = Vec::new();
+        for change in changes {
+            let (roster_change, identities) = change.generate_keys(&mut self.random);
+            for (id, identity) in identities {
+                self.clients.add_identity(identity.clone());
+                self.machines[id.to_index()].identities.push(identity);
+            }
+            steps.push((change.delay, roster_change));
+        }
+        if !steps.is_empty() {
+            (self.clients).spawn_task(self.get_workload().change_parties(steps));
+        }
+    }
+
+    /// Returns the latest roster in the chain file of any machine.
+    pub fn get_latest_roster(&self) -> Roster {
+        let rosters = self
+            .machines
+            .iter()
+            .map(|machine| machine.chain.get_roster());
+        rosters
+            .max_by_key(|roster| roster.get_version())
+            .unwrap_or(&self.roster)
+            .clone()
+    }
+
+    /// Returns the machines that store any record or blob of an epoch before the latest.
+    pub fn list_unerased_machines(&self) -> PartySet {
+        let latest_version = self.get_latest_roster().get_epoch_version();
+        let has_data = |id: &PartyId| {
+            (0..latest_version)
+                .filter_map(|version| self.machines[id.to_index()].disk.image.get_store(version))
+                .any(|store| !(store.records.is_empty() && store.blobs.is_empty()))
+        };
+        self.roster.get_parties().iter().filter(has_data).collect()
+    }
+}
+
+impl Workload {
+    async fn change_parties(self, steps: Vec<(Duration, RosterChange)>) {
+        for (delay, change) in steps {
+            self.runtime.sleep_for(delay).await;
+            let proposer = self.start_risk_desk();
+            let roster = proposer
+                .propose_roster_change(&change, NO_DEADLINE)
+                .await
+                .expect("the change is valid");
+            self.runtime
+                .record_event(EventKind::PartiesChanged(roster.get_parameters()));
+            let fingerprint = roster.get_fingerprint();
+            for member in self.roster.get_roles().banks {
+                let client = self.start_client(member);
+                self.runtime.spawn_task(async move {
+                    let deadline = client.compute_deadline(APPROVAL_TIMEOUT);
+                    client
+                        .approve_roster_change(fingerprint, deadline)
+                        .await
+                        .expect("the bank approves");
+                });
+            }
+            proposer
+                .wait_for_roster(&[fingerprint], NO_DEADLINE)
+                .await
+                .expect("the change takes effect");
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Parties that leave, return and change their keys or their threshold.
+
+use std::time::Duration;
+
+use quorate_math::SharingParameters;
+use quorate_sim::history::FaultKind;
+use quorate_sim::oracle::ReportShape;
+use quorate_sim::party_changes::PartyChange;
+use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_types::ids::{BankSet, PartySet};
+
+use crate::common::{TestResult, select_parties, start_cluster};
+
+const SECOND: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(60);
+const SHAPE: ReportShape = ReportShape {
+    counterparty_count: 4,
+    top_count: 2,
+};
+
+fn start_parties(party_count: usize, seed: u64) -> TestResult<Simulation> {
+    let parameters =
+        SharingParameters::with_default_threshold(party_count).expect("the size is allowed");
+    start_cluster(ClusterConfig::new(parameters), seed)
+}
+
+/// Creates a job now, to which all banks submit after `delay`.
+fn start_job(simulation: &mut Simulation, id: &str, delay: Duration) {
+    let banks = BankSet::with_all(simulation.get_latest_roster().get_bank_count());
+    let mut script = JobScript::new(id, SHAPE, banks.iter());
+    script
+        .submissions
+        .iter_mut()
+        .for_each(|submission| submission.delay = delay);
+    simulation.start_job(script);
+}
+
+fn rekey_parties(parties: impl IntoIterator<Item = u8>) -> PartyChange {
+    PartyChange {
+        rekeyed: select_parties(parties),
+        ..PartyChange::default()
+    }
+}
+
+/// Runs until the roster has `version`, and only `absent` machines have an earlier store.
+fn wait_for_retirement(simulation: &mut Simulation, version: u32, absent: PartySet) -> TestResult {
+    simulation.run_until("the old epoch retires", TIMEOUT, |simulation| {
+        simulation.get_latest_roster().get_version() == version
+            && (simulation.list_unerased_machines() - absent).is_empty()
+    })
+}
+
+fn finish_run(simulation: &mut Simulation, job_count: usize) -> TestResult {
+    simulation.finish_run()?;
+    assert_eq!(simulation.count_results(), 2 * job_count);
+    simulation.run_until("the parties are repaired", TIMEOUT, Simulation::is_repaired)
+}
+
+#[test]
+fn a_bare_quorum_removes_the_absent_parties_and_hands_over_an_open_job() -> TestResult {
+    let (simulation, absent) = (&mut start_parties(7, 1)?, select_parties([0, 3]));
+    start_job(simulation, "open", 20 * SECOND);
+    let fault = simulation.start_fault(FaultKind::Kill, absent);
+    simulation.start_party_changes(&[PartyChange {
+        removed: absent,
+        threshold: Some(2),
+        ..PartyChange::default()
+    }]);
+    wait_for_retirement(simulation, 1, absent)?;
+    simulation.end_fault(fault);
+    finish_run(simulation, 1)
+}
+
+#[test]
+fn a_party_that_has_slept_through_three_changes_joins_the_last_epoch() -> TestResult {
+    let (simulation, sleeper) = (&mut start_parties(4, 2)?, select_parties([3]));
+    let fault = simulation.start_fault(FaultKind::Kill, sleeper);
+    simulation.start_party_changes(&[0, 1, 2].map(|party| rekey_parties([party])));
+    wait_for_retirement(simulation, 3, sleeper)?;
+    simulation.end_fault(fault);
+    wait_for_retirement(simulation, 3, PartySet::default())?;
+    let fault = simulation.start_fault(FaultKind::Kill, select_parties([0]));
+    start_job(simulation, "late", Duration::ZERO);
+    simulation.run_until("the job ends", TIMEOUT, |simulation| {
+        simulation.count_results() == 1
+    })?;
+    simulation.end_fault(fault);
+    finish_run(simulation, 1)
+}
+
+/// Injects a fault at each step of a change that removes party 0, and of one that adds it again.
+fn interrupt_each_step(kind: FaultKind, parties: PartySet) -> TestResult {
+    for step in 0..40 {
+        let (simulation, first) = (&mut start_parties(4, step.into())?, select_parties([0]));
+        start_job(simulation, "open", 40 * SECOND);
+        let [removal, addition] =
+            [(first, PartySet::default()), (PartySet::default(), first)].map(|(removed, added)| {
+                PartyChange {
+                    removed,
+                    added,
+                    ..PartyChange::default()
+                }
+            });
+        simulation.start_party_changes(&[removal, addition]);
+        simulation.run_for(step * SECOND / 3);
+        simulation.take_backup(parties);
+        simulation.run_for(2 * SECOND);
+        let fault = simulation.start_fault(kind, parties);
+        simulation.end_fault(fault);
+        wait_for_retirement(simulation, 2, PartySet::default())
+            .and_then(|()| finish_run(simulation, 1))
+            .inspect_err(|_| eprintln!("the fault was at step {step}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_power_loss_of_all_parties_at_any_step_only_delays_a_change() -> TestResult {
+    interrupt_each_step(FaultKind::PowerLoss, select_parties(0..4))
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_lost_disk_at_any_step_only_delays_a_change() -> TestResult {
+    interrupt_each_step(FaultKind::LostVolume, select_parties([1]))
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_restored_backup_at_any_step_only_delays_a_change() -> TestResult {
+    interrupt_each_step(FaultKind::RestoredDisk, select_parties([1]))
+}
