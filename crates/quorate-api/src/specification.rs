@@ -243,10 +243,10 @@ impl Specification {
                 find_validation_error(data).unwrap_or_else(|| error.to_string()),
             )
         })?;
-        program.replace_unavailable_algorithm(cluster);
+        program.adapt_algorithm(cluster);
         program
             .validate_parameters()
-            .and_then(|()| program.validate_cluster(cluster, roster.get_bank_count()))
+            .and_then(|()| program.validate_bank_count(roster.get_bank_count()))
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         if let Program::Custom(custom) = &mut program {
             assign_bank_indices(custom, roster)?;

@@ -119,7 +119,10 @@ fn print_stages(
         "counted: {total:?}\nestimated: {:?}",
         program.estimate_cost(context)?
     );
-    if let Some(stages) = program.predict_stages(context, &[]) {
+    if let Some(stages) = program
+        .predict_stages(context, &[])
+        .filter(|_| context.is_dealt)
+    {
         let counts = Vec::from_iter(stages.iter().map(count_mask_bits));
         let total_count: usize = counts.iter().sum();
         println!("dealt from stage 1 on: {total_count} mask bits {counts:?}");

@@ -284,21 +284,15 @@ impl Program {
         }
     }
 
-    /// Selects the algorithm of a report for `cluster`, if its specification names one that this compiler lacks.
-    pub fn replace_unavailable_algorithm(&mut self, cluster: SharingParameters) {
-        if let Self::Report(report) = self
-            && report.unavailable_algorithm_number.is_some()
-        {
-            report.select_algorithm(cluster);
+    /// See [`ReportParameters::adapt_algorithm`].
+    pub fn adapt_algorithm(&mut self, cluster: SharingParameters) {
+        if let Self::Report(report) = self {
+            report.adapt_algorithm(cluster);
         }
     }
 
-    /// Checks that `cluster` can run the program for `bank_count` banks.
-    pub fn validate_cluster(
-        &self,
-        cluster: SharingParameters,
-        bank_count: usize,
-    ) -> Result<(), ProgramError> {
+    /// Checks that the program can run for `bank_count` banks.
+    pub fn validate_bank_count(&self, bank_count: usize) -> Result<(), ProgramError> {
         if let Some(mapping) = self.get_report().and_then(|report| report.mapping.as_ref())
             && mapping.bank_count < bank_count
         {
@@ -307,12 +301,7 @@ impl Program {
                 mapping.bank_count
             )));
         }
-        match self.get_filter_first_report() {
-            Some(report) => (report.get_filter_first_dimensions()?)
-                .get_bundle_layout(cluster.threshold, cluster.is_dealt)
-                .map(drop),
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     /// Like [`ProgramContext::from_cluster`], with `bank_count` banks and as many dealers as this program needs.
@@ -415,11 +404,7 @@ impl Program {
 
     /// Returns whether the program can run as [`Phase::Preparation`] and [`Phase::Remainder`] with PRSS.
     pub fn has_phases(&self) -> bool {
-        self.get_filtered_plan().is_some()
-            || self.get_filter_first_report().is_some()
-            || self
-                .get_shuffle_report()
-                .is_some_and(ReportParameters::has_comparisons)
+        self.get_filtered_plan().is_some() || self.get_filter_first_report().is_some()
     }
 
     fn find_bundle_layout(&self, threshold: usize, is_dealt: bool) -> Option<BundleLayout> {
@@ -475,13 +460,11 @@ impl Program {
 
     /// Returns about the size of the result of the preparation, if every plan of the program has one.
     pub fn estimate_preparation_bytes(&self, cluster: SharingParameters) -> Option<usize> {
-        match self.find_filter_dimensions() {
-            _ if cluster.is_dealt => None,
-            Some(dimensions) => dimensions.estimate_preparation_bytes().ok(),
-            None => self
-                .get_report()?
-                .estimate_preparation_bytes(cluster.threshold),
-        }
+        (self
+            .find_filter_dimensions()
+            .filter(|_| !cluster.is_dealt)?)
+        .estimate_preparation_bytes()
+        .ok()
     }
 
     /// Builds the step that follows the stages whose public outputs are `revealed`.

@@ -242,13 +242,6 @@ pub enum RandomVector {
     Integers,
     /// The bit with this index of each of those integers, in the binary field.
     BitPlane(u8),
-    /// Uniform digits as a one-hot array `[digit][radix]`, in the binary field.
-    OneHotDigits {
-        /// Distinguishes independent arrays.
-        index: u8,
-        /// The number of values of a digit.
-        radix: usize,
-    },
 }
 
 /// One part of one bundle.

@@ -15,12 +15,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::{Hooks, Party, Phase};
-use quorate_circuit::ProgramContext;
 use quorate_circuit::machine::{BitShares, ScheduledStage};
-use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Stage;
-use quorate_math::SharingParameters;
-use report_job::{ReportJob, TOP_COUNT};
+use report_job::ReportJob;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -86,13 +83,7 @@ fn main() -> Result<(), ParseIntError> {
     };
     let (party_count, counterparty_count) = (get_argument(1, 11)?, get_argument(2, 40_000)?);
     for seed in 0..get_argument(3, 3)? {
-        let threshold = SharingParameters::get_default_threshold(party_count);
-        let context = ProgramContext::with_banks(threshold, 0..party_count);
-        let parameters = ReportParameters {
-            algorithm: TopKAlgorithm::FilterFirst,
-            ..ReportParameters::new(counterparty_count, TOP_COUNT)
-        };
-        let mut job = ReportJob::with_context(context, parameters, seed as u64);
+        let mut job = ReportJob::new(party_count, counterparty_count, seed as u64);
         if get_argument(4, 1)? == 1 {
             let timer = Timer::default();
             timer.print_stages(

@@ -196,12 +196,15 @@ mod tests {
         use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
         use rand::SeedableRng;
 
-        let mut data = encode_value(&Program::Report(ReportParameters::new(3000, 10)));
-        *data.last_mut().unwrap() = 99;
-        for (party_count, expected) in [
-            (4, TopKAlgorithm::Shuffle),
-            (16, TopKAlgorithm::FilterFirst),
+        for (party_count, [row_count, top_count], expected) in [
+            (4, [80_000, 70_000], TopKAlgorithm::Shuffle),
+            (4, [3000, 10], TopKAlgorithm::FilterFirst),
+            (16, [3000, 10], TopKAlgorithm::FilterFirst),
         ] {
+            let mut data = encode_value(&Program::Report(ReportParameters::new(
+                row_count, top_count,
+            )));
+            *data.last_mut().unwrap() = 99;
             let cluster = SharingParameters::with_default_threshold(party_count).unwrap();
             let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
             let (roster, _) = quorate_types::roster::Roster::generate_local(cluster, random);
@@ -228,7 +231,7 @@ mod tests {
             ..build_specification(&encode_value(&program))
         });
         let cluster = SharingParameters::new(4, 1).unwrap();
-        for (specification, expected_dealer_count) in [(&stored, 0), (&filtered, 2)] {
+        for (specification, expected_dealer_count) in [(&stored, 0), (&filtered, 1)] {
             let decoded: Specification =
                 postcard::from_bytes(&encode_value(specification)).unwrap();
             assert_eq!(&decoded, specification);

@@ -29,9 +29,9 @@ pub fn decode_table<'a>(
     mapping.bank_count = mapping.bank_count.max(bank_count);
     (report.attach_mapping(mapping).map(Program::Report))
         .and_then(|mut program| {
-            program.replace_unavailable_algorithm(roster.get_parameters());
+            program.adapt_algorithm(roster.get_parameters());
             program
-                .validate_cluster(roster.get_parameters(), bank_count)
+                .validate_bank_count(bank_count)
                 .map(|()| (program, rest))
         })
         .map_err(|error| SpecificationError::Program(error.to_string()))

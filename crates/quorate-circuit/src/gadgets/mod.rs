@@ -19,8 +19,8 @@ pub use comparator::{
 };
 pub(crate) use mersenne::decode_revealed_planes;
 pub use mersenne::{
-    ReducedMask, add_modulo_prime, compress_columns_modulo_prime, compress_difference,
-    reduce_summands, sum_columns_modulo_prime,
+    add_modulo_prime, compress_columns_modulo_prime, compress_difference, reduce_summands,
+    sum_columns_modulo_prime,
 };
 
 use crate::Builder;

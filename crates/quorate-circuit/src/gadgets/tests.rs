@@ -130,7 +130,7 @@ fn division_is_exact_around_multiples_of_the_divisor() {
 }
 
 #[test]
-fn both_conversions_remove_the_mask_at_every_wrap_around() {
+fn the_conversion_removes_the_mask_at_every_wrap_around() {
     const MODULUS: u128 = PRIME_MODULUS as u128;
     const EXTREMES: [u128; 6] = [0, 1, (1 << 60) - 1, 1 << 60, MODULUS - 1, MODULUS];
     let mut rng = ChaCha8Rng::seed_from_u64(1);
@@ -160,10 +160,6 @@ fn both_conversions_remove_the_mask_at_every_wrap_around() {
                 % MODULUS
         };
         operands.insert(0, std::array::from_fn(mask_value));
-        let (prepared, _) = evaluate_gadget(&operands, PRIME_BIT_COUNT, |builder, mut planes| {
-            let masked = planes.remove(0);
-            ReducedMask::add_summands(builder, planes, bit_count).subtract_from(builder, &masked)
-        });
         let (direct, _) = evaluate_gadget(&operands, PRIME_BIT_COUNT, |builder, mut planes| {
             let masked = planes.remove(0);
             let ([left, right], carry) = compress_difference(builder, masked, planes);
@@ -172,11 +168,7 @@ fn both_conversions_remove_the_mask_at_every_wrap_around() {
                 .collect();
             sum_columns_with_carry(builder, columns, Some(carry), LENGTH, SumReader::NextLayer)
         });
-        for (actual, value) in [prepared, direct]
-            .concat()
-            .into_iter()
-            .zip(values.repeat(2))
-        {
+        for (actual, value) in direct.into_iter().zip(values) {
             assert!(
                 actual == value || value >= 1 << 60 && actual == value + 1,
                 "{actual}, expected {value}"

@@ -6,28 +6,24 @@ use zeroize::Zeroizing;
 use super::Buffer;
 use crate::stage::{PRIME_BIT_COUNT, RandomVector};
 
-/// Bit plane `i` is keystream `i`, and the arrays of digits follow.
-const FIRST_DIGIT_STREAM: u64 = 1 << u8::BITS;
-
 impl RandomVector {
     /// Returns the field of the elements.
     pub fn get_field(self) -> Field {
         match self {
             Self::Integers => Field::Prime,
-            Self::BitPlane(_) | Self::OneHotDigits { .. } => Field::Binary,
+            Self::BitPlane(_) => Field::Binary,
         }
     }
 
-    /// Returns whether the vector can have `length` elements.
-    pub(super) fn is_valid(self, length: usize) -> bool {
+    /// Returns whether the vector exists.
+    pub(super) fn is_valid(self) -> bool {
         match self {
             Self::Integers => true,
             Self::BitPlane(bit) => usize::from(bit) < PRIME_BIT_COUNT,
-            Self::OneHotDigits { radix, .. } => radix > 0 && length.is_multiple_of(radix),
         }
     }
 
-    /// Overwrites `output` with `factor` times the elements that `seed` determines.
+    /// Overwrites `output` with `factor` times the elements that `seed` determines. Bit plane `i` is keystream `i`.
     pub fn write_share(self, seed: &PrssSeed, factor: u64, output: &mut [u8]) {
         let keystream = Keystream::new(*seed);
         let generate_bytes = |stream: u64, size_bytes: usize| {
@@ -48,13 +44,6 @@ impl RandomVector {
             Self::BitPlane(bit) => {
                 let plane = generate_bytes(bit.into(), output.len().div_ceil(8));
                 unpack_bits(&mut elements, &plane);
-            }
-            Self::OneHotDigits { index, radix } => {
-                let size_bytes = size_of::<u128>() * output.len() / radix;
-                let words = generate_bytes(FIRST_DIGIT_STREAM + u64::from(index), size_bytes);
-                for (digit, &word) in elements.chunks_exact_mut(radix).zip(words.as_chunks().0) {
-                    digit[(u128::from_le_bytes(word) % radix as u128) as usize] = 1;
-                }
             }
         }
         (self.get_field()).write_combination(output, &[factor], &[&elements]);

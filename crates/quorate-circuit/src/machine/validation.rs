@@ -233,7 +233,7 @@ impl<'a> Validator<'a> {
                 }
             }
             Operation::SubsetRandomness(_, vector) => {
-                if vector.get_field() != self.field || !vector.is_valid(node.length) {
+                if vector.get_field() != self.field || !vector.is_valid() {
                     return Err(Defect::UndefinedVector);
                 }
                 facts.degree = 1;

@@ -1,11 +1,11 @@
 //! The dealer's side: fresh randomness becomes the parts of a bundle.
 
+use rand::CryptoRng;
 use rand::seq::SliceRandom;
-use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::filter_first::PreparedRanking;
-use super::layout::{Layout, SampleLayout, ShuffleLayout};
+use super::layout::{Layout, ShuffleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
 use super::{contributors, filter_first};
 use crate::InputPart;
@@ -64,7 +64,7 @@ impl BundleLayout {
     }
 
     pub fn list_parts(&self) -> Vec<InputPart> {
-        let shuffle_parts = self.shuffle.iter().flat_map(ShuffleLayout::iter_parts);
+        let shuffle_parts = self.shuffle.iter().map(ShuffleLayout::get_part);
         let ranking_parts = self
             .ranking
             .iter()
@@ -88,10 +88,11 @@ impl BundleLayout {
             self.mask
                 .build_parts(|integers| fill_integers(rng, integers)),
         );
-        if let Some(shuffle) = &self.shuffle {
-            parts.push(draw_shuffle(shuffle, rng));
-            parts.extend((shuffle.sample.as_ref()).map(|sample| draw_sample(sample, rng)));
-        }
+        parts.extend(
+            self.shuffle
+                .as_ref()
+                .map(|shuffle| draw_shuffle(shuffle, rng)),
+        );
         parts.extend(
             self.ranking
                 .as_ref()
@@ -123,19 +124,6 @@ impl ShuffleLayout {
     }
 }
 
-fn draw_sample(layout: &SampleLayout, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
-    let mut part = Zeroizing::new(vec![0; layout.bit_count / 8]);
-    for (radix, offset) in layout.radices.into_iter().zip(layout.offsets) {
-        for draw in 0..layout.plan.sample_size {
-            set_bit(
-                &mut part,
-                offset + draw * radix + rng.random_range(0..radix),
-            );
-        }
-    }
-    part
-}
-
 fn set_bit(part: &mut [u8], index: usize) {
     part[index / 8] |= 1 << (index % 8);
 }
@@ -150,9 +138,8 @@ mod tests {
 
     use super::*;
     use crate::report::contributors::Contributor;
-    use crate::report::layout::{SAMPLE_PART, SHUFFLE_PART};
+    use crate::report::layout::SHUFFLE_PART;
     use crate::report::shuffle::Shuffle;
-    use crate::report::tuning::FilterPlan;
     use crate::stage::{InputId, NodeId};
     use crate::testing::evaluate_value;
     use crate::{Builder, InputKind};
@@ -210,31 +197,6 @@ mod tests {
             |builder| {
                 let keys = builder.create_literal(vec![2, 3, 4, 5].into());
                 shuffle.apply_layers(builder, keys, 0..shuffle.get_layer_count())
-            },
-        );
-    }
-
-    #[test]
-    fn one_honest_dealer_makes_each_draw_uniform() {
-        let plan = FilterPlan {
-            sample_size: 1,
-            pivot_rank: 1,
-        };
-        let sample = SampleLayout {
-            plan,
-            radices: [3, 3, 2],
-            offsets: [128, 256, 384],
-            bit_count: 512,
-        };
-        // One of the 18 indices is past the last row.
-        assert_uniform(
-            SAMPLE_PART,
-            |rng| draw_sample(&sample, rng),
-            18,
-            |builder| {
-                let keys = builder.create_literal((1..=17).collect());
-                let selectors = sample.compute_selectors(builder, &DEALERS);
-                sample.draw_keys(builder, &[keys], selectors)
             },
         );
     }

@@ -3,6 +3,7 @@
 use quorate_math::SharingParameters;
 
 use super::clos::ClosNetwork;
+use super::filter_first::Dimensions;
 use super::parameters::{ReportParameters, TopKAlgorithm};
 use crate::{InputKind, Program};
 
@@ -35,43 +36,73 @@ struct DealtCost {
 }
 
 impl ReportParameters {
-    /// Selects the algorithm for `cluster`, unless the caller has chosen one. With PRSS it is the default
-    /// shuffle, and with dealt randomness the report filters first. Only if that shuffles too many rows or
-    /// exceeds its memory limit does the algorithm with the least traffic replace it: one within its
-    /// storage limit, if there is any.
-    pub fn select_algorithm(&mut self, cluster: SharingParameters) {
-        let is_chosen =
-            self.algorithm != TopKAlgorithm::Shuffle || self.shuffle_stage_count.is_some();
-        if is_chosen {
+    /// Selects the algorithm for `bank_count` banks in `cluster`, unless the caller has chosen one. A report filters
+    /// first if it can. Otherwise it shuffles all rows with PRSS, and takes the algorithm with the least traffic with
+    /// dealt randomness: one within its storage limit, if there is any.
+    pub fn select_algorithm(&mut self, cluster: SharingParameters, bank_count: usize) {
+        if !self.has_default_algorithm() {
             return;
         }
+        if self.should_filter_first(cluster, bank_count) {
+            self.algorithm = TopKAlgorithm::FilterFirst;
+            return;
+        }
+        let costs =
+            (self.iter_algorithm_choices().filter(|_| cluster.is_dealt)).filter_map(|candidate| {
+                Some((
+                    candidate.estimate_dealt_cost(cluster, bank_count)?,
+                    candidate,
+                ))
+            });
+        if let Some((_, cheapest)) = costs.min_by_key(|&(cost, _)| cost) {
+            *self = cheapest;
+        }
+    }
+
+    /// Replaces the algorithm of a stored specification, alike at every party, if this compiler lacks it or cannot
+    /// run it in `cluster`. The default shuffle, which releases up to 0.3.0 chose with PRSS, filters first instead.
+    pub fn adapt_algorithm(&mut self, cluster: SharingParameters) {
+        let stored_number = self.get_stored_algorithm_number();
+        // The number of banks can change while a job is open, and the parties must agree.
+        let bank_count = cluster.party_count;
+        if self.unavailable_algorithm_number.is_some() {
+            self.select_algorithm(cluster, bank_count);
+        } else if self.validate_limits().is_err() {
+            return;
+        } else if self.has_default_algorithm() && self.should_filter_first(cluster, bank_count) {
+            self.algorithm = TopKAlgorithm::FilterFirst;
+        } else if self.is_filtered_first()
+            && !cluster.is_dealt
+            && !self.should_filter_first(cluster, bank_count)
+        {
+            self.algorithm = TopKAlgorithm::Shuffle;
+        }
+        if self.algorithm as u32 != stored_number {
+            self.unavailable_algorithm_number = Some(stored_number);
+        }
+    }
+
+    /// With dealt randomness, another algorithm can be better if too many rows are shuffled or converted at once.
+    fn should_filter_first(&self, cluster: SharingParameters, bank_count: usize) -> bool {
         let filtered = Self {
             algorithm: TopKAlgorithm::FilterFirst,
             ..self.clone()
         };
-        if !cluster.is_dealt {
-            if self.has_comparisons()
-                && filtered
-                    .find_bundle_layout(cluster.threshold, false)
-                    .is_some()
-            {
-                *self = filtered;
+        let is_suitable = |dimensions: Dimensions| match cluster.is_dealt {
+            true => {
+                dimensions.shape.has_small_shuffle()
+                    && (filtered.estimate_dealt_cost(cluster, bank_count))
+                        .is_some_and(|cost| !cost.exceeds_storage_limit)
             }
-            return;
-        }
-        if self.has_comparisons()
-            && (self.get_filter_first_shape()).is_ok_and(|shape| shape.has_small_shuffle())
-            && (filtered.estimate_dealt_cost(cluster))
-                .is_some_and(|cost| !cost.exceeds_storage_limit)
-        {
-            *self = filtered;
-            return;
-        }
-        let costs = (self.iter_algorithm_choices())
-            .filter_map(|candidate| Some((candidate.estimate_dealt_cost(cluster)?, candidate)));
-        if let Some((_, cheapest)) = costs.min_by_key(|&(cost, _)| cost) {
-            *self = cheapest;
-        }
+            false => dimensions.can_prepare(),
+        };
+        self.has_comparisons()
+            && self.validate_limits().is_ok()
+            && self.get_filter_first_dimensions().is_ok_and(is_suitable)
+    }
+
+    fn has_default_algorithm(&self) -> bool {
+        self.algorithm == TopKAlgorithm::Shuffle && self.shuffle_stage_count.is_none()
     }
 
     /// Yields the same report with each algorithm and each shuffle network, the default first.
@@ -90,10 +121,14 @@ impl ReportParameters {
     }
 
     /// Returns `None` if the parameters are invalid.
-    fn estimate_dealt_cost(&self, cluster: SharingParameters) -> Option<DealtCost> {
+    fn estimate_dealt_cost(
+        &self,
+        cluster: SharingParameters,
+        bank_count: usize,
+    ) -> Option<DealtCost> {
         let program = Program::Report(self.clone());
         let cost = program
-            .estimate_cost(&program.create_context(cluster, cluster.party_count))
+            .estimate_cost(&program.create_context(cluster, bank_count))
             .ok()?;
         let share_sizes = (program
             .get_dealer_layout(cluster.threshold, cluster.is_dealt)
@@ -130,8 +165,10 @@ mod tests {
         party_count: usize,
         mut parameters: ReportParameters,
     ) -> (TopKAlgorithm, Option<u8>) {
-        parameters
-            .select_algorithm(SharingParameters::with_default_threshold(party_count).unwrap());
+        parameters.select_algorithm(
+            SharingParameters::with_default_threshold(party_count).unwrap(),
+            party_count,
+        );
         parameters.validate_limits().unwrap();
         (parameters.algorithm, parameters.shuffle_stage_count)
     }
@@ -145,6 +182,30 @@ mod tests {
                 (TopKAlgorithm::FilterFirst, None),
                 "{party_count} parties"
             );
+        }
+    }
+
+    #[test]
+    fn prss_replaces_a_stored_algorithm_and_keeps_the_serialized_form() {
+        use TopKAlgorithm::{FilterFirst, RadixSelect, Shuffle};
+        for (algorithm, shuffle_stage_count, top_count, expected) in [
+            (Shuffle, None, 200, FilterFirst),
+            (Shuffle, Some(5), 200, Shuffle),
+            (Shuffle, None, 190_000, Shuffle),
+            (RadixSelect, None, 200, RadixSelect),
+            (FilterFirst, None, 200, FilterFirst),
+            (FilterFirst, None, 45_000, Shuffle),
+        ] {
+            let stored = ReportParameters {
+                algorithm,
+                shuffle_stage_count,
+                ..ReportParameters::new(200_000, top_count)
+            };
+            stored.validate_limits().unwrap();
+            let mut adapted = stored.clone();
+            adapted.adapt_algorithm(SharingParameters::new(11, 3).unwrap());
+            assert_eq!(adapted.algorithm, expected, "{stored:?}");
+            assert_eq!(postcard::to_stdvec(&adapted), postcard::to_stdvec(&stored));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The t+1 contributors of a plan's permutations, sample digits and summands of the conversion mask.
+//! The t+1 contributors of a plan's permutations and summands of the conversion mask.
 //!
 //! Every coalition of t parties lacks the randomness of one of them. With dealt randomness they are
 //! t+1 dealers. With PRSS, t dealers suffice for every coalition but their own, and the key of that

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use super::layout::Layout;
 use super::query::Partitions;
+use super::variables::KEY_BITS;
 use crate::Builder;
 use crate::gadgets::{extend_comparison, pack_planes};
-use crate::stage::{NodeId, VariableId};
+use crate::stage::NodeId;
 
 /// Returns one plane per byte of the keys of `row_count` rows, padding included, from the bit planes
 /// of the counterparties' `totals`.
@@ -52,37 +53,6 @@ pub(super) fn create_index_plane(
 ) -> NodeId {
     let indices = (0..row_count).map(|row| (layout.complement_index(row) >> (8 * byte)) as u8);
     builder.create_literal(indices.collect())
-}
-
-/// Keys whose bits are in checkpoint variables, the less significant ones first.
-pub(super) struct StoredKeys(Vec<(KeyTable, NodeId)>);
-
-impl StoredKeys {
-    /// Reads and retains those of `variables` whose table has bits.
-    pub fn read_variables(
-        builder: &mut Builder,
-        variables: [VariableId; 2],
-        tables: [KeyTable; 2],
-    ) -> Self {
-        let segments =
-            (variables.into_iter().zip(tables)).filter(|(_, table)| table.key_bit_count > 0);
-        let read_segment = |(variable, table): (VariableId, KeyTable)| {
-            builder.retain_variable(variable);
-            (table, builder.read_bits(variable, table.get_length()))
-        };
-        Self(segments.map(read_segment).collect())
-    }
-
-    /// Returns the bit planes of whole keys, given a function that loads those of one variable.
-    pub fn load_planes(
-        &self,
-        mut load: impl FnMut(&KeyTable, NodeId) -> Vec<NodeId>,
-    ) -> Vec<NodeId> {
-        self.0
-            .iter()
-            .flat_map(|(table, bits)| load(table, *bits))
-            .collect()
-    }
 }
 
 /// The shape of an array of key bits `[block][byte][row in block][bit in byte]`.
@@ -130,6 +100,12 @@ impl KeyTable {
         offsets
             .map(|offset| builder.gather_strided(bits, offset, &[(count, 0)]))
             .collect()
+    }
+
+    /// Returns the bit planes of `rows` of [`KEY_BITS`].
+    pub fn load_stored_rows(&self, builder: &mut Builder, rows: &[u32]) -> Vec<NodeId> {
+        let bits = builder.read_bits(KEY_BITS, self.get_length());
+        self.load_rows(builder, bits, rows)
     }
 
     /// Returns the bit planes of `rows`.

@@ -6,7 +6,7 @@ use super::clos::ClosNetwork;
 use super::keys::KeyTable;
 use super::mapping::ReportMapping;
 use super::parameters::ReportParameters;
-use super::tuning::{self, FilterPlan};
+use super::tuning;
 use crate::dealt_mask::{ALIGNMENT_BITS, DealtMask};
 use crate::gadgets::count_bits;
 use crate::stage::PRIME_BIT_COUNT;
@@ -17,9 +17,6 @@ pub(super) const AMOUNT_PART: usize = 0;
 
 /// The part of a dealer's bundle with the one-hot matrices of each stage. It follows the [`DealtMask`].
 pub(super) const SHUFFLE_PART: usize = 2;
-
-/// The part with the sample's digits.
-pub(super) const SAMPLE_PART: usize = 3;
 
 /// Bits of the absolute value of an amount.
 const MAGNITUDE_BIT_COUNT: usize = 50;
@@ -48,27 +45,13 @@ pub(super) struct Layout {
     pub shuffle: Option<ShuffleLayout>,
 }
 
-/// The contents of [`SHUFFLE_PART`] and [`SAMPLE_PART`].
+/// The contents of [`SHUFFLE_PART`].
 #[derive(Clone, Debug)]
 pub(super) struct ShuffleLayout {
     pub network: ClosNetwork,
     /// Offset of each stage's `[block][from][to]` array.
     pub matrix_offsets: Vec<usize>,
-    /// `None` if the selection has no filter.
-    pub sample: Option<SampleLayout>,
     /// Length of [`SHUFFLE_PART`].
-    pub bit_count: usize,
-}
-
-/// A dealer's contribution to the sample: per draw, a uniform row index as three one-hot digits.
-#[derive(Clone, Debug)]
-pub(super) struct SampleLayout {
-    pub plan: FilterPlan,
-    /// The radix of each digit, the least significant first. Their product covers all rows.
-    pub radices: [usize; 3],
-    /// Offset of each digit's `[draw][radix]` array.
-    pub offsets: [usize; 3],
-    /// Length of [`SAMPLE_PART`].
     pub bit_count: usize,
 }
 
@@ -127,14 +110,13 @@ impl Layout {
 }
 
 impl ShuffleLayout {
-    /// Yields [`SHUFFLE_PART`], and [`SAMPLE_PART`] if it exists.
-    pub fn iter_parts(&self) -> impl Iterator<Item = InputPart> {
-        let sample_length = self.sample.as_ref().map(|sample| sample.bit_count);
-        (std::iter::once(self.bit_count).chain(sample_length)).map(|length| InputPart {
+    /// Returns the shape of [`SHUFFLE_PART`].
+    pub fn get_part(&self) -> InputPart {
+        InputPart {
             kind: InputKind::Bits,
-            length,
+            length: self.bit_count,
             is_bank_randomness: true,
-        })
+        }
     }
 
     /// Returns the shape of `key_bit_count` bits of the shuffled keys.
@@ -151,34 +133,10 @@ impl ShuffleLayout {
             Some(stage_count) => ClosNetwork::new(parameters.counterparty_count, stage_count),
             None => tuning::choose_network(parameters.counterparty_count),
         };
-        let row_count = network.get_row_count();
-        let sample =
-            tuning::choose_filter(row_count, parameters.get_result_row_count()).map(|plan| {
-                // A draw opens one bit per value of the two low digits together, and one key per value
-                // of the high digit.
-                let low_radix = (72 * row_count).isqrt().isqrt();
-                let radices = [
-                    low_radix,
-                    low_radix,
-                    row_count.div_ceil(low_radix * low_radix),
-                ];
-                let mut bit_count = 0;
-                let offsets =
-                    radices.map(|radix| allocate_bits(&mut bit_count, plan.sample_size * radix));
-                SampleLayout {
-                    plan,
-                    radices,
-                    offsets,
-                    bit_count,
-                }
-            });
-        Self {
-            sample,
-            ..Self::from_network(network, 0)
-        }
+        Self::from_network(network, 0)
     }
 
-    /// Returns the layout without a sample, whose matrices follow `bit_count` other bits of the part.
+    /// Returns the layout whose matrices follow `bit_count` other bits of the part.
     pub fn from_network(network: ClosNetwork, mut bit_count: usize) -> Self {
         let row_count = network.get_row_count();
         let matrix_offsets = (0..network.get_stage_count())
@@ -187,7 +145,6 @@ impl ShuffleLayout {
         Self {
             network,
             matrix_offsets,
-            sample: None,
             bit_count,
         }
     }

@@ -1,6 +1,6 @@
 //! Assertions that a dealer's one-hot arrays are well formed.
 //!
-//! With any other array the shuffle or the sample would add keys to each other, and the revealed
+//! With any other array the shuffle would add keys to each other, and the revealed
 //! comparisons would depend on the amounts.
 
 use quorate_math::{Field, MatrixShape};
@@ -11,24 +11,6 @@ use crate::stage::NodeId;
 
 /// The number of pseudorandom rows that test a permutation matrix.
 const PROBE_COUNT: usize = 4;
-
-/// Asserts that each row of `digits`, an array `[row][radix]`, has exactly one bit set.
-///
-/// A second bit would follow a prefix of odd weight.
-pub(super) fn assert_one_hot(builder: &mut Builder, digits: NodeId, radix: usize) {
-    assert_odd_weight(builder, digits, radix, 1);
-    let is_earlier = (0..radix * radix).map(|index| u8::from(index / radix < index % radix));
-    let is_earlier = builder.create_literal(is_earlier.collect());
-    let shape = MatrixShape {
-        batch_count: 1,
-        row_count: builder.get_length(digits) / radix,
-        inner_count: radix,
-        column_count: radix,
-    };
-    let prefix_parities = builder.multiply_matrices(digits, is_earlier, shape);
-    let repetitions = builder.multiply_values(digits, prefix_parities);
-    builder.assert_zero(repetitions);
-}
 
 /// Asserts that each row and each column of `matrices`, an array `[block][size][size]`, has odd weight.
 pub(super) fn assert_odd_lines(builder: &mut Builder, matrices: NodeId, size: usize) {

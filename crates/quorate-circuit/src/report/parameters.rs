@@ -40,7 +40,7 @@ pub struct ReportParameters {
     pub shuffle_stage_count: Option<u8>,
     /// How the largest totals are found. The result is the same.
     pub algorithm: TopKAlgorithm,
-    /// The number in a stored specification whose algorithm this compiler lacks. `algorithm` runs instead.
+    /// The number in a stored specification whose algorithm this compiler lacks or replaces. `algorithm` runs instead.
     pub unavailable_algorithm_number: Option<u32>,
     /// The banks of one plan whose stored inputs [`crate::migration`] converts first. The parties set it.
     pub converted_banks: Vec<usize>,
@@ -53,13 +53,13 @@ pub struct ReportParameters {
 /// Specifications store the numbers. A variant can be deleted, but its number is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TopKAlgorithm {
-    /// Bits: a shuffle by t+1 permutations, then revealed comparisons. It is cheaper for few parties.
+    /// Bits: a shuffle by t+1 permutations, then revealed comparisons. It remains for reports whose
+    /// `top_count` is too large to filter first.
     Shuffle = 0,
     /// Integers: an oblivious radix select, whose cost does not depend on the threshold. With
     /// rounded totals or a ranks view, it releases at most 1,024 rows.
     RadixSelect = 1,
-    /// Bits: a filter by a secret pivot, then revealed comparisons of the rows above it, which are shuffled
-    /// without dealers. It needs dealt randomness.
+    /// Bits: a filter by a secret pivot, then revealed comparisons of the rows above it, which are shuffled.
     FilterFirst = 2,
 }
 

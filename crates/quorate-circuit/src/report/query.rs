@@ -4,16 +4,8 @@ use std::ops::Range;
 
 use super::tuning::count_pairs;
 
-/// The comparisons of one stage. Each reveals one bit.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Query {
-    /// Whether this draw of the sample is greater than each row.
-    Filter { draw: usize, sample_size: usize },
-    /// Whether each pivot is greater than each row after it in its bucket.
-    Partitions(Partitions),
-}
-
-/// Buckets of rows, each of which starts with its pivots.
+/// Buckets of rows, each of which starts with its pivots. A stage reveals whether each pivot is greater than
+/// each row after it in its bucket.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Partitions {
     /// The rows of all buckets.
@@ -57,24 +49,16 @@ impl Partitions {
         }
         [left, right]
     }
-}
 
-impl Query {
-    /// Returns the packed results for cleartext keys of the rows and of the draws.
-    pub fn evaluate_cleartext(&self, row_keys: &[u32], draw_keys: &[u32]) -> Vec<u8> {
-        let results: Vec<bool> = match self {
-            Self::Filter { draw, .. } => {
-                row_keys.iter().map(|&key| draw_keys[*draw] > key).collect()
-            }
-            Self::Partitions(partitions) => {
-                let get_key = |index: u32| row_keys[partitions.rows[index as usize] as usize];
-                let [left, right] = partitions.list_operands();
-                left.into_iter()
-                    .zip(right)
-                    .map(|(left, right)| get_key(left) > get_key(right))
-                    .collect()
-            }
-        };
+    /// Returns the packed results for cleartext keys of the rows.
+    pub fn evaluate_cleartext(&self, keys: &[u32]) -> Vec<u8> {
+        let get_key = |index: u32| keys[self.rows[index as usize] as usize];
+        let [left, right] = self.list_operands();
+        let results = Vec::from_iter(
+            left.into_iter()
+                .zip(right)
+                .map(|(left, right)| get_key(left) > get_key(right)),
+        );
         let pack_byte = |bits: &[bool]| {
             bits.iter()
                 .rev()

@@ -2,10 +2,10 @@
 
 use quorate_math::Field;
 
-use super::keys::{KeyTable, StoredKeys};
+use super::keys::KeyTable;
 use super::layout::{Layout, OVERFLOW_BIT};
 use super::parameters::ReportParameters;
-use super::variables::{KEY_BITS, OUTPUT_BITS, RING_TOTALS};
+use super::variables::{OUTPUT_BITS, RING_TOTALS};
 use crate::gadgets::pack_planes;
 use crate::stage::{NodeId, Release};
 use crate::{Builder, OutputFormat, ProgramContext};
@@ -56,15 +56,9 @@ impl<'a> ReleaseFormat<'a> {
     /// Releases `rows` of the shuffled keys. The `output_bit_count` planes of [`OUTPUT_BITS`] replace
     /// the totals if they are rounded, and the whole keys if there are limits. The bits above the range
     /// of a total follow in each view. They are zero unless a total has overflowed.
-    pub fn release_rows(
-        &self,
-        tables: [KeyTable; 2],
-        rows: &[u32],
-        output_bit_count: usize,
-    ) -> Release {
+    pub fn release_rows(&self, table: KeyTable, rows: &[u32], output_bit_count: usize) -> Release {
         let mut builder = Builder::new(Field::Binary);
-        let keys = StoredKeys::read_variables(&mut builder, KEY_BITS, tables);
-        let mut planes = keys.load_planes(|table, bits| table.load_rows(&mut builder, bits, rows));
+        let mut planes = table.load_stored_rows(&mut builder, rows);
         let overflow_planes = planes.split_off(self.key_bit_count.min(planes.len()));
         if self.parameters.has_output_stage() {
             let bits = builder.read_bits(OUTPUT_BITS, output_bit_count * rows.len());

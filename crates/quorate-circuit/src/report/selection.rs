@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use super::query::{Partitions, Query};
-use super::tuning::{self, FilterPlan, count_pairs};
+use super::query::Partitions;
+use super::tuning::{self, count_pairs};
 
 /// A partial order of the rows: `order` descends, except inside the `buckets`.
 #[derive(Clone, Debug)]
@@ -16,8 +16,6 @@ pub(super) struct Selection {
     order: Vec<u32>,
     /// The unordered ranges of `order` that affect the result.
     buckets: Vec<Range<usize>>,
-    /// The filters that remain, the next one last.
-    filters: Vec<Query>,
 }
 
 impl Selection {
@@ -34,54 +32,14 @@ impl Selection {
             is_sorted,
             order,
             buckets: Vec::new(),
-            filters: Vec::new(),
         };
         selection.add_bucket(0..row_count);
         selection
     }
 
-    /// Takes the filter pivots from the results of all pairs of the sample. Each pivot has twice
-    /// the rank of the one before, and is used only if too few rows pass that one.
-    ///
-    /// Returns `None` if `revealed` has the wrong length.
-    pub fn apply_sample(&mut self, plan: FilterPlan, revealed: &[u8]) -> Option<()> {
-        let draws = order_draws(plan.sample_size, revealed)?;
-        let pivot_ranks = std::iter::successors(Some(plan.pivot_rank), |rank| Some(2 * rank));
-        self.filters = pivot_ranks
-            .map_while(|rank| draws.get(rank - 1))
-            .map(|&draw| Query::Filter {
-                draw,
-                sample_size: plan.sample_size,
-            })
-            .collect();
-        self.filters.reverse();
-        Some(())
-    }
-
     /// Returns whether the result is known.
     pub fn is_finished(&self) -> bool {
         self.buckets.is_empty()
-    }
-
-    /// Returns the comparisons of the next stage.
-    pub fn get_query(&self) -> Query {
-        if let Some(filter) = self.filters.last() {
-            return filter.clone();
-        }
-        Query::Partitions(self.choose_partitions())
-    }
-
-    /// Applies the packed results of [`Self::get_query`]. Any bits give a valid state.
-    ///
-    /// Returns `None` if the selection is finished or `revealed` has the wrong length.
-    pub fn apply_results(&mut self, revealed: &[u8]) -> Option<()> {
-        if self.is_finished() {
-            return None;
-        }
-        match self.filters.pop() {
-            Some(_) => self.apply_filter(revealed),
-            None => self.apply_partitions(&self.choose_partitions(), revealed),
-        }
     }
 
     /// Returns the selected rows of a finished selection.
@@ -102,22 +60,6 @@ impl Selection {
         });
         let pivot_count = affordable.count().max(1);
         self.list_partitions(sizes().map(|size| size.min(pivot_count)).collect())
-    }
-
-    /// Splits the last bucket, which holds the rows that have passed no filter.
-    fn apply_filter(&mut self, revealed: &[u8]) -> Option<()> {
-        let is_below: Vec<bool> = read_bits(revealed, self.order.len())?.collect();
-        let bucket = self.buckets.pop()?;
-        let rows = &mut self.order[bucket.clone()];
-        let (below, above): (Vec<u32>, Vec<u32>) =
-            rows.iter().partition(|&&row| is_below[row as usize]);
-        let middle = bucket.start + above.len();
-        rows.copy_from_slice(&[above, below].concat());
-        self.add_bucket(bucket.start..middle);
-        if !self.add_bucket(middle..bucket.end) {
-            self.filters.clear();
-        }
-        Some(())
     }
 
     /// Applies the packed results of `partitions` of the current buckets. Returns `None` if `revealed`
@@ -150,18 +92,18 @@ impl Selection {
         Some(())
     }
 
-    /// Keeps `bucket` if its order affects the result, and returns whether it does.
-    fn add_bucket(&mut self, bucket: Range<usize>) -> bool {
+    /// Keeps `bucket` if its order affects the result.
+    fn add_bucket(&mut self, bucket: Range<usize>) {
         let is_relevant = bucket.len() > 1
             && bucket.start < self.top_count
             && (self.is_sorted || bucket.end > self.top_count);
         if is_relevant {
             self.buckets.push(bucket);
         }
-        is_relevant
     }
 
-    fn choose_partitions(&self) -> Partitions {
+    /// Returns the partitions with the pivots of the cost model.
+    pub fn choose_partitions(&self) -> Partitions {
         let measure_bucket = |bucket: &Range<usize>| {
             let top_row_count = bucket.end.min(self.top_count) - bucket.start;
             (bucket.len(), if self.is_sorted { top_row_count } else { 0 })
@@ -236,33 +178,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_sample_selects_the_greatest_rows() {
+    fn the_partitions_select_the_greatest_rows() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         for _ in 0..300 {
             let row_count = 1 + (rng.random_range(0..5_000) >> rng.random_range(0..8));
             let (top_count, is_sorted) = (rng.random_range(1..=row_count), rng.random());
             let mut keys = Vec::from_iter(1..=row_count as u32);
             keys.shuffle(&mut rng);
-            // Samples from the greatest keys alone exhaust the filters.
-            let lowest_key = rng.random_range(0..=row_count as u32);
-            let sample: Vec<u32> = (0..16)
-                .map(|_| rng.random_range(lowest_key..=row_count as u32))
-                .collect();
-            let sample_results =
-                Query::Partitions(Partitions::list_all_pairs(16)).evaluate_cleartext(&sample, &[]);
             let mut selection = Selection::new(row_count, top_count, is_sorted);
-            selection
-                .apply_sample(
-                    FilterPlan {
-                        sample_size: 16,
-                        pivot_rank: 2,
-                    },
-                    &sample_results,
-                )
-                .unwrap();
             while !selection.is_finished() {
-                let results = selection.get_query().evaluate_cleartext(&keys, &sample);
-                selection.apply_results(&results).unwrap();
+                let partitions = selection.choose_partitions();
+                selection
+                    .apply_partitions(&partitions, &partitions.evaluate_cleartext(&keys))
+                    .unwrap();
             }
             let mut selected: Vec<u32> = selection
                 .get_top_rows()

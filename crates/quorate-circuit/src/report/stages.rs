@@ -5,23 +5,17 @@ use quorate_math::Field;
 
 use super::contributors::{Contributor, list_contributors};
 use super::keys::{KeyTable, pack_keys};
-use super::layout::{Layout, SampleLayout};
+use super::layout::Layout;
 use super::parameters::ReportParameters;
-use super::preparation::PreparationPlan;
 use super::release::ReleaseFormat;
 use super::shuffle::Shuffle;
 use super::totals::Totals;
-use super::tuning::count_pairs;
-use super::variables::{
-    KEY_BITS, KEY_BYTES, RING_TOTALS, SAMPLE_BITS, SAMPLE_CANDIDATES, SAMPLE_LOW_RESULTS,
-    SAMPLE_MASK, SELECTORS, VariableArray,
-};
-use crate::gadgets::SumReader;
+use super::variables::{KEY_BITS, KEY_BYTES, RING_TOTALS};
 use crate::stage::{NodeId, PRIME_BIT_COUNT, Step};
 use crate::{Builder, Phase, ProgramContext, ProgramError};
 
 /// Shuffle layers between two checkpoints. An odd count fills the rounds of a stage.
-pub(super) const MAX_SHUFFLE_LAYER_COUNT: usize = 27;
+const MAX_SHUFFLE_LAYER_COUNT: usize = 27;
 
 /// The first stage of the binary field, which computes the bits of the totals.
 const KEY_STAGE_INDEX: usize = 1;
@@ -43,7 +37,6 @@ pub(crate) fn count_dealer_stages(
 ) -> usize {
     let layout = Layout::new(parameters);
     match Report::new(parameters, &layout, context) {
-        Ok(_) if context.phase == Phase::Preparation => 1,
         Ok(report) => {
             OrderedReport::new(&report).map_or(0, |ordered| ordered.get_fixed_stage_count())
         }
@@ -67,12 +60,10 @@ impl<'a> Report<'a> {
         layout: &'a Layout,
         context: &'a ProgramContext,
     ) -> Result<Self, ProgramError> {
-        if context.phase != Phase::Preparation {
-            context.validate_banks()?;
-        }
-        if (context.is_dealt || !parameters.has_comparisons()) && context.phase != Phase::Whole {
+        context.validate_banks()?;
+        if context.phase != Phase::Whole {
             return Err(ProgramError::InvalidContext(format!(
-                "phase is {:?}, expected Whole with dealt randomness or without comparisons",
+                "phase is {:?}, expected Whole for a report that does not filter first",
                 context.phase
             )));
         }
@@ -89,9 +80,6 @@ impl<'a> Report<'a> {
     }
 
     pub fn build_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
-        if self.context.phase == Phase::Preparation {
-            return Ok(self.build_preparation_step(revealed.len()));
-        }
         let Some(binary_index) = revealed.len().checked_sub(KEY_STAGE_INDEX) else {
             return Ok(self.build_ring_stage());
         };
@@ -101,17 +89,12 @@ impl<'a> Report<'a> {
             ));
         };
         match binary_index {
-            0 if self.is_prepared() => Ok(ordered.build_prepared_key_stage()),
             0 => Ok(ordered.build_key_stage()),
             _ if revealed.len() < ordered.get_fixed_stage_count() => {
                 Ok(ordered.build_shuffle_stage(binary_index))
             }
             _ => ordered.build_adaptive_step(revealed),
         }
-    }
-
-    fn is_prepared(&self) -> bool {
-        self.context.phase != Phase::Whole
     }
 
     pub fn get_totals(&self) -> Totals<'_> {
@@ -124,9 +107,7 @@ impl<'a> Report<'a> {
 
     /// Returns one plane per byte of the keys of `row_count` rows.
     fn compute_keys(&self, builder: &mut Builder, row_count: usize) -> Vec<NodeId> {
-        let totals = self
-            .get_totals()
-            .compute_planes(builder, SumReader::NextLayer);
+        let totals = self.get_totals().compute_planes(builder);
         pack_keys(builder, self.layout, &totals, row_count)
     }
 
@@ -138,9 +119,6 @@ impl<'a> Report<'a> {
             builder.store_variable(RING_TOTALS, totals);
         } else {
             self.get_totals().publish_masked_sum(&mut builder);
-            if self.is_prepared() {
-                self.retain_prepared_variables(&mut builder);
-            }
         }
         Step::Stage(builder.compile_stage())
     }
@@ -150,35 +128,19 @@ impl<'a> Report<'a> {
 pub(super) struct OrderedReport<'a> {
     pub report: &'a Report<'a>,
     pub shuffle: Shuffle<'a>,
-    pub preparation: PreparationPlan,
-    /// The shapes of [`KEY_BITS`]. The first has no bits unless a preparation shuffles the indices.
-    pub tables: [KeyTable; 2],
+    /// The shape of [`KEY_BITS`].
+    pub table: KeyTable,
 }
 
 impl<'a> OrderedReport<'a> {
     /// Returns `None` if the report compares nothing.
     pub fn new(report: &'a Report<'a>) -> Option<Self> {
         let layout = report.layout.shuffle.as_ref()?;
-        let mut shuffle = Shuffle::new(layout, &report.contributors);
-        let mut preparation = PreparationPlan::default();
-        if report.is_prepared() {
-            let dealer_count = report.context.dealers.len();
-            preparation = PreparationPlan::new(report.layout, dealer_count, report.key_bit_count);
-            shuffle = shuffle.with_preparation(preparation, &report.context.dealers);
-        }
-        let low_bit_count = 8 * preparation.index_size_bytes;
         Some(Self {
             report,
-            shuffle,
-            preparation,
-            tables: [low_bit_count, report.key_bit_count - low_bit_count]
-                .map(|bit_count| layout.get_table(bit_count)),
+            shuffle: Shuffle::new(layout, &report.contributors),
+            table: layout.get_table(report.key_bit_count),
         })
-    }
-
-    /// Returns the index of the stage that reveals the order of the sample.
-    pub fn get_sample_stage_index(&self) -> usize {
-        KEY_STAGE_INDEX + 1
     }
 
     /// Returns the number of rows, padding included.
@@ -188,7 +150,8 @@ impl<'a> OrderedReport<'a> {
 
     /// Returns the number of stages up to the end of the shuffle.
     pub fn get_fixed_stage_count(&self) -> usize {
-        self.get_sample_stage_index()
+        KEY_STAGE_INDEX
+            + 1
             + (self.shuffle.get_layer_count() - 1)
                 .div_ceil(MAX_SHUFFLE_LAYER_COUNT)
                 .max(1)
@@ -201,91 +164,22 @@ impl<'a> OrderedReport<'a> {
         let keys = self.shuffle.arrange_blocks(&mut builder, &byte_planes);
         let keys = self.shuffle.apply_layers(&mut builder, keys, 0..1);
         builder.store_variable(KEY_BYTES, keys);
-        if let Some(sample) = &self.shuffle.layout.sample {
-            let selectors = sample.compute_selectors(&mut builder, &self.report.contributors);
-            let candidates = sample.select_candidates(&mut builder, &byte_planes, selectors[0]);
-            builder.store_variable(SAMPLE_CANDIDATES, candidates);
-            builder.store_variable(SELECTORS[1], selectors[1]);
-        }
         Step::Stage(builder.compile_stage())
     }
 
-    /// Continues the shuffle after `binary_index` stages of the binary field. The first such stage also
-    /// draws the sample and reveals its order.
+    /// Continues the shuffle after `binary_index` stages of the binary field.
     fn build_shuffle_stage(&self, binary_index: usize) -> Step {
         let mut builder = Builder::new(Field::Binary);
-        let masked_keys = (binary_index == 1 && self.report.is_prepared())
-            .then(|| self.read_masked_keys(&mut builder));
-        let (keys, start) = match &masked_keys {
-            Some(byte_planes) => (self.shuffle.arrange_blocks(&mut builder, byte_planes), 0),
-            None => (
-                builder.read_elements(KEY_BYTES, self.tables[1].get_length() / 8),
-                1 + (binary_index - 1) * MAX_SHUFFLE_LAYER_COUNT,
-            ),
-        };
+        let keys = builder.read_elements(KEY_BYTES, self.table.get_length() / 8);
+        let start = 1 + (binary_index - 1) * MAX_SHUFFLE_LAYER_COUNT;
         let end = (self.shuffle.get_layer_count()).min(1 + binary_index * MAX_SHUFFLE_LAYER_COUNT);
         let shuffled = self.shuffle.apply_layers(&mut builder, keys, start..end);
         if end == self.shuffle.get_layer_count() {
             let bits = builder.unpack_bytes(shuffled);
-            builder.store_variable(KEY_BITS[1], bits);
+            builder.store_variable(KEY_BITS, bits);
         } else {
             builder.store_variable(KEY_BYTES, shuffled);
         }
-        let sample = self.shuffle.layout.sample.as_ref();
-        match sample {
-            Some(sample) if binary_index == 1 => {
-                self.reveal_sample(&mut builder, sample, masked_keys.as_deref())
-            }
-            Some(_) => builder.retain_variable(SAMPLE_BITS[1]),
-            None => {}
-        }
-        if self.preparation.index_size_bytes > 0 {
-            builder.retain_variable(KEY_BITS[0]);
-            if sample.is_some() {
-                builder.retain_variable(SAMPLE_BITS[0]);
-            }
-        }
         Step::Stage(builder.compile_stage())
-    }
-
-    /// Returns one public plane per masked key byte that the preparation has not shuffled.
-    fn read_masked_keys(&self, builder: &mut Builder) -> Vec<NodeId> {
-        let length = self.report.parameters.counterparty_count;
-        let totals: Vec<NodeId> = (0..PRIME_BIT_COUNT)
-            .map(|bit| builder.read_published(VariableArray::MaskedTotals.get_id(bit), length))
-            .collect();
-        pack_keys(builder, self.report.layout, &totals, self.get_row_count())
-            .split_off(self.preparation.index_size_bytes)
-    }
-
-    /// Completes the draws, from `masked_keys` after a preparation, and reveals their order.
-    fn reveal_sample(
-        &self,
-        builder: &mut Builder,
-        sample: &SampleLayout,
-        masked_keys: Option<&[NodeId]>,
-    ) {
-        let (draw_count, table) = (sample.plan.sample_size, self.tables[1]);
-        let draws = if let Some(byte_planes) = masked_keys {
-            let selectors = [0, 1].map(|index| sample.read_selector(builder, index));
-            let masked_draws = sample.draw_keys(builder, byte_planes, selectors);
-            let mask = builder.read_elements(SAMPLE_MASK, draw_count * table.get_key_size_bytes());
-            builder.add_values(&[masked_draws, mask])
-        } else {
-            let length = sample.count_candidates() * table.get_key_size_bytes();
-            let candidates = builder.read_elements(SAMPLE_CANDIDATES, length);
-            let selector = sample.read_selector(builder, 1);
-            sample.select_draws(builder, candidates, selector)
-        };
-        let low_results = (self.preparation.index_size_bytes > 0)
-            .then(|| builder.read_bits(SAMPLE_LOW_RESULTS, count_pairs(draw_count)));
-        let results = sample.compare_draws(
-            builder,
-            draws,
-            table.key_bit_count,
-            SAMPLE_BITS[1],
-            low_results,
-        );
-        builder.reveal_value(results);
     }
 }

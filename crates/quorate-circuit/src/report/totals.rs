@@ -9,11 +9,11 @@
 use super::contributors::{ContributedMask, Contributor};
 use super::input::{list_read_banks, read_amounts};
 use super::layout::Layout;
-use super::variables::{MASKED_SUM, VariableArray};
-use crate::gadgets::{ReducedMask, SumReader, compress_difference, sum_columns_with_carry};
+use super::variables::MASKED_SUM;
+use crate::gadgets::{SumReader, compress_difference, sum_columns_with_carry};
 use crate::integer::combine_values;
-use crate::stage::{NodeId, PRIME_BIT_COUNT, VariableId};
-use crate::{Builder, Phase, ProgramContext};
+use crate::stage::{NodeId, PRIME_BIT_COUNT};
+use crate::{Builder, ProgramContext};
 
 /// The circuits from the inputs of one plan to its totals.
 pub(super) struct Totals<'a> {
@@ -65,40 +65,22 @@ impl<'a> Totals<'a> {
         self.get_mask().publish_totals(builder, sum);
     }
 
-    /// Stores the reduced conversion mask.
-    pub fn prepare_mask(&self, builder: &mut Builder) {
-        let summands = self.get_mask().read_summands(builder);
-        let mask = ReducedMask::add_summands(builder, summands, PRIME_BIT_COUNT);
-        for (variable, plane) in self.iter_prepared_variables().zip(mask.planes) {
-            builder.store_variable(variable, plane);
-        }
-    }
-
-    /// Yields the variables of [`Self::prepare_mask`].
-    pub fn iter_prepared_variables(&self) -> impl Iterator<Item = VariableId> + use<> {
-        (0..ReducedMask::count_planes(PRIME_BIT_COUNT))
-            .map(|index| VariableArray::ConversionMask.get_id(index))
-    }
-
     /// Returns the bit planes of the offset totals.
-    pub fn compute_planes(&self, builder: &mut Builder, reader: SumReader) -> Vec<NodeId> {
+    pub fn compute_planes(&self, builder: &mut Builder) -> Vec<NodeId> {
         let length = self.layout.counterparty_count;
         let masked = Vec::from_iter(
             (0..PRIME_BIT_COUNT).map(|bit| builder.read_published_bits(MASKED_SUM, bit, length)),
         );
-        if self.context.phase == Phase::Whole {
-            let summands = self.get_mask().read_summands(builder);
-            let (addends, carry) = compress_difference(builder, masked, summands);
-            let columns = (0..PRIME_BIT_COUNT).map(|bit| vec![addends[0][bit], addends[1][bit]]);
-            return sum_columns_with_carry(builder, columns.collect(), Some(carry), length, reader);
-        }
-        let mask = ReducedMask {
-            bit_count: PRIME_BIT_COUNT,
-            planes: (self.iter_prepared_variables())
-                .map(|variable| builder.read_bits(variable, length))
-                .collect(),
-        };
-        mask.subtract_from(builder, &masked)
+        let summands = self.get_mask().read_summands(builder);
+        let (addends, carry) = compress_difference(builder, masked, summands);
+        let columns = (0..PRIME_BIT_COUNT).map(|bit| vec![addends[0][bit], addends[1][bit]]);
+        sum_columns_with_carry(
+            builder,
+            columns.collect(),
+            Some(carry),
+            length,
+            SumReader::NextLayer,
+        )
     }
 
     fn get_mask(&self) -> ContributedMask<'_> {

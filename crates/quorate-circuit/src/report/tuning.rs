@@ -1,18 +1,11 @@
-//! The cost model that chooses the shuffle network, the sample and the pivots.
+//! The cost model that chooses the network and the pivots of a shuffle of all rows.
 //!
-//! Costs are counted in comparisons. Floating-point code uses only addition, multiplication and
-//! division, which give the same result on every machine. `journal/top-k.md` has the simulations.
+//! Costs are counted in comparisons. `journal/top-k.md` has the simulations.
 
 use super::clos::ClosNetwork;
 
 /// The cost of the four rounds of one more comparison stage.
 const STAGE_COST: usize = 100_000;
-
-/// The largest accepted probability that fewer than `top_count` rows pass the first filter.
-const MAX_SHORTFALL_PROBABILITY: f64 = 0.004;
-
-/// Drawing one sample from this many rows costs as much as one comparison.
-const SCANNED_ROWS_PER_COMPARISON: usize = 400;
 
 /// The limit of a stage's comparisons, unless `MIN_PIVOT_COUNT` pivots per bucket exceed it.
 const MAX_STAGE_COMPARISON_COUNT: usize = 2_000_000;
@@ -21,8 +14,6 @@ const MAX_STAGE_COMPARISON_COUNT: usize = 2_000_000;
 const MAX_MATRIX_BYTES: u64 = 32 << 20;
 
 const MIN_PIVOT_COUNT: usize = 3;
-
-const SAMPLE_SIZES: [usize; 12] = [48, 64, 80, 96, 128, 160, 192, 256, 320, 384, 512, 640];
 
 /// Returns the network with the lowest cost, in bytes that a party transfers at n=11.
 pub(super) fn choose_network(row_count: usize) -> ClosNetwork {
@@ -41,47 +32,6 @@ pub(super) fn choose_network(row_count: usize) -> ClosNetwork {
     })
 }
 
-/// The size of the sample, and the one-based rank within it of the first filter's pivot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct FilterPlan {
-    pub sample_size: usize,
-    pub pivot_rank: usize,
-}
-
-/// Returns the cheapest filter, or `None` if partitioning all rows is cheaper.
-pub(super) fn choose_filter(row_count: usize, top_count: usize) -> Option<FilterPlan> {
-    let plans = SAMPLE_SIZES.into_iter().filter_map(|sample_size| {
-        let pivot_rank = find_pivot_rank(sample_size, top_count as f64 / row_count as f64)?;
-        let survivor_count = pivot_rank * row_count / (sample_size + 1);
-        let sample_cost =
-            count_pairs(sample_size) + sample_size * row_count / SCANNED_ROWS_PER_COMPARISON;
-        let cost = sample_cost + row_count + STAGE_COST + estimate_selection_cost(survivor_count);
-        Some((
-            cost,
-            FilterPlan {
-                sample_size,
-                pivot_rank,
-            },
-        ))
-    });
-    let (cost, plan) = plans.min_by_key(|&(cost, _)| cost)?;
-    (cost < estimate_selection_cost(row_count)).then_some(plan)
-}
-
-/// Returns the lowest rank such that rarely as many samples fall among the top `fraction` of rows.
-fn find_pivot_rank(sample_size: usize, fraction: f64) -> Option<usize> {
-    if fraction >= 0.5 {
-        return None;
-    }
-    let mut probability = (0..sample_size).fold(1.0, |product, _| product * (1.0 - fraction));
-    let mut tail_probability = 1.0;
-    (1..=sample_size).find(|&rank| {
-        tail_probability -= probability;
-        probability *= (sample_size + 1 - rank) as f64 / rank as f64 * fraction / (1.0 - fraction);
-        tail_probability <= MAX_SHORTFALL_PROBABILITY
-    })
-}
-
 pub(super) fn count_pairs(row_count: usize) -> usize {
     row_count * row_count.saturating_sub(1) / 2
 }
@@ -92,14 +42,6 @@ fn find_partition_size(row_count: usize) -> usize {
     (1..)
         .find(|count| count * count * count >= 6 * row_count)
         .unwrap_or(1)
-}
-
-fn estimate_partition_cost(row_count: usize) -> usize {
-    3 * row_count * find_partition_size(row_count) / 2 + STAGE_COST
-}
-
-fn estimate_selection_cost(row_count: usize) -> usize {
-    count_pairs(row_count).min(estimate_partition_cost(row_count))
 }
 
 /// Returns the pivot count of each bucket, given as `(row count, rows that must be ordered)`.

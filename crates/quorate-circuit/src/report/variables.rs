@@ -4,17 +4,13 @@ use crate::stage::VariableId;
 
 /// Key bytes, before and during the shuffle.
 pub(super) const KEY_BYTES: VariableId = VariableId(0);
-/// Bits of the shuffled keys: the low ones, which a preparation may store, and the others.
-pub(super) const KEY_BITS: [VariableId; 2] = [VariableId(1), VariableId(2)];
-/// Bits of the sample's keys, divided like [`KEY_BITS`].
-pub(super) const SAMPLE_BITS: [VariableId; 2] = [VariableId(3), VariableId(4)];
-/// The one-hot indices of the sample.
-pub(super) const SELECTORS: [VariableId; 2] = [VariableId(5), VariableId(6)];
-/// The keys that the first selector of each draw leaves.
+/// Bits of the shuffled keys.
+pub(super) const KEY_BITS: VariableId = VariableId(2);
+/// Filter first: the bits of the sample's totals.
+pub(super) const SAMPLE_BITS: VariableId = VariableId(4);
+/// Filter first: the totals that the low digits of each draw leave.
 pub(super) const SAMPLE_CANDIDATES: VariableId = VariableId(7);
-/// Prepared: the drawn rows of the mask of the totals.
-pub(super) const SAMPLE_MASK: VariableId = VariableId(8);
-/// Prepared: the results of all pairs of the sample for the low key bits.
+/// Filter first: the results of all pairs of the sample's indices.
 pub(super) const SAMPLE_LOW_RESULTS: VariableId = VariableId(9);
 /// Bit planes of the selected rows' totals in rounding units, or of their keys if above the limit.
 pub(super) const OUTPUT_BITS: VariableId = VariableId(10);
@@ -30,16 +26,8 @@ pub(super) const RESULT_MASK: VariableId = VariableId(14);
 /// A numbered sequence of variables.
 #[derive(Clone, Copy)]
 pub(super) enum VariableArray {
-    /// Prepared: the planes of the reduced conversion mask.
-    ConversionMask = 1,
-    /// Prepared: the product of each mask of the shuffle with the layer after it.
-    MaskProducts,
-    /// Prepared: the product of each dealer's last matrices with the next dealer's first.
-    MergedMatrices,
-    /// The public bit planes of the totals plus their prepared masks.
-    MaskedTotals,
     /// Filter first: the bit planes of the totals.
-    TotalBits,
+    TotalBits = 5,
     /// Filter first: the one-hot digits of the cells that the shuffle has drawn.
     CellDigits,
     /// Filter first: whether each digit of the sample's indices reaches each bound.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::custom::{Array, generate_input, generate_program};
 use quorate_circuit::stage::{InputSource, Step};
-use quorate_circuit::{Program, ProgramError};
+use quorate_circuit::{Phase, Program, ProgramContext, ProgramError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -174,6 +174,16 @@ fn the_top_200_of_40000_take_half_the_rounds_and_a_twentieth_of_the_bytes() -> T
     assert!(
         2 * new.round_count <= old.round_count && 20 * new.opened_bytes <= old.opened_bytes,
         "{old:?} and {new:?}"
+    );
+    let prepared = filtered.estimate_cost(&ProgramContext {
+        is_dealt: false,
+        dealers: vec![0],
+        phase: Phase::Remainder,
+        ..context
+    })?;
+    assert!(
+        prepared.round_count <= 20 && prepared.opened_bytes < 1_400_000,
+        "{prepared:?}"
     );
     Ok(())
 }

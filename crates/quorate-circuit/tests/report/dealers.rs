@@ -12,11 +12,11 @@ use quorate_math::{Field, PRIME_MODULUS, SharingParameters};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::filter_first::create_parameters;
 use crate::job::Job;
 use crate::{DISTRIBUTIONS, TestResult, draw_heavy_tail};
 
 const SHUFFLE_PART: usize = 2;
-const SAMPLE_PART: usize = 3;
 /// At t=2, the dealers of a cluster with PRSS and of one with dealt randomness.
 const DEALER_SETS: [&[usize]; 2] = [&[1, 4], &[0, 1, 3]];
 const DEALER: InputSource = InputSource::Dealer(1);
@@ -44,7 +44,6 @@ pub fn assert_flips_are_caught(job: &mut Job, part: usize, indices: &[usize]) ->
         });
         let error =
             (result.err()).ok_or(format!("bits {indices:?} of part {part} pass in {phase:?}"))?;
-        // Stage 2 reveals the order of the sample, which does not depend on the matrices.
         let last_stage_index = if part == SHUFFLE_PART { 2 } else { 1 };
         assert!(
             matches!(error.downcast_ref(), Some(&CleartextError::Check(index, _)) if index <= last_stage_index),
@@ -177,17 +176,6 @@ fn four_flipped_bits_that_preserve_every_parity_of_a_matrix_fail_the_check() -> 
     Ok(())
 }
 
-#[test]
-fn a_sample_digit_with_three_bits_fails_the_check() -> TestResult {
-    for dealers in DEALER_SETS {
-        let mut job = create_job(ReportParameters::new(20_000, 20), dealers)?;
-        let digits = job.get_part_mut(DEALER, SAMPLE_PART);
-        let indices = Vec::from_iter((0..3).filter(|&index| !is_bit_set(digits, index)).take(2));
-        assert_flips_are_caught(&mut job, SAMPLE_PART, &indices)?;
-    }
-    Ok(())
-}
-
 /// The revealed bits must be those of honest inputs with the same order of the rows. Comparisons of
 /// differences modulo the prime would be cyclic instead.
 #[test]
@@ -250,7 +238,7 @@ fn totals_have_room_for_more_banks_than_parties() -> TestResult {
 fn a_preparation_has_room_for_every_bank_at_the_limit() -> TestResult {
     for bank_count in 3..=13 {
         Job::new(
-            ReportParameters::new(300, 250),
+            create_parameters(300, 250),
             bank_count,
             1,
             DISTRIBUTIONS[5],
@@ -270,11 +258,11 @@ fn a_preparation_has_room_for_every_bank_at_the_limit() -> TestResult {
 #[test]
 fn exactly_the_reports_that_compare_have_dealers_and_a_preparation() -> TestResult {
     let cluster = SharingParameters::new(11, 3)?;
-    for row_count in [1, 2, 127, 40_000, 1_000_000] {
+    for row_count in [1, 2, 127, 40_000] {
         for (top_count, has_ranks_view) in [(1, false), (row_count, false), (row_count, true)] {
             let program = Program::Report(ReportParameters {
                 has_ranks_view,
-                ..ReportParameters::new(row_count, top_count)
+                ..create_parameters(row_count, top_count)
             });
             let is_compared = has_ranks_view || top_count < row_count;
             let dealer_counts = [cluster, SharingParameters::new(16, 5)?]

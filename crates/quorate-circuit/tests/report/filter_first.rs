@@ -273,8 +273,5 @@ fn too_many_shuffled_rows_and_too_few_dealers_are_refused() -> TestResult {
     job.context.dealers.pop();
     let step = job.get_program().build_step(&job.context, &[]);
     assert!(matches!(step, Err(ProgramError::InvalidContext(_))));
-    let program = quorate_circuit::Program::Report(create_parameters(1_000_000, 40_000));
-    let cluster = SharingParameters::with_default_threshold(11)?;
-    assert!(program.validate_cluster(cluster, 11).is_err());
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::migration::BitEncoding;
-use quorate_circuit::report::{ReportParameters, ReportRow, ReportView, TopKAlgorithm};
+use quorate_circuit::report::{ReportParameters, ReportRow, ReportView};
 use quorate_circuit::stage::{InputSource, Step};
 use quorate_circuit::{OutputFormat, Phase, Program, ProgramContext, ProgramError};
 use quorate_math::PRIME_MODULUS;
@@ -274,9 +274,7 @@ impl Job {
 
     pub fn create_evaluator(&self) -> CleartextEvaluator {
         let mut evaluator = CleartextEvaluator::default();
-        if self.parameters.algorithm == TopKAlgorithm::FilterFirst {
-            evaluator.set_preparation_seed(self.preparation_seed);
-        }
+        evaluator.set_preparation_seed(self.preparation_seed);
         for (&source, parts) in &self.bundles {
             let layout = match source {
                 InputSource::Dealer(_) => self

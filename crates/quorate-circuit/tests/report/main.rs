@@ -9,16 +9,14 @@ mod prepared_filter;
 mod prepared_masks;
 mod radix;
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use job::{Job, Outcome};
 use quorate_circuit::migration::BitEncoding;
 use quorate_circuit::report::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,
 };
-use quorate_circuit::stage::{Encoding, InputSource, NodeId, Operation, Step, Term};
-use quorate_circuit::{InputKind, InputPart, Phase, Program, ProgramContext, ProgramError};
+use quorate_circuit::stage::{InputSource, Step};
+use quorate_circuit::{InputKind, InputPart, Phase, Program, ProgramError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -77,30 +75,7 @@ fn small_lists_equal_a_sort_for_every_distribution() -> TestResult {
 
 #[test]
 #[ignore = "second tier"]
-fn a_preparation_gives_the_same_rows_for_every_distribution() -> TestResult {
-    for (seed, draw) in (0..).zip(DISTRIBUTIONS) {
-        // A ninth amount adds a bit to the totals, and a byte to the keys of 600 rows.
-        for (bank_count, threshold, row_count, top_count) in [
-            (11, 3, 5000, 20),
-            (11, 3, 100, 20),
-            (9, 2, 600, 20),
-            (8, 2, 600, 20),
-            (9, 2, 129, 200),
-            (4, 1, 1, 1),
-        ] {
-            let parameters = ReportParameters::new(row_count, top_count);
-            let mut job = Job::new(parameters, bank_count, threshold, draw, seed)?;
-            job.verify_result()?;
-            job.context.included_banks.remove(2);
-            job.verify_result()?;
-        }
-    }
-    Ok(())
-}
-
-#[test]
-#[ignore = "second tier"]
-fn a_preparation_gives_the_same_rows_with_a_sample_and_every_network() -> TestResult {
+fn every_network_equals_a_sort() -> TestResult {
     for (seed, (bank_count, threshold, stage_count)) in
         (0..).zip([(11, 3, 3), (9, 2, 3), (5, 1, 5), (6, 3, 5), (8, 5, 7)])
     {
@@ -116,57 +91,6 @@ fn a_preparation_gives_the_same_rows_with_a_sample_and_every_network() -> TestRe
             job.context.included_banks.remove(0);
             job.verify_result()?;
         }
-    }
-    Ok(())
-}
-
-#[test]
-fn the_prepared_main_job_takes_19_rounds_and_opens_under_3_2_mb() -> TestResult {
-    let estimate_cost = |phase| {
-        let context = ProgramContext {
-            phase,
-            ..ProgramContext::with_banks(3, 0..11)
-        };
-        Program::Report(ReportParameters::new(40_000, 200)).estimate_cost(&context)
-    };
-    let remainder = estimate_cost(Phase::Remainder)?;
-    assert_eq!(remainder.round_count, 19);
-    assert!(remainder.opened_bytes < 3_200_000);
-    assert!(estimate_cost(Phase::Preparation)?.opened_bytes < 5_650_000);
-    Ok(())
-}
-
-#[test]
-fn each_prepared_mask_covers_one_value() -> TestResult {
-    let context = ProgramContext {
-        phase: Phase::Remainder,
-        ..ProgramContext::with_banks(3, 0..11)
-    };
-    for row_count in [10, 500, 40_000, 400_000] {
-        let program = Program::Report(ReportParameters::new(row_count, 5));
-        let (revealed, mut masks) = (program.estimate_reveals(&context), BTreeSet::new());
-        for stage_index in 0..revealed.len() {
-            let Step::Stage(stage) = program.build_step(&context, &revealed[..stage_index])? else {
-                return Err(format!("step {stage_index} is no stage").into());
-            };
-            for (id, node) in (0..).map(NodeId).zip(&stage.nodes) {
-                let Operation::PreparedMask { index, is_bits } = node.operation else {
-                    continue;
-                };
-                assert!(masks.insert((index, is_bits)));
-                let is_mask =
-                    |term: &Term| matches!(*term, Term::Scaled(1, operand) if operand == id);
-                let readers =
-                    (stage.openings.iter()).filter(|opening| opening.terms.iter().any(is_mask));
-                let expected = if is_bits {
-                    Encoding::Bits
-                } else {
-                    Encoding::Elements
-                };
-                assert!(readers.map(|opening| opening.encoding).eq([expected]));
-            }
-        }
-        assert!(masks.len() >= 55);
     }
     Ok(())
 }
@@ -210,13 +134,18 @@ fn bit_inputs_count_in_each_algorithm_that_can_replace_the_shuffle() -> TestResu
             unavailable_algorithm_number: Some(0),
             ..ReportParameters::new(row_count, 20)
         };
-        let mut job = Job::new(parameters, 11, 2, draw_heavy_tail, 1)?;
-        let cluster = quorate_math::SharingParameters::new(7, 2)?.with_dealt_randomness()?;
-        let dealer_count = job.get_program().get_dealer_count(cluster).max(3);
-        job.set_dealers((0..dealer_count).collect(), 1);
-        for banks in [3..4, 2..5, 0..11] {
-            job.set_bit_input_banks(banks.collect())?;
-            job.verify_result()?;
+        let prss = quorate_math::SharingParameters::new(7, 2)?;
+        for cluster in [prss, prss.with_dealt_randomness()?] {
+            let mut job = Job::new(parameters.clone(), 11, 2, draw_heavy_tail, 1)?;
+            let dealer_count = job
+                .get_program()
+                .get_dealer_count(cluster)
+                .max(2 + usize::from(cluster.is_dealt));
+            job.set_dealers((0..dealer_count).collect(), 1);
+            for banks in [3..4, 2..5, 0..11] {
+                job.set_bit_input_banks(banks.collect())?;
+                job.verify_result()?;
+            }
         }
     }
     Ok(())
@@ -302,13 +231,13 @@ fn hundred_banks_at_the_limit_do_not_overflow() -> TestResult {
 }
 
 #[test]
-fn sample_survives_a_shuffle_of_several_stages() -> TestResult {
+fn a_shuffle_of_several_stages_equals_a_sort() -> TestResult {
     let parameters = ReportParameters {
         shuffle_stage_count: Some(7),
         ..ReportParameters::new(20_000, 10)
     };
     let revealed = Job::new(parameters.clone(), 7, 5, draw_heavy_tail, 1)?.collect_revealed()?;
-    assert!(!revealed[2].is_empty() && revealed[3].is_empty());
+    assert!(revealed[3].is_empty() && !revealed[4].is_empty());
     Job::new(parameters, 7, 5, draw_heavy_tail, 1)?.verify_result()?;
     Ok(())
 }
@@ -496,62 +425,6 @@ fn serialized_program_and_input_layout_match_their_snapshots() -> TestResult {
         describe_parts(program.get_input_layout(0)),
         [(InputKind::Integers, 40_000, false)]
     );
-    Ok(())
-}
-
-/// Returns the results of all pairs of the main job's sample, with `shift` added to each rank.
-fn rotate_sample_ranks(results: &[u8], shift: usize) -> Bytes {
-    const SIZE: usize = 160;
-    let pairs = (0..SIZE)
-        .flat_map(|left| (left + 1..SIZE).map(move |right| (left, right)))
-        .enumerate();
-    let mut ranks = [shift; SIZE];
-    for (index, (left, right)) in pairs.clone() {
-        let is_left_greater = results[index / 8] >> (index % 8) & 1 == 1;
-        ranks[if is_left_greater { right } else { left }] += 1;
-    }
-    let mut rotated = vec![0; results.len()];
-    for (index, (left, right)) in pairs {
-        rotated[index / 8] |= u8::from(ranks[left] % SIZE < ranks[right] % SIZE) << (index % 8);
-    }
-    rotated.into()
-}
-
-#[test]
-#[ignore = "second tier"]
-fn too_few_and_too_many_survivors_give_the_right_result() -> TestResult {
-    // Seed 1 puts the best draw in the top 200, which leaves too few survivors. Seed 6 does not.
-    for (has_ranks_view, seed, best_draw_filter_count) in
-        [(false, 1, 2), (true, 1, 2), (false, 6, 1), (true, 6, 1)]
-    {
-        let parameters = ReportParameters {
-            has_ranks_view,
-            ..ReportParameters::new(40_000, 200)
-        };
-        let job = Job::new(parameters, 3, 1, draw_heavy_tail, seed)?;
-        // The first pivot becomes the best draw, or a middle one.
-        for (shift, expected_filter_count) in [(4, best_draw_filter_count), (80, 1)] {
-            let alter_output = |stage_index, output: &Bytes| match stage_index {
-                2 => rotate_sample_ranks(output, shift),
-                _ => output.clone(),
-            };
-            let Outcome {
-                revealed,
-                views,
-                format,
-            } = job.run_stages(Phase::Whole, alter_output)?;
-            let filter_count = revealed
-                .iter()
-                .filter(|output| output.len() == revealed[3].len())
-                .count();
-            assert_eq!(filter_count, expected_filter_count);
-            assert_eq!(
-                job.parameters
-                    .decode_output(format, ReportView::Totals, &views[0])?,
-                job.compute_expected_rows()
-            );
-        }
-    }
     Ok(())
 }
 

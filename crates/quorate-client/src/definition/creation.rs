@@ -155,7 +155,7 @@ impl JobParameters {
         };
         let recipients = members.into_iter().map(assign_view).collect();
         if let Program::Report(parameters) = &mut self.program {
-            parameters.select_algorithm(roster.get_parameters());
+            parameters.select_algorithm(roster.get_parameters(), roster.get_bank_count());
         }
         let program = Bytes::from(encode_value(&self.program));
         let list = self

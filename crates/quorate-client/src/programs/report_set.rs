@@ -69,7 +69,7 @@ pub(crate) fn build_set(
         (parameters.validate_limits()).map_err(|error| {
             SpecificationError::Program(format!("report {:?}: {error}", definition.name))
         })?;
-        parameters.select_algorithm(roster.get_parameters());
+        parameters.select_algorithm(roster.get_parameters(), roster.get_bank_count());
         parameters.mapping = None;
         let table_id = ContentId::from_bytes(&table);
         let report = SetReport {

@@ -1,12 +1,12 @@
 //! Mask reuse and the integrity check in the compiled stages of a report with a preparation.
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::mem::discriminant;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::stage::{Operation, Stage};
+use quorate_circuit::stage::{Masking, Operation, Stage};
 use quorate_evaluation::evaluation::verify_check;
 use quorate_types::ids::{Digest, PlanDigest};
 use rand::{Rng, SeedableRng};
@@ -19,7 +19,6 @@ use crate::report_job::{PREPARATION, ReportJob};
 
 /// Large enough for a sample and a network of several stages.
 const COUNTERPARTY_COUNT: usize = 20_000;
-const SAMPLE_PART: usize = 3;
 const BLOCK_BYTES: usize = 16;
 
 /// Records the value of each round.
@@ -46,29 +45,24 @@ fn two_plans_of_one_preparation_share_masks_only_in_rounds_that_require_a_decide
             let transcript = Transcript::default();
             (job.run_job(&transcript), transcript.0.take())
         });
-        let first_blocks: HashSet<_> = (first_values.iter())
-            .flat_map(|value| value.chunks_exact(BLOCK_BYTES))
-            .collect();
-        let has_shared_block = |value: &Bytes| {
-            (value.chunks_exact(BLOCK_BYTES)).any(|block| first_blocks.contains(block))
-        };
-        let mut values = second_values.iter();
+        // Only a decided plan sends layer 0, which every later layer depends on.
+        assert_eq!(stages[0].openings[0].masking, Masking::Published);
+        let mut values = first_values.iter().cloned().zip(second_values);
         for (stage_index, stage) in stages.iter().enumerate() {
-            let is_shared = Vec::from_iter(
-                (values.by_ref().take(stage.get_round_count())).map(has_shared_block),
-            );
-            // The conversion mask, the masks of the totals and those of the shuffle are prepared. Only
-            // a decided plan sends layer 0, which every later layer depends on.
-            let expected_round = match stage_index {
-                0 | 2 => Some(0),
-                1 => Some(stage.get_round_count() - 1),
-                _ => (0..stage.get_round_count()).find(|&round| stage.has_reveal(round)),
-            };
-            assert_eq!(
-                is_shared.iter().position(|&is_shared| is_shared),
-                expected_round,
-                "n={party_count}, stage {stage_index}"
-            );
+            for (round, (mut first, mut second)) in (0..stage.get_round_count()).zip(&mut values) {
+                for (id, opening) in stage.get_round_openings(round) {
+                    let [first, second] = [&mut first, &mut second]
+                        .map(|value| value.split_to(opening.get_size_bytes(stage.field)));
+                    let is_valid = match opening.masking {
+                        Masking::Fresh => first
+                            .chunks_exact(BLOCK_BYTES)
+                            .zip(second.chunks(BLOCK_BYTES))
+                            .all(|(first, second)| first != second),
+                        Masking::Published | Masking::Revealed => first == second,
+                    };
+                    assert!(is_valid, "n={party_count}, stage {stage_index}, {id:?}");
+                }
+            }
         }
     }
 }
@@ -123,11 +117,10 @@ pub fn assert_corruption_is_caught(job: &mut ReportJob, plan: PlanDigest, stage:
 #[test]
 #[ignore = "second tier"]
 fn corrupted_operand_of_a_preparation_or_of_its_due_job_is_caught_or_harmless() {
-    // Exactly 2t+1 parties, and two dealers, whose matrices are merged.
+    // Exactly 2t+1 parties, and two dealers.
     let mut job = ReportJob::new(5, COUNTERPARTY_COUNT, 0);
     let initial = job.cluster.clone();
     let preparation = job.run_preparation(&NoHooks);
-    assert!((preparation.get_inputs().iter()).any(|input| input.part == SAMPLE_PART));
     let prepared = job.cluster.clone();
     let stages = job.run_job(&NoHooks);
 

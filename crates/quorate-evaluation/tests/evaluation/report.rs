@@ -2,6 +2,7 @@
 
 use quorate_circuit::ProgramContext;
 use quorate_circuit::report::ReportParameters;
+use quorate_circuit::report::TopKAlgorithm::{FilterFirst, Shuffle};
 
 use crate::fixture::NoHooks;
 use crate::report_job::ReportJob;
@@ -21,14 +22,24 @@ fn any_dealers_and_any_mix_of_encodings_give_a_correct_report() {
         (&[2, 3, 4], 1..3),
         (&[0, 5, 6], 0..7),
     ] {
-        for (counterparty_count, top_count) in [(2, 1), (777, 20), (50, 50)] {
+        for (counterparty_count, top_count, algorithm) in [
+            (2, 1, Shuffle),
+            (2, 1, FilterFirst),
+            (777, 20, Shuffle),
+            (777, 20, FilterFirst),
+            (50, 50, Shuffle),
+        ] {
             let context = ProgramContext {
                 dealers: dealers.into(),
                 ..ProgramContext::with_banks(2, 0..7)
             };
-            let parameters = ReportParameters::new(counterparty_count, top_count);
+            let parameters = ReportParameters {
+                algorithm,
+                unavailable_algorithm_number: Some(Shuffle as u32),
+                ..ReportParameters::new(counterparty_count, top_count)
+            };
             let banks = Vec::from_iter(bit_input_banks.clone());
-            let has_phases = banks.is_empty() && parameters.has_comparisons();
+            let has_phases = banks.is_empty() && algorithm == FilterFirst;
             let mut job = ReportJob::with_bit_inputs(context, parameters, &banks, 0);
             if has_phases {
                 job.run_preparation(&NoHooks);

@@ -32,11 +32,9 @@ impl ReportJob {
     #[allow(dead_code, reason = "not every binary that includes this file uses it")]
     pub fn new(party_count: usize, counterparty_count: usize, seed: u64) -> Self {
         let sharing = SharingParameters::with_default_threshold(party_count).expect("allowed size");
-        Self::with_context(
-            ProgramContext::from_cluster(sharing),
-            ReportParameters::new(counterparty_count, TOP_COUNT),
-            seed,
-        )
+        let mut parameters = ReportParameters::new(counterparty_count, TOP_COUNT);
+        parameters.select_algorithm(sharing, party_count);
+        Self::with_context(ProgramContext::from_cluster(sharing), parameters, seed)
     }
 
     /// Like [`Self::new`], with the dealers of `context`, which includes all banks.
@@ -104,14 +102,16 @@ impl ReportJob {
             .collect();
         expected_rows.sort_by_key(|row| Reverse(row.total_hundredths));
         expected_rows.truncate(parameters.top_count);
-        Self {
+        let mut job = Self {
             cluster,
             dealer,
             context,
             parameters,
             program,
             expected_rows,
-        }
+        };
+        job.set_plan(PlanDigest::default());
+        job
     }
 
     /// Runs the preparation, which [`Self::run_job`] then reads, and returns its stage.

@@ -154,11 +154,14 @@ fn the_last_of_three_sets_under_a_small_budget_advances_within_the_time_to_resum
         .expect("the run keeps every promise");
 }
 
-/// Runs a large report set and a small one, whose later deadline puts it second whatever the job digests are.
-fn run_two_sets(budget_bytes: usize) {
+/// Runs two report sets, whose deadlines order them whatever the job digests are.
+fn run_two_sets(report_counts: [usize; 2], budget_bytes: usize) {
     let mut simulation =
         start_cluster(build_config(false, budget_bytes), 1).expect("the cluster starts");
-    for (id, report_count, delay_s) in [("first", 32, 0), ("second", 4, 1)] {
+    for (id, report_count, delay_s) in [
+        ("first", report_counts[0], 0),
+        ("second", report_counts[1], 1),
+    ] {
         simulation.start_job(JobScript {
             report_count: Some(report_count),
             ..build_job(id, 200, Duration::from_secs(delay_s))
@@ -174,20 +177,18 @@ fn run_two_sets(budget_bytes: usize) {
 #[should_panic(expected = "property: Resumption, description: \"job second was due and had")]
 #[ignore = "second tier"]
 fn the_second_of_two_sets_under_a_small_budget_advances_within_the_time_to_resume() {
-    run_two_sets(16 << 10);
+    run_two_sets([32, 4], 16 << 10);
 }
 
 #[test]
 #[ignore = "second tier"]
 fn two_sets_within_the_budget_advance_within_the_time_to_resume() {
-    run_two_sets(1 << 30);
+    run_two_sets([32, 4], 1 << 30);
 }
 
-/// The seed has memory for the preparation of one of 8 reports. The job digests put the smaller set first.
+/// The budget admits the preparation of one of 8 reports.
 #[test]
 #[ignore = "second tier"]
 fn a_set_that_waits_for_a_smaller_one_advances_within_the_time_to_resume() {
-    Scenario::from_seed(2722)
-        .run_simulation()
-        .expect("the run keeps every promise");
+    run_two_sets([3, 5], 16 << 10);
 }

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["27129e1d32ce6681a3c18f3cdb2adb415a5497148d7e710d58d8e9b1452eca99"];
+const DIGESTS: &[&str] = &["a09619810a43bbfd07a8c01f304a2add340f06d6efb9c5d89d7cfd7dd15022e0"];
 
 const BANK_COUNT: usize = 7;
 
@@ -61,13 +61,13 @@ fn list_programs(cluster: SharingParameters) -> Vec<Program> {
         unavailable_algorithm_number: Some(u32::MAX),
         ..ReportParameters::new(3000, 10)
     });
-    replaced.replace_unavailable_algorithm(cluster);
+    replaced.adapt_algorithm(cluster);
     programs.push(replaced);
     let bank_count = BANK_COUNT;
     let custom = (0..).map(|seed| RandomProgram { seed, bank_count }.build_program());
     let filtered = custom.clone().filter_map(|program| program.to_filtered());
     programs.extend(custom.take(40).chain(filtered.take(4)).map(Program::Custom));
-    programs.retain(|program| program.validate_cluster(cluster, BANK_COUNT).is_ok());
+    programs.retain(|program| program.validate_bank_count(BANK_COUNT).is_ok());
     programs
 }
 
@@ -77,7 +77,7 @@ fn list_main_jobs() -> [(Program, ProgramContext); 4] {
         let cluster =
             SharingParameters::with_default_threshold(party_count).expect("party_count is allowed");
         let mut report = ReportParameters::new(40_000, 200);
-        report.select_algorithm(cluster);
+        report.select_algorithm(cluster, party_count);
         let program = Program::Report(report);
         let context = program.create_context(cluster, party_count);
         (program, context)

@@ -141,7 +141,7 @@ impl CellShuffle {
         let spread_keys = builder.multiply_matrices(low, keys, shape);
         let table = multiply_matrix(builder, high, row_count, spread_keys);
         let bits = builder.unpack_bytes(table);
-        builder.store_variable(KEY_BITS[1], bits);
+        builder.store_variable(KEY_BITS, bits);
         let is_occupied = multiply_matrix(builder, high, row_count, low);
         builder.reveal_value(is_occupied);
     }

@@ -23,7 +23,7 @@ use quorate_math::Field;
 
 use self::dealt::{DealtStages, DealtStep};
 use self::extraction::Extraction;
-use self::prepared::{PreparedGadgets, PreparedStages, PreparedStep};
+use self::prepared::{PreparedGadgets, PreparedShape, PreparedStages, PreparedStep};
 pub(crate) use self::progress::Progress;
 use self::progress::{NextStep, PendingStage, SelectedRows};
 pub(crate) use self::report::FilteredReport;
@@ -77,6 +77,11 @@ impl Dimensions {
                 Some(PreparedGadgets::new(self)?.ranking),
             ),
         })
+    }
+
+    /// Returns whether the selection can run with PRSS, whose one sample needs more room for survivors.
+    pub fn can_prepare(&self) -> bool {
+        PreparedShape::new(self.shape.row_count, self.shape.top_count).is_some()
     }
 
     /// Returns about the size of the result of the preparation with PRSS.

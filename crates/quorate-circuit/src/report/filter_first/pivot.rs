@@ -214,7 +214,7 @@ impl Sample {
         }));
         let totals = builder.sum_terms(table.get_length(), terms);
         let totals = builder.open_sum(totals);
-        builder.store_variable(SAMPLE_BITS[1], totals);
+        builder.store_variable(SAMPLE_BITS, totals);
         for index in 0..self.digits.len() {
             builder.retain_variable(VariableArray::SampleDigits.get_id(index));
         }
@@ -252,7 +252,7 @@ impl Sample {
             pivot.push(builder.complement_bits(reaches_row));
             weight *= radix;
         }
-        let sample_bits = builder.read_bits(SAMPLE_BITS[1], table.get_length());
+        let sample_bits = builder.read_bits(SAMPLE_BITS, table.get_length());
         rows.extend(totals);
         pivot.extend(table.broadcast_row(builder, sample_bits, draw, row_count));
         compare_for_product(builder, &rows[1..], &pivot[1..], rows[0])

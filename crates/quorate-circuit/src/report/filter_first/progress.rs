@@ -9,7 +9,6 @@ use crate::report::adaptive::MAX_COMPARISON_STAGE_COUNT;
 use crate::report::keys::KeyTable;
 use crate::report::query::Partitions;
 use crate::report::selection::Selection;
-use crate::report::variables::KEY_BITS;
 use crate::stage::NodeId;
 use crate::{Builder, ProgramError};
 
@@ -39,8 +38,7 @@ pub(crate) struct SelectedRows {
 impl SelectedRows {
     /// Returns the bit planes of the keys.
     pub(super) fn load_planes(&self, builder: &mut Builder) -> Vec<NodeId> {
-        let bits = builder.read_bits(KEY_BITS[1], self.table.get_length());
-        self.table.load_rows(builder, bits, &self.rows)
+        self.table.load_stored_rows(builder, &self.rows)
     }
 }
 

@@ -4,14 +4,13 @@ use bytes::Bytes;
 use quorate_math::Field;
 
 use super::{Dimensions, FilterFirst, Progress, SelectedRows};
-use crate::report::keys::KeyTable;
 use crate::report::layout::Layout;
 use crate::report::output_stage::OutputStage;
 use crate::report::parameters::ReportParameters;
 use crate::report::release::ReleaseFormat;
 use crate::report::totals::Totals;
 use crate::report::variables::KEY_BITS;
-use crate::stage::{PRIME_BIT_COUNT, Release, Stage, Step};
+use crate::stage::{PRIME_BIT_COUNT, Stage, Step};
 use crate::{Builder, CostEstimate, ProgramContext, ProgramError};
 
 /// The first stage publishes the masked totals.
@@ -62,7 +61,8 @@ impl<'a> FilteredReport<'a> {
             }
             Progress::Selected(rows, _) => {
                 let output_bit_count = self.get_output_stage().plane_count;
-                Step::Release(self.release_rows(rows.table, &rows.rows, output_bit_count))
+                let format = ReleaseFormat::new(self.parameters, &self.layout, self.context);
+                Step::Release(format.release_rows(rows.table, &rows.rows, output_bit_count))
             }
         })
     }
@@ -102,19 +102,7 @@ impl<'a> FilteredReport<'a> {
         let mut builder = Builder::new(Field::Binary);
         let planes = rows.load_planes(&mut builder);
         self.get_output_stage().store_planes(&mut builder, &planes);
-        builder.retain_variable(KEY_BITS[1]);
+        builder.retain_variable(KEY_BITS);
         builder.compile_stage()
-    }
-
-    fn release_rows(&self, table: KeyTable, rows: &[u32], output_bit_count: usize) -> Release {
-        let empty_table = KeyTable {
-            key_bit_count: 0,
-            ..table
-        };
-        ReleaseFormat::new(self.parameters, &self.layout, self.context).release_rows(
-            [empty_table, table],
-            rows,
-            output_bit_count,
-        )
     }
 }

@@ -150,7 +150,6 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::report::query::Query;
     use crate::report::selection::Selection;
 
     fn draw_survivor_count(shape: Shape, rng: &mut ChaCha8Rng) -> usize {
@@ -186,7 +185,7 @@ mod tests {
             while !selection.is_finished() {
                 let partitions = selection.limit_partitions(shape.get_comparison_limit(step));
                 assert!(partitions.count_comparisons() <= shape.get_comparison_limit(step));
-                let results = Query::Partitions(partitions.clone()).evaluate_cleartext(&keys, &[]);
+                let results = partitions.evaluate_cleartext(&keys);
                 selection.apply_partitions(&partitions, &results).unwrap();
                 step += 1;
             }

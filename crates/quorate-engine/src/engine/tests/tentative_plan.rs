@@ -72,7 +72,7 @@ struct Cluster {
 
 fn get_report_parameters() -> ReportParameters {
     ReportParameters {
-        shuffle_stage_count: Some(3),
+        algorithm: quorate_circuit::report::TopKAlgorithm::FilterFirst,
         ..ReportParameters::new(COUNTERPARTY_COUNT, 5)
     }
 }

@@ -154,7 +154,7 @@ impl<'a> DealtStages<'a> {
             }
         };
         builder.reveal_value(results);
-        builder.retain_variable(KEY_BITS[1]);
+        builder.retain_variable(KEY_BITS);
     }
 
     fn read_totals(&self, builder: &mut Builder) -> Vec<NodeId> {
@@ -189,7 +189,7 @@ impl<'a> DealtStages<'a> {
     /// Returns the bit planes of the keys in the cells `rows`.
     fn load_rows(&self, builder: &mut Builder, rows: &[u32]) -> Vec<NodeId> {
         let table = self.get_table();
-        let bits = builder.read_bits(KEY_BITS[1], table.get_length());
+        let bits = builder.read_bits(KEY_BITS, table.get_length());
         table.load_rows(builder, bits, rows)
     }
 }

@@ -10,6 +10,8 @@ mod indices;
 mod rows;
 mod shape;
 mod tables;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 use quorate_math::Field;
@@ -17,7 +19,7 @@ use quorate_math::Field;
 use self::filter::PreparedFilter;
 use self::flags::GROUP_COUNT;
 use self::rows::{DIGIT_BIT_COUNT, RowTables};
-use self::shape::PreparedShape;
+pub(super) use self::shape::PreparedShape;
 use super::progress::{Interruption, SelectedRows, read_output, replay_selection};
 use super::survivors::{
     CountSetup, MaskedCounts, PreparedCompaction, PreparedRanking, SurvivorCounts,

@@ -27,7 +27,7 @@ const FILTER_ROUNDS_COST: usize = 400_000;
 
 /// How the greatest rows are found.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct PreparedShape {
+pub(in crate::report::filter_first) struct PreparedShape {
     /// The sample and the number of draws above the pivot, or `None` if all rows are shuffled.
     pub filter: Option<(Sample, usize)>,
     pub counts: SurvivorCounts,

@@ -158,7 +158,6 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::report::query::Query;
     use crate::report::selection::Selection;
 
     #[test]
@@ -193,8 +192,7 @@ mod tests {
                     assert!(
                         batch.is_none_or(|batch| partitions.count_comparisons() <= batch.capacity)
                     );
-                    let results =
-                        Query::Partitions(partitions.clone()).evaluate_cleartext(&keys, &[]);
+                    let results = partitions.evaluate_cleartext(&keys);
                     selection.apply_partitions(&partitions, &results).unwrap();
                     step += 1;
                 }

@@ -69,7 +69,7 @@ impl PreparedRanking {
 
     /// Yields the part of a dealer's bundle that follows the conversion mask.
     pub fn iter_dealer_parts(&self) -> impl Iterator<Item = InputPart> {
-        (self.scatters.last().into_iter()).flat_map(|scatter| scatter.layout.iter_parts())
+        (self.scatters.last().into_iter()).map(|scatter| scatter.layout.get_part())
     }
 
     pub fn draw_dealer_part(&self, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
@@ -102,7 +102,7 @@ impl PreparedRanking {
         let [table, is_occupied] = scatter.scatter_rows(builder, keys, row_count);
         builder.reveal_value(is_occupied);
         let bits = builder.unpack_bytes(table);
-        builder.store_variable(KEY_BITS[1], bits);
+        builder.store_variable(KEY_BITS, bits);
 
         let mask_planes = self.read_mask_planes(builder, scatter);
         let mask = pack_planes(builder, &mask_planes);
@@ -155,12 +155,12 @@ impl PreparedRanking {
             self.comparator
                 .compare_keys(builder, published, partitions, step)
         } else {
-            let bits = builder.read_bits(KEY_BITS[1], table.get_length());
+            let bits = builder.read_bits(KEY_BITS, table.get_length());
             let planes = table.load_rows(builder, bits, &partitions.rows);
             compare_rows(builder, &planes, partitions, None)
         };
         builder.reveal_value(results);
-        builder.retain_variable(KEY_BITS[1]);
+        builder.retain_variable(KEY_BITS);
         if step + 1 < self.plan.batches.len() && !partitions.is_sorting() {
             builder.retain_variable(MASKED_KEYS);
             self.comparator.retain_digits(builder);

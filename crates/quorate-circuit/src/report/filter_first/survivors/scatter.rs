@@ -70,7 +70,7 @@ impl Scatter {
 
     pub fn prepare_permutation(&self, builder: &mut Builder, contributors: &[Contributor]) {
         let table = self.get_destination_table();
-        let shuffle = Shuffle::new(&self.layout, contributors).prepare_matrices(builder, 1);
+        let shuffle = Shuffle::new(&self.layout, contributors).load_matrices(builder);
         let planes = Vec::from_iter((0..table.get_key_size_bytes()).map(|byte| {
             builder.create_literal(
                 (0..table.row_count)

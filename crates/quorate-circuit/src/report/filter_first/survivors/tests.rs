@@ -179,7 +179,7 @@ impl Run {
             Builder::new(Field::Binary),
             self.ranking.get_table(row_count),
         );
-        let bits = builder.read_bits(KEY_BITS[1], table.get_length());
+        let bits = builder.read_bits(KEY_BITS, table.get_length());
         let planes = table.load_rows(&mut builder, bits, cells);
         let planes = pack_planes(&mut builder, &planes);
         let planes = self
