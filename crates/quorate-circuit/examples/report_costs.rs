@@ -2,7 +2,7 @@
 //!
 //! Arguments, all optional: counterparties, top count, banks, threshold, shuffle stages (0 for the
 //! default), rounding unit, 1 for a ranks view, 1 for the radix select or 2 to filter first, and 1 for a
-//! preparation.
+//! preparation, which needs a filter. Over 13 banks make the randomness dealt.
 
 use std::time::Instant;
 
