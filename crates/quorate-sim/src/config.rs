@@ -48,11 +48,7 @@ impl ClusterConfig {
         Self {
             parameters,
             bank_count: parameters.party_count,
-            // A small budget also applies during faults.
-            engine: EngineConfig {
-                outage_budget_bytes: 0,
-                ..EngineConfig::default()
-            },
+            engine: EngineConfig::default(),
             directory: DirectoryConfig {
                 retention: Duration::from_secs(7 * 24 * 3600),
                 allows_party_changes: true,

@@ -13,9 +13,6 @@ pub struct EngineConfig {
     /// Memory for all open and running jobs: preparations, dealt randomness, checkpoints and stages.
     /// The first job in the order always runs.
     pub memory_budget_bytes: usize,
-    /// Replaces a smaller `memory_budget_bytes` while any party is unhealthy. The quorum may then need this
-    /// party, and all jobs would wait for its memory.
-    pub outage_budget_bytes: usize,
     /// Memory for received shares and retained opened values, across all jobs.
     pub buffer_budget_bytes: usize,
     /// Catch-up data that may be requested and not yet received, across all jobs.
@@ -37,7 +34,6 @@ impl Default for EngineConfig {
         Self {
             committee_size: None,
             memory_budget_bytes: 1024 * MIB,
-            outage_budget_bytes: 512 * MIB,
             buffer_budget_bytes: 1024 * MIB,
             catch_up_window_bytes: 64 * MIB,
             coding_threshold_bytes: 1_700_000,

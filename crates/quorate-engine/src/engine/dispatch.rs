@@ -24,8 +24,6 @@ impl Engine {
     /// Runs all timers.
     pub fn handle_tick(&mut self, context: &mut Context) {
         let (now, resources) = (context.now, &mut self.resources);
-        let has_outage = !(context.peers - context.peer_view.healthy_parties).is_empty();
-        resources.memory.update_budget(now, has_outage);
         self.early_messages.expire_messages(now);
         resources.catch_up.expire_requests(context);
         let expired_requests = resources.mask_recovery.expire_requests(context);

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use quorate_component::peers::timeouts::SUSPICION_DURATION;
 use quorate_evaluation::evaluation::PreparedMasks;
 use quorate_types::ids::JobDigest;
 use quorate_types::time::Timestamp;
@@ -36,11 +35,7 @@ const RESTART_DELAY: Duration = Duration::from_secs(10);
 /// The limits and the current use of memory.
 #[derive(Default)]
 pub struct MemoryBudget {
-    /// The budget that applies now.
     budget_bytes: usize,
-    normal_budget_bytes: usize,
-    outage_budget_bytes: usize,
-    outage_until: Timestamp,
     buffer_budget_bytes: usize,
     /// The size of the retained pieces, values and corrections.
     buffered_bytes: usize,
@@ -86,26 +81,9 @@ impl MemoryBudget {
     pub(crate) fn new(config: &EngineConfig) -> Self {
         Self {
             budget_bytes: config.memory_budget_bytes,
-            normal_budget_bytes: config.memory_budget_bytes,
-            outage_budget_bytes: config.outage_budget_bytes.max(config.memory_budget_bytes),
             buffer_budget_bytes: config.buffer_budget_bytes,
             ..Self::default()
         }
-    }
-
-    /// Applies the larger budget during an outage, and for a time after it so that no work is discarded repeatedly.
-    pub(crate) fn update_budget(&mut self, now: Timestamp, has_outage: bool) {
-        if has_outage {
-            self.outage_until = now + SUSPICION_DURATION;
-        }
-        self.budget_bytes = match now < self.outage_until {
-            true => self.outage_budget_bytes,
-            false => self.normal_budget_bytes,
-        };
-    }
-
-    pub(crate) fn get_budget_bytes(&self) -> usize {
-        self.budget_bytes
     }
 
     /// Records the measured size of all buffers of the process while uploads arrive, and otherwise zero.

@@ -95,9 +95,9 @@ impl Engine {
         self.resources.memory.compute_upload_limits(upload_bytes)
     }
 
-    /// Returns the memory budget that applies now.
+    /// Returns [`super::EngineConfig::memory_budget_bytes`].
     pub fn get_memory_budget_bytes(&self) -> usize {
-        self.resources.memory.get_budget_bytes()
+        self.resources.config.memory_budget_bytes
     }
 
     /// Returns the plans that may still read a preparation.

@@ -45,7 +45,6 @@ async fn run_old_jobs(cluster: &Cluster) -> Vec<(Job, PlanDigest)> {
     sleep_seconds(15).await;
     cluster.lock_world().nodes[3].config.engine = EngineConfig {
         memory_budget_bytes: 1,
-        outage_budget_bytes: 0,
         catch_up_window_bytes: 1,
         ..EngineConfig::default()
     };

@@ -61,7 +61,6 @@ async fn create_job_with_deferred_program(cluster: &Cluster) {
     cluster.stop_parties(0..4);
     for node in &mut cluster.lock_world().nodes[..4] {
         node.config.engine.memory_budget_bytes = 1 << 20;
-        node.config.engine.outage_budget_bytes = 0;
     }
     cluster.start_parties(0..4);
     let banks = cluster.desk.get_bank_names();
