@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use mimalloc::MiMalloc;
 
-/// The smallest buffer. Above it, the partly used pages of mimalloc would take a fifth of the memory.
-const MIN_BUFFER_BYTES: usize = 2 << 10;
+/// The smallest buffer, which is larger than a TLS record.
+const MIN_BUFFER_BYTES: usize = 18 << 10;
 
 /// Free space stays resident for one to two of these intervals after the load has dropped.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
@@ -38,10 +38,10 @@ impl Allocator {
     /// Configures both heaps for a long-running process, and starts the thread that returns free
     /// space to the operating system. Call it before the process starts other threads.
     pub fn start_retention() -> std::io::Result<()> {
-        // With the default of 1 s, a job faults in the same huge pages several times.
+        // With a long delay, the free pages of a burst add up to a sixth of the memory.
         // SAFETY: the option exists, and the call only stores a machine word.
         unsafe {
-            libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, RELEASE_INTERVAL.as_millis() as _)
+            libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, LIMIT_INTERVAL.as_millis() as _)
         };
         heap::retain_free_space();
         let builder = std::thread::Builder::new().name("heap".to_owned());
