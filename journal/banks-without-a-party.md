@@ -16,6 +16,18 @@ Each bank also had memory reserved for one bundle of any size, and a party witho
 
 The pool has one half for bundles that end at the party and one for those that it forwards, so two forwarders never wait for each other.
 
+## Effect
+
+`quorate-bench hourly --jobs 1 --rounds 1 --banks B`, three runs of each commit. The later one also has the [sums](input-sums.md), the changes below and a shorter circuit, which saves
+about 0.6 s of the job time. No change was measured alone, or with only 2t+1 parties.
+
+| | `8add8724` | `045723bf` |
+| --- | --- | --- |
+| 250 banks: last submission, s | 3.07 to 5.78 | 2.65 to 3.03 |
+| 250 banks: peak memory, MB | 280 to 294 | 133 to 153 |
+| 1,500 banks: last submission, s | 18.5, 23.7 and a timeout; no result | 12.9 to 14.8 |
+| 1,500 banks: peak memory, MB | 1,250 | 263 to 379 |
+
 ## Measuring on one host
 
 1,500 client processes share the cores of the parties, which real ones do not. With the link emulator's 50 wake-ups per second each, they starved the

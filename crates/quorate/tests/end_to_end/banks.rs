@@ -2,8 +2,11 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use serde_json::json;
+
 use crate::command::{run_concurrently, run_quorate, wait_until};
 use crate::harness::{RISK_DESK, TestCluster, to_party};
+use crate::programs::{build_limit_program, get_digest};
 
 #[test]
 fn a_roster_lists_a_bank_without_a_party_and_its_configuration_has_only_a_client() {
@@ -108,6 +111,31 @@ fn many_banks_have_a_lower_amount_limit_which_the_job_states() {
     assert!(
         status.contains("574, listed below") && status.lines().all(|line| line.len() < 100),
         "{status}"
+    );
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_program_sums_the_inputs_of_130_banks() {
+    let cluster = TestCluster::start_cluster("--parties 3 --banks 130");
+    cluster.write_file("limits.json", &build_limit_program(130));
+    let exposures = "input,value\nexposure,1\nexposure,-2\nexposure,10\n";
+    cluster.write_file("bank.csv", exposures);
+    cluster.write_file(
+        "first.csv",
+        &(exposures.to_owned() + &"limit,0\n".repeat(3)),
+    );
+    (cluster.run_as(RISK_DESK, "job create limits --program limits.json")).expect_success();
+    let digest = get_digest(&cluster, "limits.json");
+    run_concurrently(1..=130, |bank| {
+        let file = if bank == 1 { "first.csv" } else { "bank.csv" };
+        let arguments = format!("input submit limits {file} --approve {digest}");
+        (cluster.run_as(format!("bank-{bank:02}"), &arguments)).expect_success();
+    });
+    let result = cluster.run_as(RISK_DESK, "job result limits --wait --format json");
+    assert_eq!(
+        result.parse_json()["outputs"][0]["values"],
+        json!(["1300.00", "130.00"])
     );
 }
 

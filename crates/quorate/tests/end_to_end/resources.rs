@@ -6,11 +6,12 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
 
+use quorate_client::NetworkClient;
 use quorate_node::NodeConfig;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::command::{get_executable, run_concurrently, wait_until};
+use crate::command::{get_executable, wait_until};
 use crate::harness::{RISK_DESK, TestCluster, to_party};
 
 /// Restarts the party of `bank` with at most `file_count` open files. It ends with its `stdin`.
@@ -78,12 +79,23 @@ fn a_party_whose_log_is_not_read_runs_jobs_and_stops() {
 #[test]
 #[ignore = "second tier"]
 fn more_banks_than_descriptors_only_wait() {
-    let cluster = TestCluster::start_cluster("--parties 4 --banks 30 --latency-ms 20");
+    let cluster = TestCluster::start_cluster("--parties 4 --banks 60 --latency-ms 20");
     let parties = [1, 2, 3, 4].map(|bank| restart_party(&cluster, bank, 96, Stdio::null()));
-    let jobs = ["a", "b", "c", "d", "e", "f"].map(|id| cluster.create_generated_job(id, 300, ""));
-    run_concurrently(&jobs, |job| {
-        job.submit_all_inputs().verify_complete_result()
+    let job = cluster.create_generated_job("report", 300, "");
+    // Each party has descriptors for 48 clients.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let connect_client = |bank| {
+        let path = cluster.get_client_config_path(cluster.get_member(bank));
+        runtime.block_on(async { NetworkClient::connect_from_file(&path).unwrap() })
+    };
+    let clients = Vec::from_iter(cluster.get_banks().iter().map(connect_client));
+    wait_until("a client times out without a descriptor", || {
+        let outcome = cluster.run_as(RISK_DESK, "job list --timeout 3s");
+        assert!(matches!(outcome.exit_status, Some(0 | 3)), "{outcome:?}");
+        outcome.exit_status == Some(3)
     });
+    drop((clients, runtime));
+    job.submit_all_inputs().verify_complete_result();
     for mut party in parties {
         assert!(party.wait().unwrap().success());
     }
