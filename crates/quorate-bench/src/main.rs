@@ -10,12 +10,14 @@ mod hourly;
 mod hundred;
 mod jobs;
 mod measurement;
+mod members;
 mod options;
 mod packet_network;
 mod programs;
 mod resume;
 mod retention;
 mod rolling_restart;
+mod roster_change;
 mod round;
 mod scenarios;
 mod testbed;
@@ -50,6 +52,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         | Scenario::Overload
         | Scenario::Lossy
         | Scenario::HourlySet => hourly::run_hourly(&options).await?,
+        Scenario::RosterChange => roster_change::run_roster_change(&options).await?,
         Scenario::Retention => retention::run_retention(&options).await?,
         Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,

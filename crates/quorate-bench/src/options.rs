@@ -131,6 +131,8 @@ pub enum Scenario {
     RollingRestart,
     /// Memory, disk, start-up and repair with many archived jobs, at 4 parties on loopback
     Retention,
+    /// Members without a party join, change their keys and leave under 30 series, with n-(2t+1) parties down
+    RosterChange,
     /// Random faults under load, with the history checked against the promises
     Chaos,
 }

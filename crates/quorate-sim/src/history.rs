@@ -238,12 +238,30 @@ pub enum EventKind {
         /// What it has deleted.
         data: String,
     },
+    /// A result says that its job has waited for the inputs of these banks, or for their removal.
+    SuppliersReported {
+        /// The job ID.
+        job: String,
+        /// The banks.
+        banks: Vec<BankId>,
+    },
+    /// A member began to propose the removal of a bank.
+    RemovalStarted {
+        /// The bank.
+        bank: BankId,
+    },
+    /// A change of the roster is in effect.
+    RosterChanged {
+        /// The banks of the new roster.
+        banks: Vec<BankId>,
+    },
     /// Recording stopped.
     RunEnded,
 }
 
-/// Returns an [`EventKind::InputCarried`] for each input of `plan` that was submitted to another job.
-pub fn list_carried_inputs(plan: &Plan) -> Vec<EventKind> {
+/// Returns an [`EventKind::InputCarried`] for each input of `plan` that was submitted to another job,
+/// and [`EventKind::SuppliersReported`].
+pub fn list_plan_events(plan: &Plan) -> Vec<EventKind> {
     let id = plan.job.get_id();
     let series = (plan.job.get_specification().get_restatement())
         .map_or(&id, |restatement| &restatement.source);
@@ -255,7 +273,21 @@ pub fn list_carried_inputs(plan: &Plan) -> Vec<EventKind> {
             source_job: series.with_occurrence(occurrence).to_string(),
         })
     };
-    (0..).zip(&plan.inputs).filter_map(build_event).collect()
+    let banks = plan
+        .job
+        .get_specification()
+        .list_suppliers(plan.inputs.len())
+        .iter()
+        .collect();
+    let suppliers = EventKind::SuppliersReported {
+        job: id.to_string(),
+        banks,
+    };
+    (0..)
+        .zip(&plan.inputs)
+        .filter_map(build_event)
+        .chain([suppliers])
+        .collect()
 }
 
 /// The cases of dealt randomness that fault tests must reach.

@@ -21,6 +21,7 @@ pub mod history;
 mod layout;
 mod link;
 pub mod list_variant;
+pub mod members;
 mod network;
 mod observer;
 pub mod oracle;

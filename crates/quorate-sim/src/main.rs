@@ -150,6 +150,15 @@ fn count_events(history: &History) -> Totals {
                 "submissions with an unknown outcome"
             }
             EventKind::FaultStarted { .. } => "faults",
+            EventKind::RosterChanged { .. } => "roster changes",
+            EventKind::ResultReceived {
+                ref included_banks, ..
+            } if included_banks
+                .iter()
+                .any(|bank| bank.to_index() >= history.bank_count) =>
+            {
+                "results with an added bank"
+            }
             EventKind::DealingFaultSeen {
                 fault,
                 is_before_due,

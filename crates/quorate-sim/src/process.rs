@@ -292,8 +292,9 @@ impl Simulation {
                 mut response,
             } => {
                 self.observe_response(roster, client, &response);
-                if is_corrupting {
-                    let recipient = &self.identities[usize::from(client.member.0)];
+                if is_corrupting
+                    && let Some(recipient) = self.identities.get(usize::from(client.member.0))
+                {
                     corrupt_response(&mut response, role.party, recipient, &mut self.random);
                 }
                 tracing::trace!("to {client:?}: {:.300}", format!("{response:?}"));

@@ -55,6 +55,8 @@ pub const FIRST_EPOCH_SEED: u64 = FIRST_MANY_BANKS_SEED / 2;
 const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
 /// The jobs of one in this many seeds are report sets.
 const SET_SEED_INTERVAL: u64 = 7;
+/// The members change in one in this many pairs of seeds.
+const MEMBER_SEED_INTERVAL: u64 = 5;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Everything that a run depends on.
@@ -74,6 +76,8 @@ pub struct Scenario {
     pub is_timed: bool,
     /// Whether the faults repeat after the repair, while the recipient reads the archived results.
     pub repeats_faults: bool,
+    /// Whether a bank joins, changes its key and leaves while the jobs run.
+    pub changes_members: bool,
     /// If not empty, another run has these rollbacks in place of `faults`.
     pub rollbacks: Vec<Rollback>,
     /// The changes of the parties while the jobs run.
@@ -227,7 +231,15 @@ impl Scenario {
         let rollbacks = (0..rollback_count)
             .map(|_| Rollback::draw_rollback(party_count, random))
             .collect();
+        let changes_members =
+            is_extended && !is_timed && (seed / 2).is_multiple_of(MEMBER_SEED_INTERVAL);
+        if changes_members {
+            // Most jobs then open after the bank has joined, and are open at its next change.
+            jobs.iter_mut()
+                .for_each(|job| job.delay += Duration::from_secs(3));
+        }
         let scenario = Self {
+            changes_members,
             seed,
             config,
             jobs,
@@ -287,6 +299,9 @@ impl Scenario {
         let mut simulation = Simulation::new(self.config.clone(), self.seed);
         (self.jobs.iter()).for_each(|job| simulation.start_job(job.clone()));
         simulation.start_party_changes(&self.party_changes);
+        if self.changes_members {
+            simulation.start_member_changes(self.seed);
+        }
         let history = self.run_faults(&mut simulation, Some(self.backup_time))?;
         if !self.repeats_faults {
             return Ok(history);

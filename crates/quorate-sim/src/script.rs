@@ -65,6 +65,21 @@ pub struct SubmissionScript {
     pub commit_delay: Option<Duration>,
 }
 
+impl SubmissionScript {
+    /// Returns an immediate submission of `bank`, which is repeated until its outcome is known.
+    pub(crate) fn new(bank: BankId) -> Self {
+        Self {
+            bank,
+            delay: Duration::ZERO,
+            input: InputSeed(bank.0.into()),
+            is_replacement: false,
+            lifetime: None,
+            is_retried: true,
+            commit_delay: None,
+        }
+    }
+}
+
 impl JobScript {
     /// Returns the index of each report of a set, or one `None` for any other job.
     pub fn list_reports(&self) -> Vec<Option<u8>> {
@@ -87,15 +102,6 @@ impl JobScript {
 
     /// Returns a job to which each of `banks` submits at once, with a deadline of one minute.
     pub fn new(id: &str, shape: ReportShape, banks: impl Iterator<Item = BankId>) -> Self {
-        let build_submission = |bank: BankId| SubmissionScript {
-            bank,
-            delay: Duration::ZERO,
-            input: InputSeed(bank.0.into()),
-            is_replacement: false,
-            lifetime: None,
-            is_retried: true,
-            commit_delay: None,
-        };
         Self {
             id: id.to_owned(),
             shape,
@@ -111,7 +117,7 @@ impl JobScript {
             allows_corrections: false,
             no_fault_time: None,
             excluded_closing_time: None,
-            submissions: banks.map(build_submission).collect(),
+            submissions: banks.map(SubmissionScript::new).collect(),
         }
     }
 }

@@ -186,6 +186,14 @@ impl Simulation {
         self.clients.spawn_task(self.get_workload().run_job(script));
     }
 
+    /// Starts changes of the members, which `seed` determines. An added bank submits to the jobs started so far.
+    pub fn start_member_changes(&mut self, seed: u64) {
+        let jobs = (self.oracle.0.iter())
+            .filter_map(|(id, script)| (*id == script.id).then_some(script.clone()));
+        self.clients
+            .spawn_task(self.get_workload().change_members(jobs.collect(), seed));
+    }
+
     /// Advances the clock by `duration`.
     pub fn run_for(&mut self, duration: Duration) {
         let limit = self.get_time() + duration;

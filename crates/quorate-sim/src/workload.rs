@@ -15,14 +15,14 @@ use quorate_client::{
 };
 use quorate_files::{Counterparty, CounterpartyList};
 use quorate_types::identity::Identity;
-use quorate_types::ids::{Digest, MemberId};
+use quorate_types::ids::{BankId, Digest, MemberId};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 use crate::altered_client::{Forgeries, alter_client};
 use crate::client_runtime::{ClientRuntime, SimulatedEnvironment};
 use crate::event::START_TIMESTAMP;
-use crate::history::{EventKind, Submission, SubmitOutcome, list_carried_inputs};
+use crate::history::{EventKind, Submission, SubmitOutcome, list_plan_events};
 use crate::list_variant::ListVariant;
 use crate::oracle::{ReportShape, compute_report_digest, generate_amounts};
 use crate::random_program::{RandomProgram, compute_outputs_digest};
@@ -47,11 +47,16 @@ pub(crate) struct Workload {
 }
 
 impl Workload {
-    pub async fn run_job(mut self, script: JobScript) {
+    /// Lets the policy accept the corrections of `script`.
+    pub fn extend_policy(&mut self, script: &JobScript) {
         if script.allows_corrections {
             self.policy.max_removed_percent = 100;
             self.policy.restatement_window_seconds = 3600;
         }
+    }
+
+    pub async fn run_job(mut self, script: JobScript) {
+        self.extend_policy(&script);
         self.runtime.sleep_for(script.delay).await;
         let parameters = build_parameters(&script, self.roster.get_parameters().is_dealt);
         if let Some(lifetime) = script.creator_lifetime {
@@ -153,6 +158,7 @@ impl Workload {
                 .await
             {
                 Ok(job) => break job,
+                Err(ClientError::Refused(Refusal::RemovedBanks(_))) => return,
                 Err(error) => self.wait_for_retry(&error).await,
             }
         };
@@ -218,18 +224,15 @@ impl Workload {
         let event = match outcome {
             Ok((result, output)) => {
                 self.record_list(&result.job);
-                for event in list_carried_inputs(&result.certificate.plan) {
+                for event in list_plan_events(&result.certificate.plan) {
                     self.runtime.record_event(event);
                 }
-                let find_party =
-                    |name: &String| self.roster.get_bank(self.roster.find_by_name(name)?);
+
                 EventKind::ResultReceived {
                     job: name,
                     is_recipient: true,
-                    included_banks: result
-                        .included_banks
-                        .iter()
-                        .filter_map(find_party)
+                    included_banks: (result.certificate.plan.get_included_banks().into_iter())
+                        .map(BankId::from_index)
                         .collect(),
                     output,
                 }
@@ -243,7 +246,7 @@ impl Workload {
         has_result
     }
 
-    async fn submit_input(
+    pub async fn submit_input(
         self,
         id: JobId,
         (shape, program): (ReportShape, Option<RandomProgram>),
@@ -310,6 +313,8 @@ impl Workload {
             let outcome =
                 match result.map(|result| result.inspect_err(|error| tracing::info!(%error))) {
                     Some(Ok(_)) => SubmitOutcome::Saved,
+                    // The parties may have saved the input before they refused the key.
+                    Some(Err(_)) if self.roster.get_version() > 0 => SubmitOutcome::Unknown,
                     Some(Err(error)) if error.get_exit_status() != 3 => SubmitOutcome::Refused,
                     _ => SubmitOutcome::Unknown,
                 };
@@ -408,7 +413,8 @@ impl Workload {
     async fn wait_for_retry(&self, error: &ClientError) {
         let is_explained = matches!(
             error,
-            ClientError::Timeout { .. } | ClientError::Refused(Refusal::Storage(_))
+            ClientError::Timeout { .. }
+                | ClientError::Refused(Refusal::Storage(_) | Refusal::NotMember)
         );
         assert!(is_explained, "a client got an unexpected error: {error}");
         self.runtime.sleep_for(RETRY_DELAY).await;
@@ -498,6 +504,6 @@ fn compute_result_digest(result: &JobResult) -> Digest {
     compute_report_digest(&Vec::from_iter(rows))
 }
 
-fn parse_id(id: &str) -> JobId {
+pub(crate) fn parse_id(id: &str) -> JobId {
     id.parse().expect("the job ID is valid")
 }

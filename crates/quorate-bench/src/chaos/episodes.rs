@@ -107,6 +107,7 @@ pub fn run_episodes(run: &Run) -> anyhow::Result<()> {
     let random = &mut run.create_random(0);
     sleep((duration / 5).min(MAX_NO_FAULT_DURATION));
     wait_for_jobs(run, run.jobs.get_started_count(), CALL_TIMEOUT)?;
+    run.members.start.cancel();
     let mut damaged_job_count = run_dealer_episodes(run)?;
     let mut pending_episodes = Vec::new();
     loop {

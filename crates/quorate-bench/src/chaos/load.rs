@@ -11,7 +11,7 @@ use quorate_api::refusal::Refusal;
 use quorate_circuit::Program;
 use quorate_client::{ClientError, Job, JobId, JobParameters, JobState, NetworkClient};
 use quorate_sim::checker::DueCause;
-use quorate_sim::history::{EventKind, list_carried_inputs};
+use quorate_sim::history::{EventKind, list_plan_events};
 use quorate_sim::list_variant::ListVariant;
 use quorate_sim::report_set::fetch_reports;
 use quorate_types::ids::BankId;
@@ -20,6 +20,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 
+use super::members::submit_as_added_bank;
 use super::programs::{JobShape, get_required_due_cause};
 use super::storage_outage::repeat_during_outage;
 use super::submissions::Submitter;
@@ -135,6 +136,7 @@ async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
         (None, true) => random.random_range(1..=banks.len() * 2 / 3),
         _ => 0,
     };
+    submit_as_added_bank(run, &job, number);
     let is_punctual = due_cause == Some(DueCause::LastInput);
     for &bank in banks.choose_multiple(random, banks.len() - absent_count) {
         let submitter = Submitter::new(run.clone(), job.clone(), bank, random.random());
@@ -242,7 +244,7 @@ pub async fn fetch_result(
         Ok((result, output)) => {
             result.certificate.verify(client.get_roster())?;
             record_list(run, &result.job);
-            for event in list_carried_inputs(&result.certificate.plan) {
+            for event in list_plan_events(&result.certificate.plan) {
                 run.recorder.record_event(event);
             }
             let banks = result.certificate.plan.get_included_banks().into_iter();

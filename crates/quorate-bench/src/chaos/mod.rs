@@ -7,6 +7,7 @@ mod episodes;
 mod gate;
 mod injector;
 mod load;
+mod members;
 mod no_fault_times;
 mod options;
 mod programs;
@@ -56,6 +57,7 @@ struct Run {
     dealing: DealingCounts,
     jobs: JobTable,
     gate: SubmissionGate,
+    members: members::MemberChanges,
     references: ReferenceQueue,
     storage_outage: StorageOutage,
     /// Client calls, which may outlive their job.
@@ -106,6 +108,7 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
         dealing: DealingCounts::default(),
         jobs: JobTable::default(),
         gate: SubmissionGate::default(),
+        members: Default::default(),
         references: ReferenceQueue::default(),
         storage_outage: StorageOutage::default(),
         tasks: TaskTracker::new(),
@@ -121,9 +124,11 @@ async fn record_run(mut options: Options) -> anyhow::Result<Recording> {
         let run = run.clone();
         move || disks::search_disks(&run)
     });
-    if let Err(error) = block_in_place(|| {
-        episodes::run_episodes(&run).and_then(|()| references::run_references(&run))
-    }) {
+    let member_changes = tokio::spawn(members::change_members(run.clone()));
+    let outcome = block_in_place(|| episodes::run_episodes(&run));
+    run.members.stop.cancel();
+    member_changes.await?;
+    if let Err(error) = outcome.and_then(|()| block_in_place(|| references::run_references(&run))) {
         run.recorder.report_anomaly(format!("{error:#}"));
     }
     run.is_stopping.store(true, Ordering::Relaxed);

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use super::Run;
 use super::load::{CALL_TIMEOUT, CreatedJob, draw_duration, fetch_result, record_creation};
+use super::members::submit_as_added_bank;
 use super::programs::{JobShape, build_series_set};
 use super::storage_outage::repeat_during_outage;
 use super::submissions::Submitter;
@@ -105,6 +106,7 @@ async fn run_occurrence(run: &Arc<Run>, mut job: CreatedJob) -> anyhow::Result<(
         .get_job(&id, desk.compute_deadline(CALL_TIMEOUT))
         .await?;
     record_creation(run, &job.job, job.shape);
+    submit_as_added_bank(run, &job, number.into());
     let banks = run.testbed.cluster.get_banks();
     for bank in banks.iter().choose_multiple(random, banks.len() - 1) {
         let submitter = Submitter::new(run.clone(), job.clone(), bank, random.random());
@@ -134,11 +136,14 @@ async fn restate_occurrence(
         deadline: Some(CORRECTION_DELAY + DEADLINE),
     };
     let deadline = desk.compute_deadline(CALL_TIMEOUT);
+    let creation = repeat_during_outage(run, || {
+        desk.restate_occurrence(&source_id, options.clone(), deadline)
+    });
     let job = CreatedJob {
-        job: repeat_during_outage(run, || {
-            desk.restate_occurrence(&source_id, options.clone(), deadline)
-        })
-        .await?,
+        job: match creation.await {
+            Err(ClientError::Refused(Refusal::RemovedBanks(_))) => return Ok(()),
+            outcome => outcome?,
+        },
         shape: source.shape,
         started_at,
     };

@@ -43,9 +43,30 @@ impl Submitter {
     /// Draws the bank's behaviour and performs it. With `is_punctual`, it submits once, in time.
     pub async fn submit_inputs(self, is_punctual: bool) {
         if let Err(error) = self.perform_behaviour(is_punctual).await {
-            let description = format!("{}, {}: {error:#}", self.job.job.get_id(), self.bank);
-            self.run.recorder.report_anomaly(description);
+            self.report_error(&error);
         }
+    }
+
+    /// Submits once with `client`, whose bank may have joined after the job or may lose its key meanwhile.
+    pub async fn submit_as_added_bank(self, client: NetworkClient) {
+        if let Err(error) = self
+            .submit_input(&client, InputSeed(self.seed), false)
+            .await
+            && !matches!(
+                error.downcast_ref(),
+                Some(
+                    ClientError::ConnectionRefused(_)
+                        | ClientError::Refused(Refusal::JoinedLater(_) | Refusal::NotMember)
+                )
+            )
+        {
+            self.report_error(&error);
+        }
+    }
+
+    fn report_error(&self, error: &anyhow::Error) {
+        let description = format!("{}, {}: {error:#}", self.job.job.get_id(), self.bank);
+        self.run.recorder.report_anomaly(description);
     }
 
     async fn perform_behaviour(&self, is_punctual: bool) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 use super::availability::list_unlocatable_periods;
 use super::job_record::Jobs;
+use super::removed_banks::collect_removals;
 use crate::history::{EventKind, History};
 
 pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
@@ -25,8 +26,19 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
         }
     }
     let unlocatable_periods = list_unlocatable_periods(history);
+    let removals = collect_removals(history);
     for (id, job) in jobs {
-        let saved_times = job.get_saved_times();
+        let may_be_removed = |bank: &_| {
+            removals
+                .get(bank)
+                .is_some_and(|removal| Some(removal.started_at) <= job.ended_at)
+        };
+        let mut saved_times = job.get_saved_times();
+        saved_times.retain(|bank, _| !may_be_removed(bank));
+        // A restatement needs every bank of its source.
+        let source = job.restatement.and_then(|(source, _)| jobs.get(source));
+        let may_lack_bank = (source.iter().flat_map(|source| &source.results))
+            .any(|(banks, _)| banks.iter().any(may_be_removed));
         for (banks, _) in &job.results {
             let missing = saved_times
                 .keys()
@@ -42,6 +54,7 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
         if let Some(reason) = job.failure
             && saved_times.len() >= job.restatement.map_or(threshold + 2, |_| 1)
             && !may_exhaust_attempts
+            && !may_lack_bank
             && !job.may_be_cancelled
         {
             violations.push(format!(

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quorate_types::ids::{BankId, Digest, PlanDigest};
 
+use super::removed_banks::collect_removals;
 use crate::history::{EventKind, History, Submission, SubmitOutcome};
 use crate::list_variant::ListVariant;
 
@@ -26,6 +27,8 @@ pub(super) struct JobRecord<'a> {
     pub lists: BTreeSet<ListVariant>,
     /// The source and the correcting bank of a restatement.
     pub restatement: Option<(&'a str, BankId)>,
+    /// The added banks that the job waits for, each with the time of its removal.
+    pub added_banks: BTreeMap<BankId, Option<Duration>>,
     pub may_be_cancelled: bool,
     pub is_cancelled: bool,
     pub failure: Option<&'a str>,
@@ -77,15 +80,30 @@ impl JobRecord<'_> {
     }
 
     fn get_last_saved_time(&self, bank_count: usize) -> Option<Duration> {
-        let saved_times = self.get_saved_times();
-        let bank_count = self.restatement.map_or(bank_count, |_| 1);
+        let mut saved_times = self.get_saved_times();
+        let added_banks = self
+            .added_banks
+            .iter()
+            .filter(|_| self.restatement.is_none());
+        for (&bank, &removed_at) in added_banks {
+            let time = saved_times
+                .get(&bank)
+                .copied()
+                .into_iter()
+                .chain(removed_at)
+                .min()?;
+            saved_times.insert(bank, time);
+        }
+        let bank_count = self
+            .restatement
+            .map_or(bank_count + self.added_banks.len(), |_| 1);
         let last = saved_times.values().copied().max();
         last.filter(|_| saved_times.len() == bank_count)
     }
 }
 
 pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
-    let mut jobs = Jobs::new();
+    let (mut jobs, removals) = (Jobs::new(), collect_removals(history));
     for event in &history.events {
         match &event.kind {
             EventKind::JobCreated {
@@ -137,6 +155,19 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
                     .or_default()
                     .input_sources
                     .insert(*bank, source_job);
+            }
+            EventKind::SuppliersReported { job, banks } => {
+                let added_banks = banks
+                    .iter()
+                    .filter(|bank| bank.to_index() >= history.bank_count);
+                jobs.entry(job).or_default().added_banks = added_banks
+                    .map(|&bank| {
+                        (
+                            bank,
+                            removals.get(&bank).and_then(|removal| removal.effective_at),
+                        )
+                    })
+                    .collect();
             }
             EventKind::PlanReported { job, plan } => {
                 jobs.entry(job).or_default().plans.insert(*plan);

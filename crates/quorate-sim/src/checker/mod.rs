@@ -6,6 +6,7 @@ mod corrections;
 mod durable_input;
 mod job_record;
 mod privacy;
+mod removed_banks;
 mod resumption;
 mod retention;
 mod single_result;
@@ -75,6 +76,10 @@ pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> 
         (
             Property::CorrectOutput,
             corrections::check_jobs(history, &jobs),
+        ),
+        (
+            Property::CorrectOutput,
+            removed_banks::check_jobs(history, &jobs),
         ),
         (Property::SingleResult, single_result::check_jobs(&jobs)),
         (

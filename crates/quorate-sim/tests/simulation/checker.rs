@@ -339,3 +339,25 @@ fn an_occurrence_has_one_list_and_every_amendment_before_it() {
         );
     }
 }
+
+#[test]
+fn a_job_that_is_open_after_a_removal_must_omit_that_bank() {
+    let banks = BankSet::with_all(3).iter().collect();
+    let events = [
+        EventKind::RemovalStarted { bank: BankId(3) },
+        EventKind::RosterChanged { banks },
+    ];
+    for (removal_seconds, bank_count, expected) in [
+        (0, 3, None),
+        (0, 4, Some(Property::CorrectOutput)),
+        (2, 4, None),
+        (4, 3, Some(Property::DurableInput)),
+    ] {
+        let removal = events.clone().map(|event| (removal_seconds, event));
+        let result = build_result(3, bank_count, bank_count as u8);
+        assert_eq!(
+            check_events(removal.into_iter().chain([result])),
+            expected.as_slice()
+        );
+    }
+}

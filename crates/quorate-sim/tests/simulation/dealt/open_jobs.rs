@@ -75,6 +75,7 @@ fn a_long_rolling_restart_replaces_the_bundles_less_often_than_it_restarts_their
 fn sixteen_parties_keep_p3_if_five_fail_and_others_restart_while_the_job_is_open() {
     (0..12).into_par_iter().for_each(|seed| {
         let scenario = Scenario {
+            changes_members: false,
             seed,
             config: build_config(16),
             jobs: vec![JobScript::new("job", SHAPE, BankSet::with_all(16).iter())],

@@ -1,0 +1,107 @@
+//! While the faults last, one bank after another joins, submits, rotates its key and leaves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quorate_client::NetworkClient;
+use quorate_sim::history::EventKind;
+use quorate_sim::members::change_roster;
+use quorate_types::ids::BankId;
+use quorate_types::roster::Roster;
+use rand::Rng;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::Run;
+use super::load::{CALL_TIMEOUT, CreatedJob, draw_duration};
+use super::submissions::Submitter;
+use crate::members::{build_client_addition, build_removal};
+
+/// The longest time between two changes.
+const MAX_CHANGE_INTERVAL: Duration = Duration::from_secs(16);
+/// Above the streams of the jobs and of the series.
+const RANDOM_STREAM: u64 = 1 << 50;
+
+/// The state of the changes.
+#[derive(Default)]
+pub struct MemberChanges {
+    /// Cancelled before the first fault. The jobs without faults all have the first roster.
+    pub start: CancellationToken,
+    /// Cancelled after the last fault.
+    pub stop: CancellationToken,
+    added_bank: Mutex<Option<(BankId, NetworkClient)>>,
+}
+
+/// Lets the added bank, if there is one, submit to the new `job`.
+pub fn submit_as_added_bank(run: &Arc<Run>, job: &CreatedJob, seed: u64) {
+    if let Some((bank, client)) = run.members.added_bank.lock().clone()
+        && job.job.counterparties.is_some()
+    {
+        let submitter = Submitter::new(run.clone(), job.clone(), bank, seed);
+        run.tasks.spawn(submitter.submit_as_added_bank(client));
+    }
+}
+
+/// Changes the members between the two events of [`MemberChanges`], and ends with the first banks.
+pub async fn change_members(run: Arc<Run>) {
+    let random = &mut run.create_random(RANDOM_STREAM);
+    let members = &run.members;
+    members
+        .stop
+        .run_until_cancelled(members.start.cancelled())
+        .await;
+    while !members.stop.is_cancelled() {
+        if let Err(error) = add_and_remove_bank(&run, random).await {
+            return run
+                .recorder
+                .report_anomaly(format!("changing the members: {error:#}"));
+        }
+    }
+}
+
+async fn add_and_remove_bank(run: &Run, random: &mut impl Rng) -> anyhow::Result<()> {
+    let (members, desk, operators) = (
+        &run.members,
+        &run.testbed.desk,
+        run.testbed.list_operators()?,
+    );
+    let bank = BankId::from_index(desk.get_chain().get_bank_count());
+    let (addition, config_path) = run.testbed.create_bank_files(bank)?;
+    let record_change = |roster: Roster| {
+        let banks = roster.get_banks().iter().collect();
+        run.recorder
+            .record_event(EventKind::RosterChanged { banks });
+    };
+    let mut wait_for_interval = || {
+        members
+            .stop
+            .run_until_cancelled(sleep(draw_duration(MAX_CHANGE_INTERVAL, random)))
+    };
+    let rival = build_client_addition(&format!("client-{}", bank.0));
+    let clients = (desk, &operators[..]);
+
+    record_change(
+        change_roster(
+            clients,
+            &addition,
+            Some(&rival),
+            desk.compute_deadline(CALL_TIMEOUT),
+        )
+        .await?,
+    );
+    *members.added_bank.lock() = Some((bank, NetworkClient::connect_from_file(&config_path)?));
+    wait_for_interval().await;
+    record_change(NetworkClient::rotate_key(&config_path, CALL_TIMEOUT).await?);
+    *members.added_bank.lock() = Some((bank, NetworkClient::connect_from_file(&config_path)?));
+    wait_for_interval().await;
+    run.recorder
+        .record_event(EventKind::RemovalStarted { bank });
+    let removal = build_removal(&bank.to_string());
+    record_change(
+        change_roster(clients, &removal, None, desk.compute_deadline(CALL_TIMEOUT)).await?,
+    );
+    *members.added_bank.lock() = None;
+    wait_for_interval().await;
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Adds members without a party to a running cluster, and gives them their files.
+
+use std::fs;
+use std::path::PathBuf;
+
+use quorate::cluster::CLIENT_CONFIG_FILE_NAME;
+use quorate_client::NetworkClient;
+use quorate_transport::membership::{IDENTITY_FILE_NAME, create_identity_file};
+use quorate_types::entropy::Entropy;
+use quorate_types::identity::Identity;
+use quorate_types::ids::BankId;
+use quorate_types::roster::RosterChange;
+
+use crate::testbed::Testbed;
+
+impl Testbed {
+    /// Returns the clients of the banks that run parties.
+    pub fn list_operators(&self) -> anyhow::Result<Vec<NetworkClient>> {
+        (0..self.cluster.get_parties().len())
+            .map(|index| self.get_bank(index).cloned())
+            .collect()
+    }
+
+    /// Writes the files of the new `bank`. Returns the change that adds it, and the path of its `client.toml`.
+    pub fn create_bank_files(&self, bank: BankId) -> anyhow::Result<(RosterChange, PathBuf)> {
+        let (directory, identity) = (
+            self.cluster.get_directory().join(bank.to_string()),
+            Identity::generate_keys(&mut Entropy::System),
+        );
+        let config_path = directory.join(CLIENT_CONFIG_FILE_NAME);
+        fs::create_dir(&directory)?;
+        create_identity_file(&directory.join(IDENTITY_FILE_NAME), &identity)?;
+        fs::copy(self.cluster.get_client_config_path(BankId(0)), &config_path)?;
+        let added_banks = [(bank.to_string(), identity.get_public_keys())].into();
+        Ok((
+            RosterChange {
+                added_banks,
+                ..RosterChange::default()
+            },
+            config_path,
+        ))
+    }
+}
+
+/// Returns the change that adds the client `name` with a new key, which nobody keeps.
+pub fn build_client_addition(name: &str) -> RosterChange {
+    let keys = Identity::generate_keys(&mut Entropy::System).get_public_keys();
+    RosterChange {
+        added_clients: [(name.to_owned(), keys)].into(),
+        ..RosterChange::default()
+    }
+}
+
+/// Returns the change that removes the member `name`.
+pub fn build_removal(name: &str) -> RosterChange {
+    RosterChange {
+        removed_members: [name.to_owned()].into(),
+        ..RosterChange::default()
+    }
+}
