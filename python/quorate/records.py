@@ -142,6 +142,7 @@ class PendingChange(RosterChange):
     approved_by: list[str]
     missing_approval_count: int
     waiting_for: list[str]
+    progress: str
 
 
 class RosterStatus(TypedDict):

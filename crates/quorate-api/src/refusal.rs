@@ -105,8 +105,10 @@ pub enum Refusal {
         "the input to job {0} fails the proof that it is within the program's declared ranges; submit values within them with an unaltered client"
     )]
     UnprovenRange(JobId),
-    /// The client has been removed, or the party has yet to learn that it has joined.
-    #[error("this organization is not a member of the current roster")]
+    /// The client has been removed or its key replaced, or the party has yet to learn that it has joined.
+    #[error(
+        "the current roster does not accept this identity key; the member may have been removed, or its key replaced"
+    )]
     NotMember,
     /// The job has no slot for the bank.
     #[error("job {0} opened before this bank joined; it can submit to later jobs and occurrences")]

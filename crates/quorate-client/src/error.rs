@@ -61,11 +61,13 @@ pub enum ClientError {
     #[error(transparent)]
     Roster(#[from] RosterError),
     /// A change of the roster has not taken effect. It needs this many approvals by these members.
+    #[error("the change is not in effect yet: it {0}")]
+    PendingChange(String),
+    /// The bank's consent does not let the parties of the epoch with this fingerprint hold its inputs.
     #[error(
-        "the change is not in effect yet{}",
-        if *.0 > 0 { format!(": it waits for {} of {}", .0, .1.join(", ")) } else { String::new() }
+        "this bank has not approved the current parties; review them with `quorate roster status`, and run `quorate roster approve {0}`"
     )]
-    PendingChange(usize, Vec<String>),
+    UnapprovedParties(quorate_types::ids::Digest),
     /// An input file is invalid. Nothing was sent.
     #[error(transparent)]
     File(#[from] FileError),

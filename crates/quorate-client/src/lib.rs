@@ -53,6 +53,7 @@ pub use quorate_api::policy::{FloorRule, Policy, PolicyViolation};
 pub use quorate_api::request::JobState;
 pub use quorate_api::specification::Series;
 pub use quorate_api::statement::{InputReceipt, ResultCertificate};
+pub use roster::consent::PartyConsent;
 pub use roster::options::{ProposalOptions, parse_fingerprint};
 pub use roster::status::{ChangeSummary, MemberSummary, PendingChange, RosterStatus};
 pub use state::cluster::{ClusterStatus, PartyHealth};

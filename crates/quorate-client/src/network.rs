@@ -8,8 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
-use quorate_api::request::{Request, RequestBody, Response};
-use quorate_transport::membership::{ConfigError, read_toml_file};
+use quorate_api::request::{Request, RequestBody, Response, ResponseBody};
+use quorate_transport::membership::{ConfigError, Membership, read_toml_file};
 use quorate_transport::{ClientEndpoint, ClientEvent, Dialing};
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
@@ -25,6 +25,7 @@ use crate::error::ClientError;
 use crate::host::config_files::{ClientConfig, ConfigFiles};
 use crate::host::disk_cache::find_cache_directory;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
+use crate::roster::fetcher::ChainFetcher;
 
 /// How long [`NetworkClient::close`] waits for uploads. Parties fetch the rest from each other.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,36 +35,14 @@ const DEALT_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A client with one persistent connection to each party. Clones share the connections.
 pub type NetworkClient = Client<NetworkEnvironment>;
 
-/// With `next_identity`, the connections prove that key, which the roster file does not have yet.
-pub(crate) fn connect_client(
-    path: &Path,
-    dialing: Dialing,
-    next_identity: Option<&Identity>,
-) -> Result<NetworkClient, ClientError> {
+pub(crate) fn connect_client(path: &Path, dialing: Dialing) -> Result<NetworkClient, ClientError> {
     let config: ClientConfig = read_toml_file(path)?;
-    let mut membership = config
+    let membership = config
         .membership
         .load_membership(path.parent().unwrap_or(path))?;
-    if let Some(identity) = next_identity {
-        membership.transport.signing_key = identity.get_signing_key().clone();
-        (membership.transport.member_keys)
-            .insert(membership.member, identity.get_public_keys().signing_key);
-    }
-    let (endpoint, events) = ClientEndpoint::start_dialing(membership.transport, dialing)?;
-    let (endpoint, channels) = (Arc::new(endpoint), Arc::new(ChannelTable::default()));
-    tokio::spawn(route_events(events, channels.clone()));
-    let files = Arc::new(ConfigFiles::new(
-        path,
-        &config,
-        &membership.roster,
-        membership.member,
-    )?);
+    let files = ConfigFiles::new(path, &config, &membership.roster, membership.member)?;
     let policy = files.generalize_policy(config.policy);
-    let environment = NetworkEnvironment {
-        endpoint,
-        channels,
-        files,
-    };
+    let environment = NetworkEnvironment::start_dialing(&membership, dialing, files.into())?;
     let client = NetworkClient::new(environment, membership.roster, membership.identity, policy)?;
     Ok(match find_cache_directory() {
         Some(directory) => client.with_cache_directory(&directory),
@@ -92,7 +71,30 @@ pub(crate) async fn drain_uploads(client: &NetworkClient) {
 pub struct NetworkEnvironment {
     endpoint: Arc<ClientEndpoint>,
     channels: Arc<ChannelTable>,
+    fetcher: Arc<ChainFetcher>,
+    dialing: Dialing,
     pub(crate) files: Arc<ConfigFiles>,
+}
+
+impl NetworkEnvironment {
+    fn start_dialing(
+        membership: &Membership,
+        dialing: Dialing,
+        files: Arc<ConfigFiles>,
+    ) -> Result<Self, ClientError> {
+        let (endpoint, events) =
+            ClientEndpoint::start_dialing(membership.transport.clone(), dialing)?;
+        let channels = Arc::new(ChannelTable::default());
+        let fetcher = Arc::new(ChainFetcher::new(membership));
+        tokio::spawn(route_events(events, channels.clone(), fetcher.clone()));
+        Ok(Self {
+            endpoint: endpoint.into(),
+            channels,
+            fetcher,
+            dialing,
+            files,
+        })
+    }
 }
 
 #[derive(Default)]
@@ -117,7 +119,11 @@ impl ChannelTable {
     }
 }
 
-async fn route_events(mut events: UnboundedReceiver<ClientEvent>, channels: Arc<ChannelTable>) {
+async fn route_events(
+    mut events: UnboundedReceiver<ClientEvent>,
+    channels: Arc<ChannelTable>,
+    fetcher: Arc<ChainFetcher>,
+) {
     while let Some(event) = events.recv().await {
         match event {
             ClientEvent::Connected(party) => {
@@ -125,7 +131,10 @@ async fn route_events(mut events: UnboundedReceiver<ClientEvent>, channels: Arc<
                 channels.deliver_event(None, ChannelEvent::Connected(party))
             }
             ClientEvent::Refused { party, reason } => {
-                channels.deliver_event(None, ChannelEvent::Refused(party, reason))
+                let channels = channels.clone();
+                fetcher.start_fetch(party, move || {
+                    channels.deliver_event(None, ChannelEvent::Refused(party, reason))
+                })
             }
             ClientEvent::Disconnected(party) => {
                 let mut parties = channels.connected_parties.lock();
@@ -134,6 +143,9 @@ async fn route_events(mut events: UnboundedReceiver<ClientEvent>, channels: Arc<
             ClientEvent::Response { party, frame } => {
                 match Response::from_frame(frame.into_bytes()) {
                     Ok(Response { id, body }) => {
+                        if matches!(body, ResponseBody::Moved) {
+                            fetcher.start_fetch(party, || {});
+                        }
                         channels.deliver_event(Some(id), ChannelEvent::Response(party, body))
                     }
                     Err(error) => tracing::warn!(%party, %error, "a response does not decode"),
@@ -175,12 +187,41 @@ impl Environment for NetworkEnvironment {
         }
     }
 
-    fn update_policy(&self, recipients: &BTreeSet<String>) -> Result<(), ConfigError> {
-        self.files.update_policy(recipients)
+    async fn wait_for_chain(&self, known_version: u32) -> Roster {
+        self.fetcher.wait_for_chain(known_version).await
+    }
+
+    fn reconnect(&self, chain: &Roster) -> Option<(Self, Arc<Identity>)> {
+        let connect = || {
+            let membership = self.files.load_membership(chain)?;
+            let environment = Self::start_dialing(&membership, self.dialing, self.files.clone())?;
+            Ok((environment, membership.identity))
+        };
+        self.endpoint.close_connections();
+        connect()
+            .inspect_err(|error: &ClientError| tracing::debug!(%error, "cannot reconnect"))
+            .ok()
+    }
+
+    fn check_parties(&self, roster: &Roster) -> Result<(), ClientError> {
+        match roster.get_epoch_version() == 0
+            || self.files.read_config()?.consent.accepts_parties(roster)
+        {
+            true => Ok(()),
+            false => Err(ClientError::UnapprovedParties(roster.get_epoch())),
+        }
+    }
+
+    fn update_policy(
+        &self,
+        roster: &Roster,
+        recipients: &BTreeSet<String>,
+    ) -> Result<(), ConfigError> {
+        self.files.update_policy(Some(roster), recipients)
     }
 
     fn read_recipients(&self) -> Option<Vec<String>> {
-        Some(self.files.read_policy().ok()?.recipients)
+        Some(self.files.read_config().ok()?.policy.recipients)
     }
 
     fn get_time(&self) -> Timestamp {

@@ -13,9 +13,7 @@ function createChange(badge, change, ...notes) {
 }
 
 function createPendingChange(change) {
-  const count = change.missing_approval_count;
-  const progress = count ? `Waits for ${count} of ${change.waiting_for.join(", ")}` : "Approved";
-  return createChange(createBadge("warning", "pending"), change, `Proposed by ${change.proposed_by.join(", ")}`, progress);
+  return createChange(createBadge("warning", "pending"), change, `Proposed by ${change.proposed_by.join(", ")}`, `It ${change.progress}`);
 }
 
 function createMemberRow(member) {

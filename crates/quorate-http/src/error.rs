@@ -121,7 +121,7 @@ impl From<ClientError> for ApiError {
         let code = match error {
             ClientError::File(error) => return error.into(),
             ClientError::Refused(ref refusal) => ErrorCode::from_refusal(refusal),
-            ClientError::Policy(..) => ErrorCode::OutsidePolicy,
+            ClientError::Policy(..) | ClientError::UnapprovedParties(_) => ErrorCode::OutsidePolicy,
             ClientError::InvalidCounterparties(_) | ClientError::NotCustomProgram(_) => {
                 ErrorCode::Conflict
             }

@@ -90,6 +90,7 @@ impl Workload {
                 Arc::new(Identity::generate_keys(random)),
                 RosterChange::default(),
             );
+            self.runtime.add_identity(identity.clone());
             let keys = [(name.clone(), identity.get_public_keys())].into();
             match step {
                 0 => change.added_banks = keys,

@@ -231,8 +231,10 @@ impl Scenario {
         let rollbacks = (0..rollback_count)
             .map(|_| Rollback::draw_rollback(party_count, random))
             .collect();
-        let changes_members =
-            is_extended && !is_timed && (seed / 2).is_multiple_of(MEMBER_SEED_INTERVAL);
+        let changes_members = is_extended
+            && !is_timed
+            && seed % FIRST_MANY_BANKS_SEED < FIRST_EPOCH_SEED
+            && (seed / 2).is_multiple_of(MEMBER_SEED_INTERVAL);
         if changes_members {
             // Most jobs then open after the bank has joined, and are open at its next change.
             jobs.iter_mut()

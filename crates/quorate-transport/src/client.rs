@@ -61,7 +61,7 @@ pub enum Dialing {
 /// Connections from a client to all parties. Dropping the endpoint closes them.
 pub struct ClientEndpoint {
     shared: Arc<ClientState>,
-    _shutdown: DropGuard,
+    shutdown: DropGuard,
 }
 
 struct ClientState {
@@ -123,18 +123,17 @@ impl ClientEndpoint {
         } else {
             shared.start_connections(own_party, None);
         }
-        Ok((
-            Self {
-                shared,
-                _shutdown: shutdown,
-            },
-            receiver,
-        ))
+        Ok((Self { shared, shutdown }, receiver))
     }
 
     /// Returns whether only one party has been dialed.
     pub fn is_dialing_deferred(&self) -> bool {
         !self.shared.deferral.is_cancelled()
+    }
+
+    /// Closes the connections and stops dialing, as dropping the endpoint does.
+    pub fn close_connections(&self) {
+        self.shutdown.token().cancel();
     }
 
     /// Starts the deferred dials.

@@ -5,6 +5,7 @@
 use std::sync::{Arc, OnceLock};
 
 use quorate_api::mac::MacKeys;
+use quorate_api::refusal::Refusal;
 use quorate_types::identity::Identity;
 use quorate_types::roster::{LiveRoster, Roster};
 
@@ -12,8 +13,8 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 
-/// What replaces a client's connections. It is `None` if the organization has no key in the new epoch.
-pub(super) type Successor<E> = Arc<OnceLock<Option<Connection<E>>>>;
+/// What replaces a client's connections.
+pub(super) type Successor<E> = Arc<OnceLock<Connection<E>>>;
 
 pub(super) struct Connection<E> {
     environment: Arc<E>,
@@ -64,8 +65,10 @@ impl<E> Clone for Client<E> {
 
 impl<E> Client<E> {
     pub(super) fn find_last_connection(&self) -> Option<&Connection<E>> {
-        let first = self.successor.get()?.as_ref();
-        std::iter::successors(first, |connection| connection.successor.get()?.as_ref()).last()
+        std::iter::successors(self.successor.get(), |connection| {
+            connection.successor.get()
+        })
+        .last()
     }
 }
 
@@ -94,18 +97,17 @@ impl<E: Environment> Client<E> {
         let mut receiver = self.chain.subscribe();
         loop {
             let chain = receiver.borrow_and_update().clone();
-            if chain.get_epoch() != self.roster.get_epoch() {
-                self.successor.get_or_init(|| self.connect_to(&chain));
-            } else if chain
-                .get_member(self.member)
-                .is_some_and(|own| own.keys != self.identity.get_public_keys())
-                && self.successor.get().is_none()
-                && let connection @ Some(_) = self.connect_to(&chain)
+            if chain.get_epoch() != self.roster.get_epoch()
+                || chain
+                    .find_by_keys(&self.identity.get_public_keys())
+                    .is_none()
             {
-                self.successor.get_or_init(|| connection);
-            }
-            if let Some(successor) = self.successor.get() {
-                return successor.as_ref().map(drop).ok_or(ClientError::NotMember);
+                if self.successor.get().is_none() {
+                    // A later call tries again, because the key file may arrive after the change.
+                    let connection = self.connect_to(&chain).ok_or(Refusal::NotMember)?;
+                    self.successor.get_or_init(|| connection);
+                }
+                return Ok(());
             }
             let version = chain.get_version();
             tokio::select! {

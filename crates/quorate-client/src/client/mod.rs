@@ -210,6 +210,7 @@ impl<E: Environment> Client<E> {
                 ));
             }
         }
+        self.environment.check_parties(&self.roster)?;
         let mut policy = self.get_policy();
         policy
             .programs
@@ -255,13 +256,13 @@ impl<E: Environment> Client<E> {
 impl NetworkClient {
     /// Starts to connect as the `client.toml` at `path` describes. Needs a tokio runtime.
     pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
-        connect_client(path, Dialing::AllParties, None)
+        connect_client(path, Dialing::AllParties)
     }
 
     /// Like [`Self::connect_from_file`], for a process that makes one submission. It uses the open
     /// connections of the bank's own party or of the nearest one, and dials the others only if that fails it.
     pub fn connect_for_submission(path: &Path) -> Result<Self, ClientError> {
-        connect_client(path, Dialing::OwnPartyFirst, None)
+        connect_client(path, Dialing::OwnPartyFirst)
     }
 
     /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.

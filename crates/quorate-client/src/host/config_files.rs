@@ -5,12 +5,15 @@ use std::path::{Path, PathBuf};
 
 use quorate_api::policy::Policy;
 use quorate_transport::membership::{
-    ConfigError, MembershipConfig, RosterFile, promote_next_identity, read_toml_file, update_file,
+    ConfigError, Membership, MembershipConfig, RosterFile, promote_next_identity, read_toml_file,
+    update_file,
 };
 use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
-use toml_edit::{Array, DocumentMut};
+use toml_edit::{Array, DocumentMut, TableLike};
+
+use crate::roster::consent::PartyConsent;
 
 /// The content of `client.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +24,9 @@ pub struct ClientConfig {
     /// The jobs that a bank submits to.
     #[serde(default)]
     pub policy: Policy,
+    /// The parties that a bank submits to.
+    #[serde(default, skip_serializing_if = "PartyConsent::is_default")]
+    pub consent: PartyConsent,
 }
 
 /// The paths of one client's files.
@@ -28,6 +34,7 @@ pub(crate) struct ConfigFiles {
     pub config_path: PathBuf,
     pub identity_path: PathBuf,
     roster_path: PathBuf,
+    membership: MembershipConfig,
     member: MemberId,
     /// The [`Policy::min_bank_count`] that means all banks in every version that the roster file had.
     bank_count: usize,
@@ -48,6 +55,7 @@ impl ConfigFiles {
             identity_path: config_path.with_file_name(&config.membership.identity_file),
             roster_path: config_path.with_file_name(&config.membership.roster_file),
             config_path,
+            membership: config.membership.clone(),
             member,
             bank_count: versions
                 .map(|roster| roster.get_banks().len())
@@ -63,49 +71,73 @@ impl ConfigFiles {
         policy
     }
 
-    pub(crate) fn read_policy(&self) -> Result<Policy, ConfigError> {
-        Ok(read_toml_file::<ClientConfig>(&self.config_path)?.policy)
+    /// Reads the key files again, and returns the organization's membership in `chain`.
+    pub(crate) fn load_membership(&self, chain: &Roster) -> Result<Membership, ConfigError> {
+        let directory = self.config_path.parent().unwrap_or(&self.config_path);
+        let membership = self
+            .membership
+            .load_files(directory)?
+            .build_membership(chain)?;
+        match membership.member == self.member {
+            true => Ok(membership),
+            false => Err(ConfigError::new(
+                &self.identity_path,
+                "the key belongs to another member",
+            )),
+        }
     }
 
-    /// Adds `recipients` to the policy and generalizes it. The rest of the file stays as it is.
-    pub(crate) fn update_policy(&self, recipients: &BTreeSet<String>) -> Result<(), ConfigError> {
+    pub(crate) fn read_config(&self) -> Result<ClientConfig, ConfigError> {
+        read_toml_file(&self.config_path)
+    }
+
+    /// Adds the parties of `approved` to the consent, and `recipients` to the generalized policy. The rest of the file stays.
+    pub(crate) fn update_policy(
+        &self,
+        approved: Option<&Roster>,
+        recipients: &BTreeSet<String>,
+    ) -> Result<(), ConfigError> {
         let path = &self.config_path;
         update_file(path, |text| {
-            let old = self.read_policy()?;
-            let mut new = self.generalize_policy(old.clone());
-            (new.recipients).extend(
+            let old = self.read_config()?;
+            let (mut policy, mut consent) = (
+                self.generalize_policy(old.policy.clone()),
+                old.consent.clone(),
+            );
+            (policy.recipients).extend(
                 recipients
                     .iter()
-                    .filter(|name| !old.recipients.contains(name))
+                    .filter(|name| !old.policy.recipients.contains(name))
                     .cloned(),
             );
-            if new == old {
-                return Ok(None);
-            }
+            approved.inspect(|roster| consent.approve_parties(roster));
             let mut document: DocumentMut = text
                 .parse()
                 .map_err(|error| ConfigError::new(path, error))?;
-            if let Some(table) = document
-                .entry("policy")
-                .or_insert(toml_edit::table())
-                .as_table_like_mut()
+            if policy != old.policy
+                && let Some(table) = open_table(&mut document, "policy")
             {
-                if new.min_bank_count.is_none() {
+                if policy.min_bank_count.is_none() {
                     table.remove("min_bank_count");
                 }
-                let added_names = &new.recipients[old.recipients.len()..];
-                match table
-                    .get_mut("recipients")
-                    .and_then(|item| item.as_array_mut())
-                {
-                    Some(names) => added_names.iter().for_each(|name| names.push(name)),
-                    None => drop(table.insert(
-                        "recipients",
-                        toml_edit::value(Array::from_iter(&new.recipients)),
-                    )),
-                }
+                append_strings(
+                    table,
+                    "recipients",
+                    &policy.recipients,
+                    old.policy.recipients.len(),
+                );
             }
-            Ok(Some(document.to_string()))
+            if consent != old.consent
+                && let Some(table) = open_table(&mut document, "consent")
+            {
+                append_strings(
+                    table,
+                    "approved_rosters",
+                    &consent.approved_rosters,
+                    old.consent.approved_rosters.len(),
+                );
+            }
+            Ok((policy != old.policy || consent != old.consent).then(|| document.to_string()))
         })
     }
 
@@ -113,7 +145,7 @@ impl ConfigFiles {
     pub(crate) fn store_chain(&self, chain: &Roster) -> Result<(), ConfigError> {
         // The stored roster tells which minimum means all banks, so the policy goes first.
         if chain.get_banks().len() > self.bank_count {
-            self.update_policy(&BTreeSet::new())?;
+            self.update_policy(None, &BTreeSet::new())?;
         }
         RosterFile::store_chain(&self.roster_path, chain)?;
         match chain
@@ -123,5 +155,23 @@ impl ConfigFiles {
             true => Ok(()),
             false => promote_next_identity(&self.identity_path, chain),
         }
+    }
+}
+
+fn open_table<'a>(document: &'a mut DocumentMut, name: &str) -> Option<&'a mut dyn TableLike> {
+    document
+        .entry(name)
+        .or_insert(toml_edit::table())
+        .as_table_like_mut()
+}
+
+/// Extends the array `key` to `values`. It has the first `old_count` of them, or is absent.
+fn append_strings(table: &mut dyn TableLike, key: &str, values: &[String], old_count: usize) {
+    match table.get_mut(key).and_then(|item| item.as_array_mut()) {
+        Some(array) => values[old_count..]
+            .iter()
+            .for_each(|value| array.push(value)),
+        None if values.len() == old_count => {}
+        None => drop(table.insert(key, toml_edit::value(Array::from_iter(values)))),
     }
 }

@@ -10,6 +10,8 @@ use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
+use crate::error::ClientError;
+
 /// The surroundings of a [`crate::Client`]. A deterministic environment gives a deterministic client.
 pub trait Environment: Sized + Send + Sync {
     /// See [`Self::open_channel`].
@@ -44,8 +46,17 @@ pub trait Environment: Sized + Send + Sync {
         None
     }
 
-    /// Adds `recipients` to the stored policy.
-    fn update_policy(&self, _recipients: &BTreeSet<String>) -> Result<(), ConfigError> {
+    /// Fails unless the stored consent lets the parties of `roster` hold the bank's inputs.
+    fn check_parties(&self, _roster: &Roster) -> Result<(), ClientError> {
+        Ok(())
+    }
+
+    /// Adds the parties of the approved `roster`, and `recipients`, to the stored policy.
+    fn update_policy(
+        &self,
+        _roster: &Roster,
+        _recipients: &BTreeSet<String>,
+    ) -> Result<(), ConfigError> {
         Ok(())
     }
 

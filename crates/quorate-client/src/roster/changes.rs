@@ -140,7 +140,7 @@ impl<E: Environment> Client<E> {
                     .cloned(),
             );
             // A repeated call would skip this step once the parties have the approval.
-            client.environment.update_policy(&recipients)?;
+            client.environment.update_policy(&roster, &recipients)?;
             let approval = RosterApproval {
                 fingerprint,
                 approved_at: client.get_wall_time(),
@@ -196,10 +196,7 @@ impl<E: Environment> Client<E> {
                         .first()
                         .map_or(Ok(()), |&first| Err(Refusal::UnknownRoster(first).into()));
                 };
-                waiting_error = Some(ClientError::PendingChange(
-                    pending.missing_approval_count,
-                    pending.waiting_for,
-                ));
+                waiting_error = Some(ClientError::PendingChange(pending.progress));
                 client
                     .sleep_until(client.compute_deadline(BUSY_RETRY_DELAY).min(deadline))
                     .await;

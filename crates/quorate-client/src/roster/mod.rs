@@ -2,6 +2,8 @@
 
 pub(crate) mod chain;
 pub(crate) mod changes;
+pub(crate) mod consent;
+pub(crate) mod fetcher;
 pub(crate) mod options;
 mod rotation;
 pub(crate) mod status;

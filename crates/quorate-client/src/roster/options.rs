@@ -59,18 +59,14 @@ impl ProposalOptions {
             change
                 .added_parties
                 .extend(address.clone().map(|address| (name.clone(), address)));
-            let has_joined_without_party = (roster.find_by_name(&name))
-                .filter(|&id| roster.get_member(id) == Some(member))
-                .and_then(|id| {
-                    Some(
-                        roster
-                            .get_ancestor(roster.get_joining_version(id)?)?
-                            .get_party(id),
-                    )
-                })
-                .is_some_and(|party| party.is_none());
+            let has_lacked_party = std::iter::successors(Some(roster.clone()), Roster::get_parent)
+                .any(|version| {
+                    version.find_by_name(&name).is_some_and(|id| {
+                        roster.get_member(id) == Some(member) && version.get_party(id).is_none()
+                    })
+                });
             match address {
-                Some(_) if has_joined_without_party => None,
+                Some(_) if has_lacked_party => None,
                 None if !is_bank => change.added_clients.insert(name, member.keys),
                 _ => change.added_banks.insert(name, member.keys),
             };

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
-use quorate_transport::Dialing;
 use quorate_transport::membership::{
     ConfigError, create_identity_file, get_next_identity_path, promote_next_identity,
     read_identity_file,
@@ -16,10 +15,7 @@ use quorate_types::roster::{Roster, RosterChange};
 use quorate_types::time::Timestamp;
 
 use crate::error::ClientError;
-use crate::host::environment::Environment;
-use crate::network::{NetworkClient, connect_client};
-use crate::requests::exchange::BUSY_RETRY_DELAY;
-use crate::state::status::GRACE_PERIOD;
+use crate::network::NetworkClient;
 
 impl NetworkClient {
     /// Replaces the key of the `client.toml` at `path`, and returns the roster with the new key. That is in
@@ -37,11 +33,6 @@ impl NetworkClient {
             client.compute_deadline(timeout),
         );
         let roster = match client.propose_rotation(&next, deadline).await {
-            Err(refusal @ ClientError::ConnectionRefused(_)) => {
-                fetch_chain_as(path, &next, deadline)
-                    .await?
-                    .ok_or(refusal)?
-            }
             Err(refusal @ ClientError::Refused(Refusal::RosterChange(_))) if is_new => {
                 std::fs::remove_file(&next_path)
                     .map_err(|error| ConfigError::new(&next_path, error))?;
@@ -78,39 +69,6 @@ impl NetworkClient {
                 Err(ClientError::Refused(Refusal::UnknownRoster(_))) => {}
                 outcome => return outcome.map(|()| self.get_chain()),
             }
-        }
-    }
-}
-
-/// Returns the chain, if the parties accept `next` in place of the key that the `client.toml` at `path` has.
-async fn fetch_chain_as(
-    path: &Path,
-    next: &Identity,
-    deadline: Timestamp,
-) -> Result<Option<Roster>, ClientError> {
-    let mut retry_until = None;
-    loop {
-        let client = connect_client(path, Dialing::AllParties, Some(next))?;
-        // Some parties may not have applied the change yet.
-        let retry_until = *retry_until.get_or_insert(client.compute_scaled_deadline(GRACE_PERIOD));
-        match client.get_roster_status(deadline).await {
-            Ok(_)
-                if client
-                    .get_chain()
-                    .find_by_keys(&next.get_public_keys())
-                    .is_some() =>
-            {
-                return Ok(Some(client.get_chain()));
-            }
-            Err(ClientError::ConnectionRefused(_))
-                if client.environment.get_time() >= retry_until =>
-            {
-                return Ok(None);
-            }
-            Ok(_) | Err(ClientError::ConnectionRefused(_)) => {
-                tokio::time::sleep(BUSY_RETRY_DELAY).await
-            }
-            Err(error) => return Err(error),
         }
     }
 }

@@ -68,6 +68,8 @@ pub struct PendingChange {
     pub missing_approval_count: usize,
     /// The members that run a party and have not approved, while their approvals are needed.
     pub waiting_for: Vec<String>,
+    /// What the change waits for, in words.
+    pub progress: String,
 }
 
 /// What the views say about the proposals that lead to one roster.
@@ -176,17 +178,50 @@ impl MergedProposal {
         let required_count =
             usize::from(!self.is_exempt) * chain.get_parameters().get_quorum_size();
         let missing_approval_count = required_count.saturating_sub(approved.len());
+        let waiting_for = Vec::from_iter(
+            silent
+                .iter()
+                .filter(|_| missing_approval_count > 0)
+                .map(get_name),
+        );
         PendingChange {
             summary: ChangeSummary::new(&self.roster),
+            progress: match missing_approval_count {
+                0 => self.describe_handover(chain),
+                count => format!("waits for {count} of {}", format_list(&waiting_for)),
+            },
             proposed_by: self.proposers.iter().map(get_name).collect(),
             approved_by: self.approvers.iter().map(get_name).collect(),
             missing_approval_count,
-            waiting_for: (silent
-                .iter()
-                .filter(|_| missing_approval_count > 0)
-                .map(get_name))
-            .collect(),
+            waiting_for,
         }
+    }
+
+    /// Describes what a change with enough approvals waits for.
+    fn describe_handover(&self, chain: &Roster) -> String {
+        let quorum_size = self.roster.get_parameters().get_quorum_size();
+        let mut text = format!("waits for {quorum_size} of its parties");
+        if self.roster.get_epoch() == chain.get_epoch() {
+            return text;
+        }
+        let list_names = |is_listed: &dyn Fn(MemberId) -> bool| {
+            let members = self.roster.iter_members().filter(|&(id, _)| is_listed(id));
+            Vec::from_iter(members.map(|(_, member)| member.name.clone()))
+        };
+        let new_parties =
+            list_names(&|id| self.roster.get_party(id).is_some() && chain.get_party(id).is_none());
+        if !new_parties.is_empty() {
+            text += &format!(" (new: {})", format_list(&new_parties));
+        }
+        let silent_banks =
+            list_names(&|id| chain.get_bank(id).is_some() && !self.approvers.contains(&id));
+        if !silent_banks.is_empty() {
+            text += &format!(
+                ", and for the approval of each bank with a needed input among {}",
+                format_list(&silent_banks)
+            );
+        }
+        text
     }
 }
 

@@ -116,7 +116,7 @@ impl Clients {
     ) -> Result<(ClientId, Arc<Channel>), Shortage> {
         let mut channels = self.channels.lock();
         let total_count: usize = channels.values().map(HashMap::len).sum();
-        let member_count = channels.len().max(party_count);
+        let member_count = channels.len().max(party_count).max(1);
         let channels = channels.entry(member).or_default();
         let shared_count = compute_descriptor_share(4);
         if channels.len() >= MAX_CLIENT_CONNECTIONS_PER_MEMBER {

@@ -1,25 +1,28 @@
 //! Changes the members of a local cluster, for every organization whose directory exists.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_api::refusal::Refusal;
 use quorate_client::{ClientError, NetworkClient, ProposalOptions};
+use quorate_node::NodeConfig;
 use quorate_transport::membership::{
     IDENTITY_FILE_NAME, MemberFile, RosterFile, create_identity_file, get_next_identity_path,
-    promote_next_identity, read_identity_file, read_identity_files,
+    promote_next_identity, read_identity_file, read_identity_files, read_toml_file,
 };
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
-use quorate_types::ids::MemberId;
+use quorate_types::ids::{MemberId, PartySet};
 use quorate_types::roster::{Member, Roster};
 use quorate_types::time::Timestamp;
 
-use super::create::create_client_config;
+use super::create::{create_client_config, create_party_config};
 use super::{
-    CLIENT_CONFIG_FILE_NAME, ClusterError, LocalCluster, ROSTER_FILE_NAME, WithPath, ports,
+    CLIENT_CONFIG_FILE_NAME, ClusterError, ClusterOptions, LocalCluster, PARTY_CONFIG_FILE_NAME,
+    ROSTER_FILE_NAME, WithPath, ports,
 };
 
 /// Bounds the sockets of the organizations that approve at the same time.
@@ -71,14 +74,14 @@ impl LocalCluster {
         })?;
         let client = NetworkClient::connect_from_file(&self.get_client_config_path(proposer.0))?;
         let deadline = client.compute_deadline(timeout);
-        let mut new_key_paths = Vec::new();
+        let mut new_paths = Vec::new();
         let proposal = async {
-            let options = self.generate_keys(changes, &mut new_key_paths)?;
+            let options = self.generate_keys(changes, &mut new_paths)?;
             Ok(client.propose_from_options(&options, deadline).await?)
         };
         let proposed = proposal.await.inspect_err(|error| {
             if !matches!(error, ClusterError::Client(ClientError::Timeout { .. })) {
-                new_key_paths.iter().for_each(remove_key_file);
+                new_paths.iter().for_each(remove_unused_file);
             }
         })?;
         self.roster = client.get_chain();
@@ -92,6 +95,7 @@ impl LocalCluster {
                 .try_collect::<()>()
                 .await?;
         }
+        self.start_added_parties(&proposed).await?;
         client
             .wait_for_roster(&[proposed.get_fingerprint()], deadline)
             .await?;
@@ -172,16 +176,8 @@ impl LocalCluster {
             threshold: changes.threshold,
             ..ProposalOptions::default()
         };
-        for (name, address) in changes
-            .add_party
-            .iter()
-            .zip(ports::allocate_addresses(changes.add_party.len())?)
-        {
-            let address = Some(address.to_string());
-            options.add.push(MemberFile {
-                address,
-                ..build_file(name, true, false)?
-            });
+        for name in &changes.add_party {
+            options.add.push(build_file(name, true, false)?);
         }
         for (names, is_bank) in [(&changes.add_bank, true), (&changes.add_client, false)] {
             for name in names {
@@ -191,7 +187,62 @@ impl LocalCluster {
         for name in &changes.rekey {
             options.rekey.push(build_file(name, false, true)?);
         }
+        for file in &mut options.add[..changes.add_party.len()] {
+            file.address = Some(
+                self.configure_party(&file.member.name, new_paths)?
+                    .to_string(),
+            );
+        }
         Ok(options)
+    }
+
+    /// Returns the address of the party of `name`. Writes its `party.toml` unless that exists, and adds it to `new_paths`.
+    fn configure_party(
+        &self,
+        name: &str,
+        new_paths: &mut Vec<PathBuf>,
+    ) -> Result<SocketAddr, ClusterError> {
+        let path = self.directory.join(name).join(PARTY_CONFIG_FILE_NAME);
+        if !path.exists() {
+            let addresses = ports::allocate_addresses(2)?;
+            // The stored size is the default for the first parties, unless it was chosen.
+            let first_config = self.get_parties().iter().find_map(|party| {
+                read_toml_file::<NodeConfig>(&self.get_party_config_path(party)).ok()
+            });
+            let options = ClusterOptions {
+                committee_size: first_config.and_then(|config| config.engine.committee_size),
+                ..self.options.clone()
+            };
+            create_party_config(
+                &path,
+                (addresses[0], addresses[1]),
+                self.get_parties().len(),
+                &options,
+            )?;
+            new_paths.push(path.clone());
+        }
+        Ok(read_toml_file::<NodeConfig>(&path)?.listen_address)
+    }
+
+    /// Starts the parties that `proposed` adds.
+    async fn start_added_parties(&self, proposed: &Roster) -> Result<(), ClusterError> {
+        let names = proposed
+            .get_change()
+            .into_iter()
+            .flat_map(|change| change.added_parties.keys());
+        let parties = PartySet::from_iter(
+            names.filter_map(|name| proposed.get_party(proposed.find_by_name(name)?)),
+        );
+        let cluster = Self {
+            roster: proposed.clone(),
+            ..self.clone()
+        };
+        let start = tokio::task::spawn_blocking(move || cluster.start_parties(parties));
+        start
+            .await
+            .map_err(std::io::Error::other)
+            .with_path(&self.executable)?
+            .map(drop)
     }
 
     /// Stores the roster, configures its new members, and ends the key replacements of those without a party.
@@ -211,8 +262,8 @@ impl LocalCluster {
     }
 }
 
-/// Removes an unused key, and its directory if that is then empty.
-fn remove_key_file(path: &PathBuf) {
+/// Removes a file of a refused change, and its directory if that is then empty.
+fn remove_unused_file(path: &PathBuf) {
     let _ = fs::remove_file(path);
     let _ = path.parent().map(fs::remove_dir);
 }

@@ -1,10 +1,11 @@
 //! Writes the directory of a new cluster.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::Path;
 
-use quorate_client::{ClientConfig, Policy};
+use quorate_client::{ClientConfig, PartyConsent, Policy};
 use quorate_engine::engine::EngineConfig;
 use quorate_node::storage::{IntactReason, StorageConfig};
 use quorate_node::{NodeConfig, declare_storage_intact};
@@ -64,32 +65,15 @@ impl LocalCluster {
         };
         create_toml_file(&directory.join(ROSTER_FILE_NAME), &roster_file)?;
 
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         for ((id, member), identity) in roster.iter_members().zip(&identities) {
             let member_directory = directory.join(&member.name);
             std::fs::create_dir_all(&member_directory).with_path(&member_directory)?;
             create_identity_file(&member_directory.join(IDENTITY_FILE_NAME), identity)?;
-            let membership = create_client_config(&member_directory, &roster, options)?;
+            create_client_config(&member_directory, &roster, options)?;
             if let Some(index) = roster.get_party(id).map(PartyId::to_index) {
-                let party_config = NodeConfig {
-                    listen_address: listen_addresses[index],
-                    metrics_address: Some(metrics_addresses[index]),
-                    pid_file: Some(PID_FILE_NAME.into()),
-                    // The parties share the cores, and are rarely all busy at once.
-                    compute_thread_count: NonZeroUsize::new(
-                        (2 * core_count / party_count).clamp(2, core_count.max(2)),
-                    ),
-                    io_thread_count: None,
-                    membership,
-                    storage: StorageConfig::default(),
-                    engine: EngineConfig {
-                        committee_size: options.committee_size,
-                        ..EngineConfig::default()
-                    },
-                    directory: DirectoryConfig::default(),
-                };
                 let config_path = member_directory.join(PARTY_CONFIG_FILE_NAME);
-                create_toml_file(&config_path, &party_config)?;
+                let addresses = (listen_addresses[index], metrics_addresses[index]);
+                create_party_config(&config_path, addresses, party_count, options)?;
                 declare_storage_intact(&config_path, IntactReason::NewCluster)?;
             }
         }
@@ -99,24 +83,59 @@ impl LocalCluster {
     }
 }
 
-/// Writes the `client.toml` of a member of `roster` into its `directory`, and returns the table `membership`.
+/// Writes the `client.toml` of a member of `roster` into its `directory`.
 pub(super) fn create_client_config(
     directory: &Path,
     roster: &Roster,
     options: &ClusterOptions,
-) -> Result<MembershipConfig, ClusterError> {
+) -> Result<(), ClusterError> {
     let config = ClientConfig {
-        membership: MembershipConfig {
-            identity_file: IDENTITY_FILE_NAME.into(),
-            roster_file: Path::new("..").join(ROSTER_FILE_NAME),
-            roster_fingerprint: None,
-            links_file: options
-                .has_emulation()
-                .then(|| Path::new("..").join(LINKS_FILE_NAME)),
-            address_overrides: BTreeMap::new(),
-        },
+        membership: build_membership_config(options),
         policy: Policy::new_for_local_cluster().with_added_clients(roster),
+        consent: PartyConsent::new(roster),
     };
-    create_toml_file(&directory.join(CLIENT_CONFIG_FILE_NAME), &config)?;
-    Ok(config.membership)
+    Ok(create_toml_file(
+        &directory.join(CLIENT_CONFIG_FILE_NAME),
+        &config,
+    )?)
+}
+
+/// Writes the `party.toml` of one of `party_count` parties to `path`.
+pub(super) fn create_party_config(
+    path: &Path,
+    (listen_address, metrics_address): (SocketAddr, SocketAddr),
+    party_count: usize,
+    options: &ClusterOptions,
+) -> Result<(), ClusterError> {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let config = NodeConfig {
+        listen_address,
+        metrics_address: Some(metrics_address),
+        pid_file: Some(PID_FILE_NAME.into()),
+        // The parties share the cores, and are rarely all busy at once.
+        compute_thread_count: NonZeroUsize::new(
+            (2 * core_count / party_count).clamp(2, core_count.max(2)),
+        ),
+        io_thread_count: None,
+        membership: build_membership_config(options),
+        storage: StorageConfig::default(),
+        engine: EngineConfig {
+            committee_size: options.committee_size,
+            ..EngineConfig::default()
+        },
+        directory: DirectoryConfig::default(),
+    };
+    Ok(create_toml_file(path, &config)?)
+}
+
+fn build_membership_config(options: &ClusterOptions) -> MembershipConfig {
+    MembershipConfig {
+        identity_file: IDENTITY_FILE_NAME.into(),
+        roster_file: Path::new("..").join(ROSTER_FILE_NAME),
+        roster_fingerprint: None,
+        links_file: options
+            .has_emulation()
+            .then(|| Path::new("..").join(LINKS_FILE_NAME)),
+        address_overrides: BTreeMap::new(),
+    }
 }

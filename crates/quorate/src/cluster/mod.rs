@@ -107,15 +107,26 @@ impl LocalCluster {
         (id.find_member(&self.roster)).expect("the ID comes from the cluster's roster")
     }
 
-    /// Returns the party with the one-based `number`.
+    /// Returns the party of `bank-NUMBER`. A bank with another name has its one-based index as its `number`.
     pub fn find_party(&self, number: usize) -> Result<PartyId, ClusterError> {
-        let party_count = self.get_parties().len();
-        self.get_parties()
+        let parse_number = |name: &str| name.strip_prefix("bank-")?.parse::<usize>().ok();
+        let get_number = |party| {
+            let member = self.get_member(party);
+            parse_number(self.roster.get_name(member)?)
+                .or_else(|| Some(self.roster.get_bank(member)?.to_index() + 1))
+        };
+        let parties = self.get_parties();
+        parties
             .iter()
-            .find(|party| party.to_index() + 1 == number)
+            .find(|&party| get_number(party) == Some(number))
             .ok_or_else(|| {
+                let numbers = Vec::from_iter(parties.iter().filter_map(get_number));
+                let numbers = match numbers.iter().copied().eq(1..=parties.len()) {
+                    true => format!("1 to {}", parties.len()),
+                    false => format!("{numbers:?}"),
+                };
                 ClusterError::Usage(format!(
-                    "there is no party {number}; the parties are numbered 1 to {party_count}"
+                    "there is no party {number}; the parties are numbered {numbers}"
                 ))
             })
     }

@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_types::ids::{PartyId, PartySet};
@@ -20,20 +21,7 @@ impl LocalCluster {
     /// A party locks its `party.pid` for as long as it lives, so the ID of a process that has
     /// exited, which may since have been reused, is never returned.
     pub fn find_process_id(&self, party: PartyId) -> Result<Option<u32>, ClusterError> {
-        let path = self.get_member_directory(party).join(PID_FILE_NAME);
-        let mut file = match File::open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result.with_path(&path)?,
-        };
-        match file.try_lock_shared() {
-            Ok(()) => file.unlock().map(|()| None).with_path(&path),
-            Err(TryLockError::Error(error)) => Err(error).with_path(&path),
-            Err(TryLockError::WouldBlock) => {
-                let mut text = String::new();
-                file.read_to_string(&mut text).with_path(&path)?;
-                Ok(text.trim().parse().ok())
-            }
-        }
+        read_process_id(&self.get_pid_path(party))
     }
 
     /// Returns those of `parties` that are running or frozen.
@@ -75,15 +63,30 @@ impl LocalCluster {
             .ok_or(ClusterError::NotRunning(party))
     }
 
-    /// Shuts down all parties, frozen ones included, and kills those that do not exit in time.
+    /// Shuts down all parties, also frozen, joining and leaving ones, and kills those that do not exit in time.
     pub fn stop_cluster(&self) -> Result<(), ClusterError> {
-        let parties = self.get_parties();
-        for party in parties.iter() {
-            self.send_signal(party, Signal::TERM)?;
-            self.send_signal(party, Signal::CONT)?;
-        }
-        self.wait_until_stopped(parties, SHUTDOWN_TIMEOUT)
-            .or_else(|_| self.kill_parties(parties))
+        let entries = std::fs::read_dir(&self.directory)
+            .into_iter()
+            .flatten()
+            .flatten();
+        let paths = Vec::from_iter(
+            entries
+                .map(|entry| entry.path().join(PID_FILE_NAME))
+                .filter(|path| path.exists()),
+        );
+        let stop_processes = |signal, timeout| {
+            for path in &paths {
+                signal_process(path, signal)?;
+                signal_process(path, Signal::CONT)?;
+            }
+            wait_until("all parties have exited", timeout, || {
+                paths.iter().try_fold(true, |has_exited, path| {
+                    Ok(has_exited && read_process_id(path)?.is_none())
+                })
+            })
+        };
+        stop_processes(Signal::TERM, SHUTDOWN_TIMEOUT)
+            .or_else(|_| stop_processes(Signal::KILL, KILL_TIMEOUT))
     }
 
     pub(super) fn wait_until_stopped(
@@ -98,17 +101,39 @@ impl LocalCluster {
 
     /// Returns whether `party` had a process.
     fn send_signal(&self, party: PartyId, signal: Signal) -> Result<bool, ClusterError> {
-        let Some(pid) = self
-            .find_process_id(party)?
-            .and_then(|id| Pid::from_raw(id.try_into().ok()?))
-        else {
-            return Ok(false);
-        };
-        match kill_process(pid, signal) {
-            Ok(()) => Ok(true),
-            Err(Errno::SRCH) => Ok(false),
-            Err(error) => Err(io::Error::from(error))
-                .with_path(&self.get_member_directory(party).join(PID_FILE_NAME)),
+        signal_process(&self.get_pid_path(party), signal)
+    }
+
+    fn get_pid_path(&self, party: PartyId) -> PathBuf {
+        self.get_member_directory(party).join(PID_FILE_NAME)
+    }
+}
+
+/// Returns the ID in the PID file at `path`, if its process holds the lock.
+fn read_process_id(path: &Path) -> Result<Option<u32>, ClusterError> {
+    let mut file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.with_path(path)?,
+    };
+    match file.try_lock_shared() {
+        Ok(()) => file.unlock().map(|()| None).with_path(path),
+        Err(TryLockError::Error(error)) => Err(error).with_path(path),
+        Err(TryLockError::WouldBlock) => {
+            let mut text = String::new();
+            file.read_to_string(&mut text).with_path(path)?;
+            Ok(text.trim().parse().ok())
         }
+    }
+}
+
+/// Returns whether the PID file at `path` had a process.
+fn signal_process(path: &Path, signal: Signal) -> Result<bool, ClusterError> {
+    let Some(pid) = read_process_id(path)?.and_then(|id| Pid::from_raw(id.try_into().ok()?)) else {
+        return Ok(false);
+    };
+    match kill_process(pid, signal) {
+        Ok(()) => Ok(true),
+        Err(Errno::SRCH) => Ok(false),
+        Err(error) => Err(io::Error::from(error)).with_path(path),
     }
 }

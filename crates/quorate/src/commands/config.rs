@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use quorate::cluster::{CLIENT_CONFIG_FILE_NAME, PARTY_CONFIG_FILE_NAME};
 use quorate_api::names::get_party_name;
-use quorate_client::{ClientConfig, Policy};
+use quorate_client::{ClientConfig, PartyConsent, Policy};
 use quorate_node::storage::StorageConfig;
 use quorate_protocol::directory::DirectoryConfig;
 use quorate_transport::membership::{
     ConfigError, IDENTITY_FILE_NAME, MembershipConfig, ROSTER_FILE_NAME, RosterFile,
-    create_toml_file, parse_address, read_toml_file,
+    create_toml_file, parse_address,
 };
 use quorate_types::ids::PartyId;
 use quorate_types::roster::Roster;
@@ -47,6 +47,9 @@ pub struct CreateCommand {
     /// Dial this address in place of the bank's roster address; may be repeated
     #[arg(long, value_name = "BANK=HOST:PORT", value_parser = parse_override)]
     address_override: Vec<(String, String)>,
+    /// Configure a party that a pending change adds to the roster; an existing client.toml stays
+    #[arg(long, requires = "listen_address")]
+    join: bool,
 }
 
 /// The part of `party.toml` that an operator reviews. The other keys keep their defaults.
@@ -68,23 +71,38 @@ impl CreateCommand {
             links_file: None,
             address_overrides: self.address_override.iter().cloned().collect(),
         };
-        let membership = config.load_membership(&self.directory)?;
-        let party_file = (membership.roster.get_party(membership.member))
-            .map(|party| self.build_party_file(party, &config))
+        let files = config.load_files(&self.directory)?;
+        let roster = &files.roster_file.roster;
+        let listen_address = match self.join {
+            true => self.listen_address,
+            false => (roster.get_party(files.build_membership(roster)?.member))
+                .map(|party| {
+                    self.listen_address
+                        .map_or_else(|| derive_listen_address(&files.roster_file, party), Ok)
+                })
+                .transpose()?,
+        };
+        let party_file = listen_address
+            .map(|address| self.build_party_file(address, &config))
             .transpose()?;
         let [client_path, party_path] =
             [CLIENT_CONFIG_FILE_NAME, PARTY_CONFIG_FILE_NAME].map(|name| self.directory.join(name));
+        let keeps_client_file = self.join && client_path.exists();
         if let Some(path) = [&client_path, &party_path]
             .into_iter()
+            .skip(keeps_client_file.into())
             .find(|path| path.exists())
         {
             return Err(ConfigError::new(path, "the file exists; edit it or remove it").into());
         }
         let client_file = ClientConfig {
             membership: config,
-            policy: build_policy(&membership.roster),
+            policy: build_policy(roster),
+            consent: PartyConsent::new(roster),
         };
-        write_config_file(&client_path, &client_file)?;
+        if !keeps_client_file {
+            write_config_file(&client_path, &client_file)?;
+        }
         if let Some(party_file) = party_file {
             write_config_file(&party_path, &party_file)?;
         }
@@ -93,7 +111,7 @@ impl CreateCommand {
 
     fn build_party_file(
         &self,
-        party: PartyId,
+        listen_address: SocketAddr,
         membership: &MembershipConfig,
     ) -> anyhow::Result<PartyFile> {
         let mut storage = StorageConfig::default();
@@ -103,35 +121,31 @@ impl CreateCommand {
             storage.state_file = directory.join(storage.state_file);
         }
         Ok(PartyFile {
-            listen_address: match self.listen_address {
-                Some(address) => address,
-                None => self.derive_listen_address(party)?,
-            },
+            listen_address,
             metrics_address: self.metrics_address,
             membership: membership.clone(),
             storage,
             directory: DirectoryConfig::default(),
         })
     }
+}
 
-    /// A loopback address stays as it is, so that a trial on one machine is not exposed.
-    fn derive_listen_address(&self, party: PartyId) -> anyhow::Result<SocketAddr> {
-        let file: RosterFile = read_toml_file(&self.directory.join(ROSTER_FILE_NAME))?;
-        let name = &get_party_name(&file.roster, party);
-        let address = file.addresses.get(name).map_or("", String::as_str);
-        let port = (address.rsplit_once(':')).and_then(|(_, port)| port.parse::<u16>().ok());
-        let port = port.ok_or_else(|| {
-            UsageError::new(format!(
-                "the roster has no port for {name}; pass --listen-address"
-            ))
-        })?;
-        Ok(match address.parse::<SocketAddr>() {
-            Ok(address) if address.ip().is_loopback() => address,
-            Ok(SocketAddr::V4(_)) => (Ipv4Addr::UNSPECIFIED, port).into(),
-            // A host name may resolve to either family, and this address accepts both.
-            _ => (Ipv6Addr::UNSPECIFIED, port).into(),
-        })
-    }
+/// A loopback address stays as it is, so that a trial on one machine is not exposed.
+fn derive_listen_address(file: &RosterFile, party: PartyId) -> anyhow::Result<SocketAddr> {
+    let name = &get_party_name(&file.roster, party);
+    let address = file.addresses.get(name).map_or("", String::as_str);
+    let port = (address.rsplit_once(':')).and_then(|(_, port)| port.parse::<u16>().ok());
+    let port = port.ok_or_else(|| {
+        UsageError::new(format!(
+            "the roster has no port for {name}; pass --listen-address"
+        ))
+    })?;
+    Ok(match address.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address,
+        Ok(SocketAddr::V4(_)) => (Ipv4Addr::UNSPECIFIED, port).into(),
+        // A host name may resolve to either family, and this address accepts both.
+        _ => (Ipv6Addr::UNSPECIFIED, port).into(),
+    })
 }
 
 /// Trusts the only member of the first roster that is not a bank. Among several, only `risk-desk` is trusted.

@@ -226,12 +226,7 @@ pub fn format_overview(status: &RosterStatus) -> String {
             format_differences(&change.summary),
             format_banks(&change.approved_by)
         );
-        if let count @ 1.. = change.missing_approval_count {
-            text += &format!(
-                "  waits for {count} of: {}\n",
-                format_list(&change.waiting_for)
-            );
-        }
+        text += &format!("  {}\n", change.progress);
     }
     text
 }

@@ -234,6 +234,9 @@ fn a_local_cluster_changes_its_members_under_running_servers() {
     removed_bank
         .call_api("GET /v1/cluster", "")
         .expect_success();
+    // The server reads the new key without a restart.
+    cluster.run_as("bank-05", "key rotate").expect_success();
+    removed_bank.call_api("GET /v1/jobs", "").expect_success();
     cluster.kill_banks([4]);
     fs::remove_dir_all(cluster.get_directory().join("bank-04")).unwrap();
     fs::remove_file(cluster.get_directory().join("risk-desk/identity.key")).unwrap();
@@ -250,7 +253,7 @@ fn a_local_cluster_changes_its_members_under_running_servers() {
     }
     removed_bank
         .call_api("GET /v1/jobs", "")
-        .expect_error(502, "cluster_refused", REFUSED_KEY);
+        .expect_error(403, "forbidden", REFUSED_KEY);
     change_members("--add-client bank-05").expect_error(2, "repeats the name");
 
     cluster.write_file("list.csv", "counterparty_id,name\nA,Ash\n");
@@ -281,7 +284,7 @@ fn a_local_cluster_changes_its_members_under_running_servers() {
             &roster["version"],
             &roster["pending_changes"][0]["missing_approval_count"]
         ),
-        (&json!(2), &json!(2))
+        (&json!(3), &json!(2))
     );
     bank.call_api("GET /v1/roster?wait=true&timeout=1s", "")
         .expect_error(504, "timeout", "");
@@ -293,7 +296,7 @@ fn a_local_cluster_changes_its_members_under_running_servers() {
     ];
     assert_eq!(
         metrics.map(|name| cluster.get_metric(1, name)),
-        [2.0, 7.0, 5.0, 1.0]
+        [3.0, 7.0, 5.0, 1.0]
     );
     bank.call_api("POST /v1/roster/withdraw", "")
         .expect_success();
