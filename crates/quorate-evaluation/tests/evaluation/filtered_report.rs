@@ -35,6 +35,38 @@ fn create_job(
 
 #[test]
 #[ignore = "second tier"]
+fn the_result_is_exact_for_tied_sorted_sparse_and_extreme_amounts() {
+    const MAX_AMOUNT: i64 = quorate_circuit::report::AMOUNT_LIMIT_HUNDREDTHS - 1;
+    let distributions: [crate::report_job::AmountDistribution; 7] = [
+        |_, _| 0,
+        |rng, _| rand::Rng::random_range(rng, 0..2),
+        |_, row| row as i64,
+        |_, row| MAX_AMOUNT - row as i64,
+        |_, row| i64::from(row % 997 == 5) << 40,
+        |_, _| -MAX_AMOUNT,
+        |_, row| [MAX_AMOUNT, -MAX_AMOUNT, MAX_AMOUNT - 1][row % 3],
+    ];
+    for (seed, draw_amount) in (0..).zip(distributions) {
+        for (row_count, top_count) in [(300, 20), (5003, 200), (20_000, 1)] {
+            let parameters = ReportParameters {
+                algorithm: TopKAlgorithm::FilterFirst,
+                ..ReportParameters::new(row_count, top_count)
+            };
+            let mut job = ReportJob::with_amounts(
+                ProgramContext::with_banks(2, 0..5),
+                parameters,
+                &[],
+                draw_amount,
+                seed,
+            );
+            job.run_preparation(&NoHooks);
+            job.run_job(&NoHooks);
+        }
+    }
+}
+
+#[test]
+#[ignore = "second tier"]
 fn the_result_is_exact_at_many_lengths_and_cluster_sizes() {
     for (party_count, dimensions, has_ranks_view) in [
         (3, [2, 1], false),

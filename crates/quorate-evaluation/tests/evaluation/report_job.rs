@@ -18,6 +18,9 @@ use crate::cluster::{Cluster, Hooks};
 pub const TOP_COUNT: usize = 200;
 pub const PREPARATION: PlanDigest = PlanDigest(Digest([1; 32]));
 
+/// Returns the amount of a row.
+pub type AmountDistribution = fn(&mut ChaCha8Rng, usize) -> i64;
+
 pub struct ReportJob {
     pub cluster: Cluster,
     pub dealer: PrssDealer,
@@ -49,6 +52,19 @@ impl ReportJob {
         bit_input_banks: &[usize],
         seed: u64,
     ) -> Self {
+        let draw_amount: AmountDistribution =
+            |rng, _| rng.random_range(-1 << 47..1 << 49) >> rng.random_range(0..49);
+        Self::with_amounts(context, parameters, bit_input_banks, draw_amount, seed)
+    }
+
+    /// Like [`Self::with_bit_inputs`], with each bank's amounts from `draw_amount`.
+    pub fn with_amounts(
+        context: ProgramContext,
+        parameters: ReportParameters,
+        bit_input_banks: &[usize],
+        draw_amount: AmountDistribution,
+        seed: u64,
+    ) -> Self {
         let program = Program::Report(ReportParameters {
             converted_banks: bit_input_banks.into(),
             ..parameters.clone()
@@ -62,8 +78,9 @@ impl ReportJob {
         let mut bundles = Vec::new();
         let mut totals = vec![0; counterparty_count];
         for bank in 0..party_count {
-            let draw_amount = |_| rng.random_range(-1 << 47..1 << 49) >> rng.random_range(0..49);
-            let amounts: Vec<i64> = (0..counterparty_count).map(draw_amount).collect();
+            let amounts: Vec<i64> = (0..counterparty_count)
+                .map(|row| draw_amount(&mut rng, row))
+                .collect();
             totals
                 .iter_mut()
                 .zip(&amounts)

@@ -19,6 +19,35 @@ fn run_regression_seed(seed: u64) {
     run_seed(seed);
 }
 
+/// Runs `seeds` with lists that are long enough for a sample and a filter.
+fn run_filtered_seeds(seeds: std::ops::Range<u64>) {
+    let run_filtered = |seed| {
+        let mut scenario = Scenario::from_basic_seed(seed);
+        for job in scenario
+            .jobs
+            .iter_mut()
+            .filter(|job| job.get_set().is_none())
+        {
+            job.shape.counterparty_count += 3000;
+        }
+        (scenario.run_simulation().err()).map(|error| format!("seed {seed}: {error}"))
+    };
+    let errors: Vec<_> = seeds.into_par_iter().filter_map(run_filtered).collect();
+    assert!(errors.is_empty(), "{errors:#?}");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn filtered_reports_keep_every_promise() {
+    run_filtered_seeds(0..16);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn exhaustive_filtered_reports_keep_every_promise() {
+    run_filtered_seeds(16..200);
+}
+
 #[test]
 #[ignore = "second tier"]
 fn the_first_seeds_keep_every_promise_and_reach_the_faults_of_dealers() {

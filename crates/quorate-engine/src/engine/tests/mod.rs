@@ -1,4 +1,5 @@
 //! Tests of the engine and its components.
 
 pub(super) mod components;
+mod second_sample;
 pub(super) mod tentative_plan;

@@ -34,7 +34,6 @@ const THRESHOLD: usize = 1;
 const COUNTERPARTY_COUNT: usize = 64;
 const JOB: JobDigest = JobDigest(Digest([1; 32]));
 const PLAN: PlanDigest = PlanDigest(Digest([2; 32]));
-const PREPARATION: PlanDigest = PlanDigest(Digest([3; 32]));
 /// Messages and tasks take no time, so only the timers of dealing need ticks.
 const TICK_COUNT: usize = 200;
 
@@ -53,27 +52,32 @@ impl Mode {
     }
 }
 
-struct Party {
-    engine: Engine,
+pub(super) struct Party {
+    pub engine: Engine,
     outbox: Outbox,
-    assignment: Assignment,
+    pub assignment: Assignment,
     inputs: BTreeMap<InputId, Arc<InputShares>>,
 }
 
 /// Engines with instant links, disks and registers.
-struct Cluster {
-    parties: Vec<Party>,
+pub(super) struct Cluster {
+    parameters: SharingParameters,
+    /// The input of each bank.
+    amounts: Vec<i64>,
+    /// The attempt whose preparation is granted.
+    pub attempt: u32,
+    pub parties: Vec<Party>,
     now: Timestamp,
     decisions: BTreeMap<u32, Bytes>,
     /// The layers of [`PLAN`] of which any party has sent a piece.
-    sent_layers: BTreeSet<u32>,
+    pub sent_layers: BTreeSet<u32>,
     messages: VecDeque<(PartyId, PartyId, engine::Message)>,
 }
 
-fn get_report_parameters() -> ReportParameters {
+fn get_report_parameters(row_count: usize) -> ReportParameters {
     ReportParameters {
         algorithm: quorate_circuit::report::TopKAlgorithm::FilterFirst,
-        ..ReportParameters::new(COUNTERPARTY_COUNT, 5)
+        ..ReportParameters::new(row_count, 5)
     }
 }
 
@@ -82,7 +86,7 @@ pub(crate) fn build_assignment(mode: Mode, randomness: Arc<dyn RandomnessSource>
         plan: PLAN,
         position: crate::job_order::JobPosition::from_index(0),
         due_at: Timestamp::default(),
-        program: Arc::new(Program::Report(get_report_parameters())).into(),
+        program: Arc::new(Program::Report(get_report_parameters(COUNTERPARTY_COUNT))).into(),
         program_context: ProgramContext {
             is_dealt: mode == Mode::Dealt,
             phase: match mode {
@@ -101,6 +105,10 @@ pub(crate) fn build_assignment(mode: Mode, randomness: Arc<dyn RandomnessSource>
 
 impl Cluster {
     fn new(mode: Mode) -> Self {
+        Self::with_amounts(mode, (0..COUNTERPARTY_COUNT as i64).collect())
+    }
+
+    pub(super) fn with_amounts(mode: Mode, amounts: Vec<i64>) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(1);
         let mut parameters = SharingParameters::new(PARTY_COUNT, THRESHOLD);
         if mode == Mode::Dealt {
@@ -125,7 +133,10 @@ impl Cluster {
                 Mode::Dealt => Arc::new(DealtSource(pairwise_keys.clone(), JOB)),
                 Mode::Prss => Arc::new(keys),
             };
-            let assignment = build_assignment(mode, randomness);
+            let assignment = Assignment {
+                program: Arc::new(Program::Report(get_report_parameters(amounts.len()))).into(),
+                ..build_assignment(mode, randomness)
+            };
             if mode == Mode::Dealt {
                 engine.open_jobs.create_pool(OpenJob {
                     job: JOB,
@@ -145,16 +156,32 @@ impl Cluster {
         });
         let mut cluster = Self {
             parties: parties.collect(),
+            parameters,
+            amounts,
+            attempt: 0,
             now: Timestamp::default(),
             decisions: BTreeMap::new(),
             sent_layers: BTreeSet::new(),
             messages: VecDeque::new(),
         };
+        cluster.share_inputs();
+        cluster
+    }
+
+    /// Shares the banks' amounts, and the bundles of the current attempt.
+    pub(super) fn share_inputs(&mut self) {
+        let random = &mut ChaCha8Rng::seed_from_u64(2 + u64::from(self.attempt));
         let banks = (0..PARTY_COUNT).map(InputSource::Bank);
         for source in banks.chain((0..=THRESHOLD).map(InputSource::Dealer)) {
-            cluster.share_input(parameters, source, random);
+            self.share_input(self.parameters, source, random);
         }
-        cluster
+    }
+
+    pub(super) fn get_preparation_id(&self) -> PreparationId {
+        PreparationId {
+            digest: PlanDigest(Digest([3 + u8::from(self.attempt > 0); 32])),
+            dealers: PartySet::with_all(self.parties[0].assignment.program_context.dealers.len()),
+        }
     }
 
     fn share_input(
@@ -163,13 +190,12 @@ impl Cluster {
         source: InputSource,
         random: &mut ChaCha8Rng,
     ) {
-        let report = get_report_parameters();
+        let report = get_report_parameters(self.amounts.len());
         let program = Program::Report(report.clone());
-        let amounts = Vec::from_iter(0..COUNTERPARTY_COUNT as i64);
         let (layout, parts) = match source {
             InputSource::Bank(_) => (
                 report.get_input_layout(),
-                report.encode_input(&amounts).expect("valid amounts"),
+                report.encode_input(&self.amounts).expect("valid amounts"),
             ),
             InputSource::Dealer(_) => (
                 program.get_dealer_layout(THRESHOLD, false),
@@ -187,7 +213,11 @@ impl Cluster {
         }
     }
 
-    fn update_engine(&mut self, party: PartyId, update: impl FnOnce(&mut Engine, &mut Context)) {
+    pub(super) fn update_engine(
+        &mut self,
+        party: PartyId,
+        update: impl FnOnce(&mut Engine, &mut Context),
+    ) {
         let Party { engine, outbox, .. } = &mut self.parties[party.to_index()];
         let peers = PartySet::with_all(PARTY_COUNT).without_party(party);
         let mut context = Context {
@@ -204,7 +234,7 @@ impl Cluster {
     }
 
     /// Starts [`PLAN`] at every party, and runs the cluster for [`TICK_COUNT`] ticks.
-    fn run_plan(&mut self, is_decided: bool, is_bound: bool) {
+    pub(super) fn run_plan(&mut self, is_decided: bool, is_bound: bool) {
         let parties = PartySet::with_all(PARTY_COUNT);
         for party in parties.iter() {
             let assignment = Assignment {
@@ -213,11 +243,8 @@ impl Cluster {
             };
             let preparation = Arc::new(Preparation {
                 layout_digest: Digest::default(),
-                attempt: 0,
-                id: PreparationId {
-                    digest: PREPARATION,
-                    dealers: PartySet::with_all(assignment.program_context.dealers.len()),
-                },
+                attempt: self.attempt,
+                id: self.get_preparation_id(),
                 continuity: ContinuityValue::from_bytes([0; 16]),
                 key_epoch: 0,
                 inputs: Some(self.parties[party.to_index()].inputs.clone()),
@@ -225,7 +252,7 @@ impl Cluster {
             self.update_engine(party, |engine, context| {
                 if assignment.program_context.phase == Phase::Remainder {
                     let mut assignment = assignment.clone();
-                    assignment.plan = PREPARATION;
+                    assignment.plan = preparation.id.digest;
                     assignment.program_context.phase = Phase::Preparation;
                     engine.start_preparation(context, assignment, preparation.clone());
                 }
