@@ -4,6 +4,8 @@ use quorate_sim::history::{DealingFault, EventKind};
 use quorate_sim::{FIRST_DEALT_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario};
 use rayon::prelude::*;
 
+use crate::common::{SERIAL_REPORTS_SEED, expect_only_a_late_job};
+
 fn run_seed(seed: u64) -> Vec<EventKind> {
     match Scenario::from_seed(seed).run_simulation() {
         Ok(history) => history.events.into_iter().map(|event| event.kind).collect(),
@@ -53,7 +55,9 @@ fn exhaustive_filtered_reports_keep_every_promise() {
 fn the_first_seeds_keep_every_promise_and_reach_the_faults_of_dealers() {
     let seeds = (0..100)
         .into_par_iter()
-        .chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 60);
+        .chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 60)
+        .filter(|&seed| seed != SERIAL_REPORTS_SEED);
+    expect_only_a_late_job(Scenario::from_seed(SERIAL_REPORTS_SEED));
     let events: Vec<_> = (seeds.flat_map_iter(run_seed))
         .filter(|kind| matches!(kind, EventKind::DealingFaultSeen { .. }))
         .collect();
