@@ -97,3 +97,18 @@ One run of `burst --jobs 150` at 97b41b4, on a Zen 3 machine with a busy host, e
 Its floors were 21.5 s for CPU and 20.1 s for bytes. **A party peaked at 2.2 GB**, with a budget of 512 MiB and one
 preemption per job; the cause was not isolated. 300 jobs of 40,000 rows would need over 110 GB of disk on one machine.
 With 12,000 rows and two I/O threads they ended after 15.9 s, against a CPU floor of 13.8 s, and peaked at 2.0 GB.
+
+## With the prepared filter
+
+All runs are `hourly` on a loaded host, one each. A new page costs about 2 ms per MB there, nearly all of it in the kernel's zeroing.
+
+| change | effect | kept |
+| --- | --- | --- |
+| mimalloc asks for no huge pages | page faults of an `input submit` process from 28 to 5 ms. It had zeroed huge pages before it could disable them | yes |
+| preparations cache their masks in 4% of the budget instead of 17% | live buffers at the peak from 589 to 499 MB; deriving masks then takes 17 ms per due job | yes |
+| buffers from 2 KiB on, instead of 18 KiB | small objects from 224 to 64 MB resident at one party, but the shared heap's lock and bins cost 35 ms per job | no |
+| the same, with sizes rounded to classes | half of that cost | no |
+| mimalloc purges within a second instead of 30 s | small objects from 224 to 187 MB | yes |
+
+The largest party's peak fell from 900 MB to about 750 MB. **That misses 600 MB.** Small objects grow by 4 MB per prepared job, and the cause was not found.
+At the peak, 30 due jobs also hold 109 MB of retained masks, 34 MB of scratch tiles, 28 MB of dealers' integers and 28 MB of index lists.

@@ -124,3 +124,14 @@ The shares are from `perf record` on one of 11 parties, with `--jobs 150`.
 At 4 parties, side by side in the development profile, both together lowered the loop's CPU time from 14.5 to 10.9 s, and a party's from 0.138 to 0.125 s per job.
 **The job times did not change**: median 1.84 and 1.82 s, slowest 4.89 and 4.91 s. That host mostly had idle cores.
 `Preparations::advance_jobs` still visits every prepared job in each pass. Visiting only the changed ones is the next saving.
+
+## A quorum that needs a small budget
+
+Eight reports of 9,000 rows at 7 parties took 1.9 s, and 12.7 s once the quorum needed a party with 10 MiB. That is about 1.6 s per report, one after another.
+
+| attempt | result | why it was dropped |
+| --- | --- | --- |
+| A budget of 512 MiB while any peer is unhealthy (`e38c4f03`) | 2.7 s | The host may lack that memory exactly when the quorum needs its party. |
+| At least 32 MiB once due jobs have waited 15 s | the simulator's queued jobs end in time | It hides the issue only at the sizes of the tests. |
+
+Both exceed what the operator has set. Within the budget, the floor is the no-fault time multiplied by the number of groups of jobs that fit.
