@@ -68,6 +68,7 @@ struct ChannelState {
 pub(crate) struct Channel {
     state: Mutex<ChannelState>,
     drained: Notify,
+    reservation_changed: Notify,
     is_reserved_locally: AtomicBool,
     is_reserved_remotely: AtomicBool,
     ignores_reservations: AtomicBool,
@@ -98,10 +99,27 @@ impl Channel {
     }
 
     fn set_flag(&self, flag: &AtomicBool, value: bool) {
-        if flag.swap(value, Ordering::Relaxed) != value
-            && let Some(writer) = &self.state.lock().writer
-        {
+        if flag.swap(value, Ordering::Relaxed) == value {
+            return;
+        }
+        self.reservation_changed.notify_waiters();
+        if let Some(writer) = &self.state.lock().writer {
             writer.0.notify_one();
+        }
+    }
+
+    /// Returns whether the remote end's reservation holds messages back.
+    pub(crate) fn is_held(&self) -> bool {
+        self.is_reserved_remotely() && !self.ignores_reservations.load(Ordering::Relaxed)
+    }
+
+    pub(crate) async fn wait_until_held(&self) {
+        loop {
+            let changed = self.reservation_changed.notified();
+            if self.is_held() {
+                return;
+            }
+            changed.await;
         }
     }
 

@@ -49,6 +49,9 @@ pub(crate) enum ConnectionError {
     /// Another process of the remote party was admitted.
     #[error("another process of the peer has connected")]
     Replaced,
+    /// The data in flight would have occupied a slow link that the remote party has reserved.
+    #[error("discarded {0} bytes in flight to a reserved link")]
+    Backlog(u64),
     /// This process became fenced.
     #[error("this process is fenced")]
     Fenced,

@@ -23,6 +23,7 @@ pub mod membership;
 mod party;
 mod queue;
 mod reassembly;
+mod tcp_statistics;
 mod ticker;
 mod tls;
 

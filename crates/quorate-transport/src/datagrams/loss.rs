@@ -1,12 +1,14 @@
 //! Finds out from TCP's retransmissions whether a link loses packets.
 
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::connection::{BATCH_DURATION, KEEPALIVE_INTERVAL};
+use crate::tcp_statistics::{TcpStatistics, read_statistics};
 
 /// A link counts as lossy for this many packets after a loss. At 0.2% of loss it nearly always does.
 const CLEAN_PACKET_COUNT: u64 = 4000;
@@ -57,17 +59,9 @@ impl LinkState {
     }
 }
 
-/// The kernel's statistics of a TCP socket.
-#[derive(Clone, Copy, Debug, Default)]
-struct TcpStatistics {
-    retransmission_count: u32,
-    round_trip_time: Duration,
-    window_bytes: u64,
-}
-
 /// Watches the retransmissions of one TCP socket.
 pub(super) struct LossDetector {
-    socket: OwnedFd,
+    socket: Arc<OwnedFd>,
     statistics: TcpStatistics,
     min_round_trip_time: Duration,
     sampled_at: Instant,
@@ -75,7 +69,7 @@ pub(super) struct LossDetector {
 }
 
 impl LossDetector {
-    pub(super) fn new(socket: OwnedFd) -> Self {
+    pub(super) fn new(socket: Arc<OwnedFd>) -> Self {
         Self {
             socket,
             statistics: TcpStatistics::default(),
@@ -112,32 +106,6 @@ impl LossDetector {
     }
 }
 
-#[cfg(target_os = "linux")]
-fn read_statistics(socket: &OwnedFd) -> Option<TcpStatistics> {
-    use std::mem::offset_of;
-
-    use nix::libc::{self, tcp_info};
-    use nix::{getsockopt_impl, sockopt_impl};
-
-    /// The prefix of `tcp_info` that every kernel has.
-    type Words = [u32; offset_of!(tcp_info, tcpi_total_retrans) / 4 + 1];
-    sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Words);
-
-    let words = nix::sys::socket::getsockopt(socket, TcpInfo).ok()?;
-    let get_field = |offset: usize| u64::from(words[offset / 4]);
-    Some(TcpStatistics {
-        retransmission_count: *words.last()?,
-        round_trip_time: Duration::from_micros(get_field(offset_of!(tcp_info, tcpi_rtt))),
-        window_bytes: get_field(offset_of!(tcp_info, tcpi_snd_cwnd))
-            * get_field(offset_of!(tcp_info, tcpi_snd_mss)),
-    })
-}
-
-#[cfg(not(target_os = "linux"))]
-fn read_statistics(_: &OwnedFd) -> Option<TcpStatistics> {
-    None
-}
-
 #[cfg(test)]
 #[cfg(target_os = "linux")]
 mod tests {
@@ -147,11 +115,11 @@ mod tests {
 
     fn create_detector() -> LossDetector {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        LossDetector::new(
+        LossDetector::new(Arc::new(
             TcpStream::connect(listener.local_addr().unwrap())
                 .unwrap()
                 .into(),
-        )
+        ))
     }
 
     #[test]
@@ -175,7 +143,7 @@ mod tests {
             let statistics = TcpStatistics {
                 retransmission_count,
                 round_trip_time: Duration::from_millis(time_ms),
-                window_bytes: 0,
+                ..TcpStatistics::default()
             };
             assert_eq!(
                 detector.apply_sample(statistics),

@@ -15,6 +15,7 @@ mod send_window;
 mod sender;
 mod shard;
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 pub(crate) use self::endpoint::DatagramEndpoint;
@@ -37,19 +38,14 @@ pub(crate) struct DatagramPath {
 }
 
 impl DatagramPath {
-    /// Returns `None` for an emulated link, which loses no packet, and without a free file descriptor.
+    /// `socket` is below `stream`, whose handshake must be complete.
     pub(crate) fn new(
         endpoint: &Arc<DatagramEndpoint>,
         stream: &Stream,
+        socket: Arc<OwnedFd>,
         link: Arc<LinkState>,
         counters: Arc<TrafficCounters>,
     ) -> Option<Self> {
-        let socket = stream
-            .get_ref()
-            .0
-            .get_real_socket()?
-            .try_clone_to_owned()
-            .ok()?;
         let [outbound_key, inbound_key] = SessionKey::export_keys(stream).ok()?;
         Some(Self {
             sender: BlockSender::new(endpoint.clone(), outbound_key, socket, link, counters),

@@ -58,7 +58,7 @@ impl BlockSender {
     pub(super) fn new(
         endpoint: Arc<DatagramEndpoint>,
         key: SessionKey,
-        socket: OwnedFd,
+        socket: Arc<OwnedFd>,
         link: Arc<LinkState>,
         counters: Arc<TrafficCounters>,
     ) -> Self {

@@ -1,6 +1,7 @@
 //! The endpoint of a party: connections to its peers, and from clients.
 
 mod admission;
+mod backlog;
 mod clients;
 #[cfg(test)]
 mod datagram_tests;

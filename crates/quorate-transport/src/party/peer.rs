@@ -13,6 +13,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
 use super::admission::{Admission, AdmittedProcess};
+use super::backlog::discard_backlog;
 use super::fence::DialOutcome;
 use super::greeting::{read_process, send_last_frame, send_pending_frames, write_header};
 use super::{PartyEvent, PartyState, PeerStatus};
@@ -191,8 +192,17 @@ impl Peer {
         stream: Stream,
     ) -> ConnectionError {
         let remote_process = SetOnce::new();
+        // An emulated link loses no packet.
+        let socket = (stream.get_ref().0.get_real_socket())
+            .and_then(|socket| socket.try_clone_to_owned().map(Arc::new).ok());
         let datagrams = (state.connector.sockets.get_datagram_endpoint()).and_then(|endpoint| {
-            DatagramPath::new(endpoint, &stream, self.link.clone(), self.counters.clone())
+            DatagramPath::new(
+                endpoint,
+                &stream,
+                socket.clone()?,
+                self.link.clone(),
+                self.counters.clone(),
+            )
         });
         let maintain_datagrams = async {
             let resolve_peer = || state.connector.resolve_party(self.party);
@@ -227,6 +237,7 @@ impl Peer {
             () = state.fence.wait_for_state(true) => ConnectionError::Fenced,
             () = wait_until_replaced => ConnectionError::Replaced,
             error = connection.exchange_messages(stream, handle_frame) => error,
+            error = discard_backlog(socket.as_deref(), connection.channel) => error,
             never = maintain_datagrams => match never {},
         };
         self.deactivate_connection(state, lane, connection.writer, &error);
