@@ -108,6 +108,8 @@ pub(super) struct RouteSelector {
     silence_timeout: Duration,
     fast_copy_mbit: u64,
     saturated_until: Timestamp,
+    /// When the sender's own link was last congested, unless it has carried direct copies since.
+    congested_at: Option<Timestamp>,
     active_at: Option<Timestamp>,
     /// The end of the last freeze.
     resumed_at: Timestamp,
@@ -127,6 +129,7 @@ impl RouteSelector {
             silence_timeout: MIN_SILENCE_TIMEOUT,
             fast_copy_mbit: FAST_COPY_MBIT,
             saturated_until: Timestamp::default(),
+            congested_at: None,
             active_at: None,
             started_at: now,
             resumed_at: Timestamp::default(),
@@ -142,6 +145,15 @@ impl RouteSelector {
                 Mode::Probing { .. } => now - self.started_at > MAX_FAST_PROBE_DURATION,
                 Mode::Forwarding(_) | Mode::Fallback(_) => true,
             }
+    }
+
+    /// Records that the sender's own link delays what most parties send. Their silence then says
+    /// nothing about them.
+    pub(super) fn record_congestion(&mut self, now: Timestamp) {
+        if !matches!(self.mode, Mode::Direct { .. }) {
+            (self.congested_at, self.saturated_until) = (Some(now), now + SATURATION_HOLD_DURATION);
+            self.heard_at.values_mut().for_each(|time| *time = now);
+        }
     }
 
     pub(super) fn record_answer(
@@ -231,11 +243,22 @@ impl RouteSelector {
         rate: RateSample,
         is_complete: bool,
     ) {
-        // A party that resumes reads its socket buffer at once, which looks like a fast link.
+        // A party reads its socket buffer at once when it resumes, or when TCP has filled a gap. That looks
+        // like a fast link. In the first probe, a slow sample may be due to its receiver.
+        let is_saturated = now < self.saturated_until;
         let may_be_burst = match &self.mode {
-            Mode::Probing { parties, .. } => !parties.contains_key(&party),
-            Mode::Forwarding(forwarder) => *forwarder != party || now < self.saturated_until,
-            Mode::Direct { .. } | Mode::Fallback(_) => false,
+            Mode::Probing {
+                parties,
+                started_at,
+            } => {
+                !parties.contains_key(&party)
+                    || (is_saturated
+                        && self.congested_at.is_some()
+                        && *started_at > self.started_at)
+            }
+            Mode::Forwarding(forwarder) => *forwarder != party || is_saturated,
+            Mode::Fallback(_) => is_saturated && self.congested_at.is_some(),
+            Mode::Direct { .. } => false,
         };
         if rate.size_bytes > 0 {
             self.rates.insert(party, rate);
@@ -257,6 +280,7 @@ impl RouteSelector {
             && !is_slower_than(self.fast_copy_mbit)
             && !matches!(self.mode, Mode::Direct { .. })
         {
+            self.congested_at = None;
             self.mode = Mode::Direct {
                 expires_at: now + DIRECT_TOLERANCE,
             };
@@ -299,6 +323,19 @@ impl RouteSelector {
             if (self.active_at.replace(now)).is_some_and(|time| now - time > FREEZE_DURATION) {
                 self.restart_timers(now);
             }
+            // Without confirmations there are no samples, although the link is as slow as before.
+            let is_unconfirmed = |party| {
+                transfers
+                    .iter()
+                    .any(|entry| entry.get_unconfirmed_bytes(party) > 0)
+            };
+            if self.congested_at.is_some()
+                && (self.heard_at.iter()).any(|(&party, &time)| {
+                    now - time > MIN_SILENCE_TIMEOUT && is_unconfirmed(party)
+                })
+            {
+                self.saturated_until = now + SATURATION_HOLD_DURATION;
+            }
             if self.has_mode_failed(now, transfers, candidates, has_direct_quorum) {
                 let successor = self.find_successor(now, candidates);
                 self.heard_at.extend(successor.map(|party| (party, now)));
@@ -322,6 +359,11 @@ impl RouteSelector {
             && matches!(self.mode, Mode::Forwarding(party) if self.silent_parties.contains(party));
         let successor = (candidates.iter().copied()).find(|&party| self.is_usable(party));
         successor.filter(|_| is_first_silence && now < self.saturated_until)
+    }
+
+    fn is_congested(&self, now: Timestamp) -> bool {
+        self.congested_at
+            .is_some_and(|time| now - time <= MIN_SILENCE_TIMEOUT)
     }
 
     fn is_usable(&self, party: PartyId) -> bool {
@@ -375,7 +417,9 @@ impl RouteSelector {
                 });
                 let timeout = self.silence_timeout / if is_within_copy { 3 } else { 1 };
                 self.exclude_silent_parties(now, PartySet::from_iter([party]), timeout);
-                if iter_unfinished().any(|transfer| is_forwarding_overdue(now, transfer, party)) {
+                if !self.is_congested(now)
+                    && iter_unfinished().any(|transfer| is_forwarding_overdue(now, transfer, party))
+                {
                     self.failed_forwarders.insert(party);
                 }
                 !self.is_usable(party) || !candidates.contains(&party)
@@ -423,8 +467,14 @@ impl RouteSelector {
         let mut usable = candidates.to_vec();
         usable.retain(|&party| self.is_usable(party));
         if usable.is_empty() && !candidates.is_empty() {
+            // A congested link may have caused the silences, and would carry a copy for each party far slower.
+            self.mode = match self.congested_at.is_some()
+                && 2 * self.silent_parties.len() > candidates.len()
+            {
+                true => start_probe(now),
+                false => Mode::Fallback(now + FALLBACK_DURATION),
+            };
             (self.failed_forwarders, self.silent_parties) = Default::default();
-            self.mode = Mode::Fallback(now + FALLBACK_DURATION);
             return;
         }
         parties.retain(|party, _| usable.contains(party));
@@ -440,6 +490,7 @@ impl RouteSelector {
         };
         let is_decided = parties.iter().all(is_measured)
             && (parties.len() == PROBE_PARTY_COUNT || now - started_at >= MIN_SILENCE_TIMEOUT);
+        let is_congested = self.is_congested(now) && now - started_at > MAX_FAST_PROBE_DURATION;
         let leader = parties.keys().copied().max_by_key(|party| {
             let duration = self.rates.get(party).map(|rate| rate.duration);
             (
@@ -447,7 +498,7 @@ impl RouteSelector {
                 std::cmp::Reverse(duration),
             )
         });
-        self.mode = match leader.filter(|_| is_decided) {
+        self.mode = match leader.filter(|_| is_decided || is_congested) {
             Some(party) => {
                 self.heard_at.insert(party, now);
                 self.probe_rate = self.rates.get(&party).copied().unwrap_or_default();

@@ -225,6 +225,13 @@ impl Sender {
         }
     }
 
+    /// Records that the messages of most parties are late, which the sender's own link explains best.
+    pub fn record_congestion(&mut self, now: Timestamp) {
+        if self.transfers.iter().any(|entry| !entry.is_finished()) {
+            self.selector.record_congestion(now);
+        }
+    }
+
     /// Asks `party` what it has, because messages in either direction may have been lost.
     pub fn handle_reconnection(&mut self, party: PartyId) {
         (self.transfers.iter_mut()).for_each(|transfer| transfer.schedule_query(party));

@@ -304,6 +304,10 @@ impl Receiver {
     /// Runs the timers. `round_trip_times` is indexed by party.
     pub fn handle_tick(&mut self, context: &mut Context, round_trip_times: &[Option<Duration>]) {
         self.refill_pool(context);
+        let view = &context.peer_view;
+        if 2 * view.punctual_peers.len() < view.recent_peers.len() {
+            self.own_sender.record_congestion(context.now);
+        }
         if context.now >= self.next_sweep_at {
             self.next_sweep_at = context.now + SWEEP_INTERVAL;
             // Among equally near peers each party prefers its successors, which spreads the load.
