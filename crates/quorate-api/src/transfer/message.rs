@@ -26,6 +26,20 @@ pub struct TransferId {
     pub attempt: u32,
 }
 
+impl TransferId {
+    /// The `header` of a transfer that only measures the bank's link. A query for it from the bank's client
+    /// makes the bank's party send [`PROBE_PADDING`].
+    pub const PROBE_HEADER: Digest = Digest([0xff; 32]);
+
+    /// Returns whether the transfer has no bundle.
+    pub fn is_probe(&self) -> bool {
+        self.header == Self::PROBE_HEADER
+    }
+}
+
+/// What a party measures its link with, while a client still prepares the first bundle.
+pub static PROBE_PADDING: [u8; 128 << 10] = [0; _];
+
 /// A range of an encoded [`BundleData`]. Without `data`, it only asks for a [`TransferStatus`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransferRange {

@@ -13,8 +13,8 @@ mod sender;
 mod share_order;
 
 pub use self::message::{
-    BundleData, Message, RateSample, SignedRefusal, StorageOutcome, TransferId, TransferRange,
-    TransferStatus,
+    BundleData, Message, PROBE_PADDING, RateSample, SignedRefusal, StorageOutcome, TransferId,
+    TransferRange, TransferStatus,
 };
 pub use self::route::Strategy;
 pub use self::sender::{Output, Sender};

@@ -2,7 +2,7 @@
 //!
 //! The first bundle goes to the two nearest parties. If either receives it fast, so is the sender's
 //! link. If neither does, the link that they have in common is taken to be slow, unless a short sample
-//! reaches another party much faster.
+//! reaches another party much faster. Padding can take the place of that bundle until it is ready.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -134,6 +134,11 @@ impl RouteSelector {
             started_at: now,
             resumed_at: Timestamp::default(),
         }
+    }
+
+    pub(super) fn has_recent_route(&self, now: Timestamp) -> bool {
+        self.active_at
+            .is_some_and(|time| now - time <= IDLE_TIMEOUT)
     }
 
     pub(super) fn is_link_saturated(&self, now: Timestamp) -> bool {
@@ -312,7 +317,7 @@ impl RouteSelector {
     ) -> Route {
         let unfinished = transfers.iter().find(|transfer| !transfer.is_finished());
         if let Some(oldest) = unfinished.or(transfers.last()) {
-            if self.active_at.is_none_or(|time| now - time > IDLE_TIMEOUT) {
+            if !self.has_recent_route(now) {
                 *self = Self::new(now);
                 if oldest.get_size_bytes() <= MAX_UNPROBED_BYTES {
                     self.mode = Mode::Direct {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
-use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
+use super::message::{PROBE_PADDING, StorageOutcome, TransferId, TransferRange, TransferStatus};
 use super::outgoing::Outgoing;
 use super::route::{
     Route, RouteSelector, SAMPLE_BYTES, SATURATION_MBIT, Strategy, compute_forwarding_timeout,
@@ -99,6 +99,25 @@ impl Sender {
         );
         self.transfers.push(transfer);
         self.started_count += 1;
+    }
+
+    /// Measures the link with the probe `id`, unless the route is known. The parameters are those that
+    /// [`Self::add_transfer`] will get.
+    pub fn start_probe(
+        &mut self,
+        now: Timestamp,
+        id: TransferId,
+        own_party: PartyId,
+        receivers: PartySet,
+        required_count: usize,
+    ) {
+        if self.strategy == Strategy::Adaptive
+            && self.transfers.is_empty()
+            && !self.selector.has_recent_route(now)
+        {
+            let payloads = vec![Bytes::from_static(&PROBE_PADDING)];
+            self.add_transfer(id, Some(own_party), payloads, receivers, required_count);
+        }
     }
 
     /// Ends the oldest finished transfer of explicit shares while all of them exceed `limit_bytes`.
@@ -242,6 +261,9 @@ impl Sender {
         self.remove_transfers(|transfer| is_expired(now, transfer));
         self.limit_lingering_transfers();
         self.update_route(now, reachable_parties);
+        if !matches!(self.route, Route::Probe(_)) {
+            self.remove_transfers(|transfer| transfer.get_id().is_probe());
+        }
         self.transfers.sort_by_key(|entry| entry.get_sort_key(now));
         let reachable: PartySet = reachable_parties.iter().copied().collect();
         self.reachable_parties = reachable;
@@ -250,7 +272,8 @@ impl Sender {
                 (now - time < SATURATION_REPORT_LIFETIME).then_some(party)
             })
             .collect();
-        let oldest_index = self.transfers.iter().position(|entry| !entry.is_finished());
+        let oldest_index = (self.transfers.iter())
+            .position(|entry| !entry.is_finished() && !entry.get_id().is_probe());
         self.saturated_at = oldest_index.map(|_| {
             let time = self.saturated_at.unwrap_or(now + SHARE_RATE_TOLERANCE);
             // The deficit is bounded, so that a link that has recovered soon counts as fast.
@@ -280,6 +303,14 @@ impl Sender {
                     selected.unwrap_or(transfer.get_pending_receivers())
                 }
                 Route::Probe(parties) if Some(index) == oldest_index => parties,
+                // The confirmations of the padding in flight still count once a bundle has replaced it.
+                Route::Probe(parties) if transfer.get_id().is_probe() => match oldest_index {
+                    Some(_) => {
+                        cancel_copies(transfer, parties, &mut self.outputs);
+                        PartySet::default()
+                    }
+                    None => parties,
+                },
                 Route::Through(party) if transfer.is_finished() && transfer.was_deferred() => {
                     cancel_copies(transfer, PartySet::from_iter([party]), &mut self.outputs);
                     PartySet::default()

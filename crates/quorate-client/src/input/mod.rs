@@ -3,6 +3,7 @@
 pub(crate) mod amounts_tag;
 mod commit;
 pub(crate) mod group_floor;
+mod link_probe;
 pub(crate) mod parsing_turn;
 pub(crate) mod submission;
 pub(crate) mod submission_turn;

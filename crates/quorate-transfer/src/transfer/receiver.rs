@@ -1,6 +1,6 @@
 //! A party's side of the transfers: it admits, assembles and forwards bundles, and reports on them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{Response, ResponseBody};
 use quorate_api::statement::{BundleRefused, sign_statement};
 use quorate_api::transfer::{
-    BundleData, Message, Output, Sender, SignedRefusal, StorageOutcome, Strategy, TransferId,
-    TransferRange, TransferStatus,
+    BundleData, Message, Output, PROBE_PADDING, Sender, SignedRefusal, StorageOutcome, Strategy,
+    TransferId, TransferRange, TransferStatus,
 };
 use quorate_types::delivery::{Delivery, RANGE_PRIORITY, SendTag, TrafficClass};
 use quorate_types::identity::{Identity, Signature};
@@ -20,6 +20,7 @@ use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 
 use super::admission::{BankTransfers, COPY_COUNT, TransferLimits};
+use super::assembly::Assembly;
 use super::incoming::Incoming;
 use super::pool::Pool;
 use crate::transfer::context::{Action, Context};
@@ -62,6 +63,8 @@ pub struct Receiver {
     own_sender: Sender,
     /// Carries the bundles of banks that chose this party for its fast link.
     foreign_sender: Sender,
+    /// The latest probe of each peer.
+    probes: BTreeMap<PartyId, Assembly>,
     /// The peers, nearest first.
     peer_order: Vec<PartyId>,
     complete_bundles: VecDeque<(TransferId, Bytes)>,
@@ -92,6 +95,7 @@ impl Receiver {
             pool_queue: VecDeque::new(),
             own_sender: Sender::new(strategy),
             foreign_sender: Sender::new(Strategy::Direct),
+            probes: BTreeMap::new(),
             peer_order: parties.without_party(party).iter().collect(),
             complete_bundles: VecDeque::new(),
             next_sweep_at: Timestamp::default(),
@@ -211,6 +215,10 @@ impl Receiver {
                 range.size_bytes
             )));
         }
+        if id.is_probe() {
+            self.handle_probe(context, upstream, range);
+            return Ok(());
+        }
         if Some(id.bank) != self.own_bank
             && (upstream.is_client() || self.get_bank_upstream(id).as_ref() == Some(&upstream))
         {
@@ -260,6 +268,43 @@ impl Receiver {
         Ok(())
     }
 
+    /// Starts a probe for a client of this party's bank, or reports the rate of a peer's. Neither takes memory.
+    fn handle_probe(&mut self, context: &mut Context, upstream: Upstream, range: TransferRange) {
+        match (
+            upstream,
+            PROBE_PADDING.get(range.offset as usize..range.get_end() as usize),
+        ) {
+            (Upstream::Client(..), _) if Some(range.id.bank) == self.own_bank => {
+                (self.own_sender).start_probe(
+                    context.now,
+                    range.id,
+                    self.party,
+                    context.peers,
+                    self.quorum_size,
+                );
+                self.flush_senders(context);
+            }
+            (Upstream::Peer(peer), Some(data))
+                if self.get_bank_upstream(&range.id) == Some(upstream) =>
+            {
+                if range.offset == 0 {
+                    self.probes.remove(&peer);
+                }
+                let assembly = (self.probes.entry(peer))
+                    .or_insert_with(|| Assembly::new(PROBE_PADDING.len() as u64));
+                assembly.insert_range(context.now, range.offset, Bytes::from_static(data));
+                let status = TransferStatus {
+                    received_bytes: assembly.get_received_bytes(),
+                    rate: assembly.get_rate(),
+                    is_admitted: true,
+                    ..self.build_status(context, &range.id)
+                };
+                send_status(context, upstream, &range.id, status);
+            }
+            _ => {}
+        }
+    }
+
     /// Applies a message from `peer`.
     pub fn handle_message(&mut self, context: &mut Context, peer: PartyId, message: Message) {
         match message {
@@ -305,7 +350,7 @@ impl Receiver {
     pub fn handle_tick(&mut self, context: &mut Context, round_trip_times: &[Option<Duration>]) {
         self.refill_pool(context);
         let view = &context.peer_view;
-        if 2 * view.punctual_peers.len() < view.recent_peers.len() {
+        if 2 * view.punctual_peers.len() < (view.recent_peers - view.relaying.relayed_peers).len() {
             self.own_sender.record_congestion(context.now);
         }
         if context.now >= self.next_sweep_at {

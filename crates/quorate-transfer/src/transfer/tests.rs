@@ -40,6 +40,8 @@ struct Node {
     is_frozen: bool,
     /// The messages that have arrived during a freeze.
     unread_messages: Vec<(PartyId, Message)>,
+    /// Whether a full downlink delays all messages and heartbeats.
+    is_congested: bool,
     drops_ranges: bool,
     is_disk_blocked: bool,
     peak_buffered_bytes: u64,
@@ -98,6 +100,7 @@ impl Network {
             sent_bytes: 0,
             is_frozen: false,
             unread_messages: Vec::new(),
+            is_congested: false,
             drops_ranges: false,
             is_disk_blocked: false,
             peak_buffered_bytes: 0,
@@ -183,7 +186,7 @@ impl Network {
 
     fn deliver_messages(&mut self, party: PartyId) {
         let node = &mut self.nodes[party.to_index()];
-        if node.is_frozen {
+        if node.is_frozen || node.is_congested {
             return;
         }
         for (sender, message) in std::mem::take(&mut node.unread_messages) {
@@ -246,7 +249,15 @@ impl Network {
             peers,
             responsive_peers: peers,
             wall_clock: Default::default(),
-            peer_view: Default::default(),
+            peer_view: quorate_component::peers::PeerView {
+                recent_peers: peers,
+                punctual_peers: if node.is_congested {
+                    PartySet::default()
+                } else {
+                    peers
+                },
+                ..Default::default()
+            },
             outbox: &mut node.outbox,
         };
         handle(&mut node.receiver, context);
@@ -716,5 +727,73 @@ fn banks_without_a_party_wait_for_a_pool_that_does_not_grow_with_their_number() 
             "{}",
             node.peak_buffered_bytes
         );
+    }
+}
+
+fn announce_input(network: &mut Network) {
+    let id = TransferId {
+        header: TransferId::PROBE_HEADER,
+        ..build_range(0).id
+    };
+    network.send_from_client(0, TransferRange::new_query(id, 0));
+}
+
+/// Returns the milliseconds until `count` new transfers have their receipts.
+fn measure_transfers(network: &mut Network, count: u64) -> u64 {
+    network.start_transfers(count);
+    let is_finished = |_: &u64| {
+        network.run_for(Duration::from_millis(1));
+        network.list_stored_transfers(QUORUM_SIZE).len() as u64 == count
+    };
+    (1..20_000).find(is_finished).unwrap()
+}
+
+#[test]
+fn an_announced_bundle_waits_for_no_probe() {
+    for (bandwidth_mbit, lead_ms, min_gain_ms) in [
+        (FAST_MBIT, 30, 25),
+        (FAST_MBIT, 200, 50),
+        (FAST_MBIT, 5000, 50),
+        (10, 0, -30),
+        (10, 200, 40),
+    ] {
+        let unannounced_ms = measure_transfers(&mut Network::new(bandwidth_mbit), 1);
+        let mut network = Network::new(bandwidth_mbit);
+        for _ in 0..2 {
+            announce_input(&mut network);
+            network.run_for(Duration::from_millis(lead_ms / 2));
+        }
+        let gain_ms = unannounced_ms as i64 - measure_transfers(&mut network, 1) as i64;
+        assert!(
+            gain_ms >= min_gain_ms,
+            "{bandwidth_mbit} Mbit/s, lead_ms={lead_ms}: {gain_ms}"
+        );
+        let copy_count = if bandwidth_mbit == FAST_MBIT {
+            10.0
+        } else {
+            1.0
+        };
+        assert!(network.count_sent_copies(OWN_PARTY) < copy_count + 0.8);
+    }
+}
+
+#[test]
+fn a_congested_downlink_causes_no_change_of_the_forwarder() {
+    for congestion_start_ms in [0, 1000] {
+        let mut network = Network::new(10);
+        network.start_transfers(12);
+        network.run_for(Duration::from_millis(congestion_start_ms));
+        network.nodes[0].is_congested = true;
+        network.run_for(Duration::from_secs(3));
+        assert!(
+            network.nodes[0]
+                .receiver
+                .is_link_saturated(Timestamp(network.now_us))
+        );
+        network.nodes[0].is_congested = false;
+        network.run_for(Duration::from_secs(5));
+        assert_eq!(network.list_stored_transfers(QUORUM_SIZE).len(), 12);
+        let copy_count = network.count_sent_copies(OWN_PARTY);
+        assert!(copy_count < 13.1, "{copy_count}");
     }
 }

@@ -126,6 +126,7 @@ impl SubmitCommand {
         run_with_input(
             &self.connection,
             (&self.id, self.as_of.as_deref()),
+            true,
             (&self.file, self.input.to_options()),
             async |client, job, file, deadline| {
                 let job = self.approval.apply_to(job);
@@ -171,6 +172,7 @@ impl CheckCommand {
             run_with_input(
                 &connection,
                 (&id, self.as_of.as_deref()),
+                false,
                 (&self.file, self.input.to_options()),
                 async |client, job, file, _| {
                     let job = self.approval.apply_to(job);
@@ -216,6 +218,7 @@ impl ApprovalOption {
 fn run_with_input<T>(
     connection: &SubmissionOptions,
     (id, as_of): (&JobId, Option<&str>),
+    is_submission: bool,
     (path, options): (&Path, InputOptions),
     operation: impl AsyncFnOnce(&NetworkClient, Job, ParsedFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
@@ -236,7 +239,7 @@ fn run_with_input<T>(
         timeout: compute_timeout(),
     };
     connection.run_with_client(async |client, deadline| {
-        let has_job = Cell::new(false);
+        let (has_job, file_bytes) = (Cell::new(false), bytes.len());
         let parsing = async {
             let turn = ParsingTurn::wait_for_turn().await;
             let file = spawn_blocking(move || InputFile::parse_bytes(&file_name, bytes, options))
@@ -250,7 +253,11 @@ fn run_with_input<T>(
                 .await?
         };
         let (file, job) = tokio::try_join!(parsing, async {
-            let job = client.get_job_as_of(id, as_of, deadline).await;
+            let job = tokio::select! {
+                biased;
+                never = client.announce_input(id, file_bytes), if is_submission => match never {},
+                job = client.get_job_as_of(id, as_of, deadline) => job,
+            };
             has_job.set(true);
             Ok(job)
         })?;
