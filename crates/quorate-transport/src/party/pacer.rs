@@ -36,6 +36,8 @@ struct PacerState {
     queued_bytes: usize,
     /// The last message that a connection has got, and the time after which the next does not wait for it.
     current: Option<(Weak<SendNotifier>, Instant)>,
+    /// A message with a lower value overtakes `current`.
+    current_priority: u64,
 }
 
 /// A message for one peer.
@@ -140,9 +142,10 @@ impl Pacer {
         let state = &mut *self.state.lock();
         loop {
             let entry = state.messages.first_entry()?;
-            let mut start_at = now;
+            let (mut start_at, priority) = (now, entry.key().0);
             if let Some((notifier, deadline)) = &state.current
                 && notifier.strong_count() > 0
+                && priority >= state.current_priority
             {
                 if now < *deadline && state.queued_bytes <= MAX_QUEUED_BYTES {
                     return Some(*deadline);
@@ -155,6 +158,7 @@ impl Pacer {
             let notifier = Arc::new(SendNotifier(self.changed.clone()));
             let duration =
                 Duration::from_micros(message.size_bytes as u64 / MIN_BYTES_PER_MICROSECOND);
+            state.current_priority = priority;
             state.current = Some((Arc::downgrade(&notifier), start_at + duration));
             let piece = std::mem::take(&mut message.pieces[0]);
             message.pieces[0] = Bytes::from_owner(NotifyingPiece {
