@@ -60,11 +60,14 @@ impl<E: Environment> Client<E> {
         deadline: Timestamp,
     ) -> Result<InputReceipt, ClientError> {
         let values: InputValues = values.into();
+        // After a key rotation, the call must still recognize the input of its earlier attempt.
+        let tag_identity = self.clone().identity;
         self.follow_epochs(|client| {
-            let values = values.clone();
+            let (values, tag_identity) = (values.clone(), tag_identity.clone());
             async move {
                 let (input, upload) = upload_input(
                     &client,
+                    tag_identity,
                     job,
                     (values, is_replacement),
                     UploadGoal::Proposal,
@@ -87,6 +90,7 @@ impl<E: Environment> Client<E> {
     ) -> Result<StoredInput, ClientError> {
         let upload = upload_input(
             self,
+            self.identity.clone(),
             job,
             (values.into(), is_replacement),
             UploadGoal::Quorum,

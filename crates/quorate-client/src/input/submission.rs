@@ -146,9 +146,10 @@ impl StoredInput {
     }
 }
 
-/// Returns the input once its upload has reached `goal`, and that upload.
+/// Returns the input once its upload has reached `goal`, and that upload. `tag_identity` has the key of the amounts tag.
 pub(crate) async fn upload_input<'a, E: Environment>(
     client: &'a Client<E>,
+    tag_identity: Arc<Identity>,
     job: &Job,
     (values, is_replacement): (InputValues, bool),
     goal: UploadGoal,
@@ -174,7 +175,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         let seed = client.upload_seeds.get_or_insert(digest, bank, seed);
         let (member, builder) = (client.member, client.upload_builder.clone());
         let build = move || {
-            build_upload(
+            let (payloads, bundle, mut fingerprint) = build_upload(
                 &roster,
                 &identity,
                 (member, bank),
@@ -182,7 +183,11 @@ pub(crate) async fn upload_input<'a, E: Environment>(
                 &values,
                 &seed,
                 builder,
-            )
+            )?;
+            if !Arc::ptr_eq(&tag_identity, &identity) {
+                fingerprint = AmountsFingerprint::new(&tag_identity, digest, &values);
+            }
+            Ok::<_, ClientError>((payloads, bundle, fingerprint))
         };
         async move {
             let upload = client.environment.run_blocking(build).await;

@@ -125,7 +125,8 @@ impl ClusterCommand {
                 } else {
                     "already running"
                 };
-                print_progress(format_args!("{party} is {state}"));
+                let name = quorate_api::names::get_party_name(cluster.get_roster(), party);
+                print_progress(format_args!("{name} is {state}"));
             }
             Self::Link {
                 target,

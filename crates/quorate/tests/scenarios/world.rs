@@ -12,7 +12,9 @@ use quorate_component::storage::{BlobName, DiskCondition, ReadError, StoredState
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::{Party, PartyConfig};
+use quorate_types::identity::Identity;
 use quorate_types::ids::{ClientId, MemberId, PartyId, PartySet, encode_value};
+use quorate_types::roster::Roster;
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -263,6 +265,16 @@ impl Environment for TestEnvironment {
             .iter()
             .filter(|node| node.party.is_some() && !node.ignores_clients);
         connected.map(|node| node.config.party).collect()
+    }
+
+    fn reconnect(&self, chain: &Roster) -> Option<(Self, Arc<Identity>)> {
+        let keys = chain.get_member(self.member)?.keys;
+        let mut identities =
+            (0..=u8::MAX).map(|seed| Arc::new(Identity::from_secret_bytes(&[seed; 32])));
+        Some((
+            self.clone(),
+            identities.find(|identity| identity.get_public_keys() == keys)?,
+        ))
     }
 
     fn get_time(&self) -> Timestamp {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::roster_change::{RosterApproval, RosterRequest};
@@ -262,4 +263,31 @@ async fn a_withdrawn_proposal_takes_no_further_approval() {
             .pending_changes,
         []
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_recognizes_its_input_after_a_concurrent_key_rotation() {
+    let cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let parameters = JobParameters {
+        min_bank_count: Some(5),
+        ..build_parameters("job")
+    };
+    let job = cluster.create_job(&parameters).await.unwrap();
+    let (id, deadline) = (job.get_id(), cluster.get_deadline());
+    let mut submission = Box::pin(cluster.submit_input(&job, 4, 1));
+    // The submission stalls once its input is saved, before it reads the answers.
+    while cluster
+        .desk
+        .get_status(&id, deadline)
+        .await
+        .unwrap()
+        .submitted_banks
+        .is_empty()
+    {
+        assert!((&mut submission).now_or_never().is_none());
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    change_roster(&cluster, build_rekeying("bank-05", 1)).await;
+    cluster.banks[4].get_roster_status(deadline).await.unwrap();
+    submission.await.unwrap();
 }
