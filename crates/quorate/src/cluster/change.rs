@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_api::refusal::Refusal;
-use quorate_client::{ClientError, NetworkClient, ProposalOptions};
+use quorate_client::{ClientError, NetworkClient, ProposalOptions, run_blocking};
 use quorate_node::NodeConfig;
 use quorate_transport::membership::{
     IDENTITY_FILE_NAME, MemberFile, RosterFile, create_identity_file, get_next_identity_path,
@@ -123,7 +123,9 @@ impl LocalCluster {
         roster: &Roster,
         deadline: Timestamp,
     ) -> Result<(), ClientError> {
-        let client = NetworkClient::connect_from_file(&self.get_client_config_path(member))?;
+        // Parsing a roster with 1,500 banks takes 40 ms.
+        let path = self.get_client_config_path(member);
+        let client = run_blocking(move || NetworkClient::connect_from_file(&path)).await?;
         match client
             .approve_roster_change(roster.get_fingerprint(), deadline)
             .await
@@ -237,11 +239,8 @@ impl LocalCluster {
             roster: proposed.clone(),
             ..self.clone()
         };
-        let start = tokio::task::spawn_blocking(move || cluster.start_parties(parties));
-        start
+        run_blocking(move || cluster.start_parties(parties))
             .await
-            .map_err(std::io::Error::other)
-            .with_path(&self.executable)?
             .map(drop)
     }
 
