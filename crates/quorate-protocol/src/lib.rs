@@ -13,6 +13,7 @@ pub mod message;
 mod migration;
 pub mod party;
 mod read_retries;
+pub mod resharing;
 pub mod results;
 mod runs;
 mod service;

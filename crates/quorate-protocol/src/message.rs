@@ -17,6 +17,7 @@ use crate::action::{AllComponents, Envelopes};
 use crate::directory::{Announcement, ComparedLists, DecodedProgram, InputRefusal};
 use crate::inputs::{InputOutput, RepairMessage};
 use crate::key_setup;
+use crate::resharing::{Announcements, ResharingOutput};
 use crate::results::{ResultMessage, ResultOutput};
 use crate::runs::{FailureQuery, FailureVote, LostInputs};
 use crate::service::{RelayMessage, ServiceOutput};
@@ -66,6 +67,8 @@ pub enum DirectoryMessage {
     FailureVote(FailureVote),
     /// A request for that signature.
     FailureQuery(FailureQuery),
+    /// The dealers and the parity checks of what the previous roster epoch hands over.
+    Resharing(Announcements),
 }
 
 /// The output of a task, by the module that started it.
@@ -84,6 +87,8 @@ pub enum TaskOutput {
     Service(Box<ServiceOutput>),
     /// A task of the result store.
     Results(Box<ResultOutput>),
+    /// A task of either side of a resharing.
+    Resharing(Box<ResharingOutput>),
     /// A task of the execution engine.
     Engine(engine::TaskOutput),
 }
@@ -117,6 +122,7 @@ implement_from!(Message {
     LostInputs => |message| Self::Directory(DirectoryMessage::LostInputs(message)),
     preparation::Message => |message| Self::Directory(DirectoryMessage::Preparation(message)),
     ResultMessage => |message| Self::Directory(DirectoryMessage::Results(message)),
+    Announcements => |message| Self::Directory(DirectoryMessage::Resharing(message)),
     engine::Message => Self::Engine,
     register::Message => Self::Register,
 });
@@ -128,6 +134,7 @@ implement_from!(TaskOutput {
     DecodedProgram => |output| Self::Program(Box::new(output)),
     InputOutput => |output| Self::Input(Box::new(output)),
     ResultOutput => |output| Self::Results(Box::new(output)),
+    ResharingOutput => |output| Self::Resharing(Box::new(output)),
     ServiceOutput => |output| Self::Service(Box::new(output)),
     engine::TaskOutput => Self::Engine,
     Infallible => |output| match output {},

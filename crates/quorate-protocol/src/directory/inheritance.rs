@@ -84,11 +84,18 @@ impl Directory {
 
     /// Returns the plan of `job`, if an earlier epoch has decided to run it.
     pub(crate) fn find_inherited_plan(&self, job: &Job) -> Option<PlanDigest> {
+        let plan = job.get_plan()?;
+        self.is_inherited_run(&plan.value.closing)
+            .then_some(plan.digest)
+    }
+
+    /// Returns whether `closing` is an earlier epoch's decision to run a job.
+    pub(crate) fn is_inherited_run(&self, closing: &Closing) -> bool {
         let first_version = self.roster.get_epoch_version();
-        let plan = job.get_plan().filter(|_| first_version > 0)?;
-        plan.value.closing.get_key_epoch()?;
-        let roster = plan.value.closing.find_roster(&self.roster)?;
-        (roster.get_version() < first_version).then_some(plan.digest)
+        first_version > 0
+            && closing.get_key_epoch().is_some()
+            && (closing.find_roster(&self.roster))
+                .is_some_and(|roster| roster.get_version() < first_version)
     }
 
     /// Returns how the inherited `plan` of the job `id` has ended, once that is decided. A peer can claim any

@@ -10,6 +10,8 @@ use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::resharing::{DealerAnswer, DealerQuery};
+
 /// A message for parties of the other epoch.
 pub struct Envelope {
     /// The later of the two epochs.
@@ -41,6 +43,8 @@ pub enum Query {
     Outcomes(Vec<JobId>),
     /// With the sender's monotonic time. Answered with `Layers`.
     Layers(JobId, Timestamp),
+    /// Answered with any number of `Dealer`.
+    Dealer(DealerQuery),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +57,7 @@ pub enum Answer {
     Outcomes(Vec<(JobId, Option<SignedFailure>)>),
     /// The fields of the query, and the job's layer and committed layer.
     Layers(JobId, Timestamp, (u32, u32)),
+    Dealer(DealerAnswer),
 }
 
 /// With a signature on [`crate::directory::InheritedFailure`].

@@ -9,6 +9,7 @@ mod layers;
 pub(crate) mod message;
 mod outcomes;
 pub(crate) mod predecessor;
+mod results;
 mod source;
 mod target;
 

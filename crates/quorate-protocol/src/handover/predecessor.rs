@@ -79,6 +79,15 @@ impl Predecessor {
             .find(|value| values.clone().filter(|other| other == value).count() >= min_count)
     }
 
+    /// Returns the old parties that have recently sent a status.
+    pub(crate) fn list_responsive_parties(&self, now: Timestamp) -> PartySet {
+        (self.statuses.iter())
+            .filter_map(|(&party, (time, _))| {
+                (now - *time <= ANNOUNCEMENT_LIFETIME).then_some(party)
+            })
+            .collect()
+    }
+
     /// Returns the responsive old party to ask first, or the one after `failed_source`.
     pub(crate) fn choose_source(
         &self,
@@ -86,7 +95,6 @@ impl Predecessor {
         failed_source: Option<PartyId>,
     ) -> Option<PartyId> {
         let first = failed_source.map_or(self.first_source, |party| PartyId(party.0 + 1));
-        (self.statuses.range(first..).chain(&self.statuses))
-            .find_map(|(&party, (time, _))| (now - *time <= ANNOUNCEMENT_LIFETIME).then_some(party))
+        (self.list_responsive_parties(now).iter()).min_by_key(|&party| (party < first, party))
     }
 }

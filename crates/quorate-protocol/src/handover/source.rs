@@ -7,6 +7,7 @@ use bytes::Bytes;
 use quorate_agreement::register::{LogCopy, Registers};
 use quorate_api::statement::sign_statement;
 use quorate_component::peers::timeouts::ANNOUNCEMENT_LIFETIME;
+use quorate_types::entropy::Entropy;
 use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::roster::Roster;
@@ -14,11 +15,12 @@ use quorate_types::time::Timestamp;
 
 use super::blobs::BlobServer;
 use super::keys::{build_nonce_key, build_seal_rules, propose_value};
-use super::layers;
 use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, Status};
 use super::outcomes::list_outcomes;
+use super::{layers, results};
 use crate::context::Context;
 use crate::directory::{Directory, REMOVAL_RULES};
+use crate::resharing::{Dealer, DealerAnswer, Item, Piece};
 use crate::runs::{Resources, Runs};
 
 /// A new party that has recently announced its progress.
@@ -30,6 +32,7 @@ struct NewParty {
 
 pub(crate) struct HandoverSource {
     pub outbox: HandoverOutbox,
+    pub dealer: Dealer,
     identity: Arc<Identity>,
     /// By proposed or decided successor.
     new_parties: BTreeMap<(Digest, PartyId), NewParty>,
@@ -41,9 +44,10 @@ pub(crate) struct HandoverSource {
 }
 
 impl HandoverSource {
-    pub(crate) fn new(identity: Arc<Identity>) -> Self {
+    pub(crate) fn new(identity: Arc<Identity>, random: &mut Entropy) -> Self {
         Self {
             outbox: HandoverOutbox::default(),
+            dealer: Dealer::new(random),
             identity,
             new_parties: BTreeMap::new(),
             log: LogCopy::default(),
@@ -83,6 +87,16 @@ impl HandoverSource {
             }
             Query::Log(start) => vec![Answer::Log(directory.get_registers().read_log_page(start))],
             _ if !self.has_reported() => return,
+            Query::Dealer(query) => {
+                let certified = directory.get_members().get_certified_successor();
+                if certified.is_some_and(|roster| roster.get_epoch() == successor) {
+                    for item in self.dealer.handle_query(context.now, party, query) {
+                        let Item::Result(plan) = item;
+                        runs.check_result(context, resources, plan, false);
+                    }
+                }
+                return;
+            }
             Query::Ranges(ranges) => self.blobs.handle_query(context, resources, party, ranges),
             Query::Layers(id, sent_at) => Vec::from_iter(layers::answer_query(
                 context,
@@ -113,6 +127,40 @@ impl HandoverSource {
                 self.outbox
                     .send_answer(successor.get_epoch(), party, answer);
             }
+        }
+    }
+
+    /// Answers the queries for the dealer.
+    pub(crate) fn deal_shares(
+        &mut self,
+        context: &mut Context,
+        (resources, runs): (&mut Resources, &mut Runs),
+    ) -> Option<()> {
+        self.has_reported().then_some(())?;
+        let successor = resources
+            .directory
+            .get_members()
+            .get_certified_successor()?;
+        let (epoch, degree) = (successor.get_epoch(), successor.get_parameters().threshold);
+        results::supply_shares(context, (resources, runs), (&mut self.dealer, degree));
+        for (party, offers) in self.dealer.handle_tick(context) {
+            self.outbox
+                .send_answer(epoch, party, Answer::Dealer(offers));
+        }
+        Some(())
+    }
+
+    /// Sends the dealer's `pieces` to the new `party`.
+    pub(crate) fn send_pieces(
+        &mut self,
+        directory: &Directory,
+        party: PartyId,
+        pieces: Vec<Piece>,
+    ) {
+        if let Some(successor) = directory.get_members().get_certified_successor() {
+            let answer = Answer::Dealer(DealerAnswer::Pieces(pieces));
+            self.outbox
+                .send_answer(successor.get_epoch(), party, answer);
         }
     }
 

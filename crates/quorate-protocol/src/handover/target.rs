@@ -11,16 +11,18 @@ use quorate_types::time::Timestamp;
 use super::blobs::BlobDownloads;
 use super::keys::{build_retirement_key, propose_value};
 use super::layers;
-use super::message::{Answer, EpochRetired, Progress};
+use super::message::{Answer, EpochRetired, Progress, Query};
 use super::outcomes::OutcomeQueries;
 use super::predecessor::Predecessor;
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::resharing::{Item, Resharing, ResharingEvent};
 use crate::runs::{Resources, Runs};
 
 /// Exists until the previous epoch has retired.
 pub(crate) struct HandoverTarget {
     pub predecessor: Predecessor,
+    pub resharing: Resharing,
     blobs: BlobDownloads,
     outcomes: OutcomeQueries,
     synced_at: Option<Timestamp>,
@@ -31,8 +33,11 @@ pub(crate) struct HandoverTarget {
 impl HandoverTarget {
     /// Returns `None` if `roster` is in the first epoch.
     pub(crate) fn new(roster: &Roster, party: PartyId) -> Option<Self> {
+        let predecessor = Predecessor::new(roster, party)?;
+        let old_parameters = predecessor.roster.get_parameters();
         Some(Self {
-            predecessor: Predecessor::new(roster, party)?,
+            predecessor,
+            resharing: Resharing::new(old_parameters, roster.get_parameters().threshold),
             blobs: BlobDownloads::default(),
             outcomes: OutcomeQueries::default(),
             synced_at: None,
@@ -57,6 +62,7 @@ impl HandoverTarget {
         match answer {
             Answer::Status(status) => predecessor.record_status(context.now, party, *status),
             Answer::Log(_) => {}
+            Answer::Dealer(answer) => self.resharing.handle_answer(context, party, answer),
             Answer::Layers(id, sent_at, layers) => {
                 let id = layers::record_answer((runs, predecessor), party, (id, sent_at, layers));
                 resources.directory.mark_changed(id)
@@ -86,7 +92,7 @@ impl HandoverTarget {
     /// Returns the certificate of the predecessor's retirement, once this epoch has decided it.
     pub(crate) fn handle_tick(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         resources: &mut Resources,
         runs: &mut Runs,
     ) -> Option<Signatures> {
@@ -96,6 +102,7 @@ impl HandoverTarget {
         self.blobs
             .handle_tick(now, &mut resources.content, &mut self.predecessor);
         layers::send_queries(now, runs, &mut self.predecessor);
+        self.advance_resharing(context, resources);
         if !self.predecessor.is_progress_due(now) {
             return None;
         }
@@ -114,6 +121,29 @@ impl HandoverTarget {
         };
         self.predecessor.announce_progress(now, progress);
         self.advance_retirement(&mut resources.directory)
+    }
+
+    /// Connects the resharing with the owners of its items.
+    fn advance_resharing(&mut self, context: &mut Context, resources: &mut Resources) {
+        let (now, results) = (context.now, &mut resources.results);
+        let plans = results.list_reshared_results(now, |plan| {
+            self.resharing.is_progressing(Item::Result(plan))
+        });
+        let items = (plans.into_iter()).map(|(plan, urgency)| (Item::Result(plan), urgency));
+        self.resharing.set_items(items);
+        let dealers = self.predecessor.list_responsive_parties(now);
+        for (dealer, query) in self.resharing.handle_tick(context, dealers) {
+            self.predecessor.send_query([dealer], Query::Dealer(query));
+        }
+        while let Some(event) = self.resharing.poll_event() {
+            match event {
+                ResharingEvent::Reshared(Item::Result(plan), vector) => {
+                    _ = results.add_reshared_vector(context, plan, vector)
+                }
+                ResharingEvent::Lost(Item::Result(plan)) => results.record_predecessor_denial(plan),
+                ResharingEvent::Announced(Item::Result(plan)) => results.join_resharing(now, plan),
+            }
+        }
     }
 
     /// Old stores are erased only after a register has the certificate, which they could not sign again.

@@ -149,7 +149,6 @@ impl Components {
         let mut runs = Runs::new(parameters, mode.randomness);
         runs.restore_results(context, &mut resources, stored);
         let mut components = Self {
-            source: HandoverSource::new(identity()),
             target: None,
             retirement: None,
             resources,
@@ -161,6 +160,7 @@ impl Components {
                 mode.upload_strategy,
                 random.fork_source(),
             ),
+            source: HandoverSource::new(identity(), random),
             runs,
             retention: Retention::new(config.directory.retention, stored),
         };
@@ -209,6 +209,11 @@ impl Components {
             Results(message) => {
                 let may_have_snapshot = |plan| resources.engine.may_have_snapshot(plan);
                 (resources.results).handle_message(context, peer, message, may_have_snapshot)
+            }
+            Resharing(message) => {
+                if let Some(target) = &mut self.target {
+                    (target.resharing).handle_announcements(context.now, peer, message)
+                }
             }
             InputRefusal(refusal) => resources.directory.record_input_refusal(peer, &refusal),
             FailureVote(vote) => Runs::handle_failure_vote(context, resources, peer, vote),
@@ -327,6 +332,7 @@ impl Components {
                 (resources.preparations).handle_computed(context, content, *output)
             }
             TaskOutput::Results(output) => resources.results.handle_computed(context, *output),
+            TaskOutput::Resharing(output) => self.handle_resharing_output(context, *output),
             TaskOutput::Lists(lists) => resources.directory.install_list_change(*lists),
             TaskOutput::Program(program) => {
                 (resources.directory).install_program(*program, engine.get_memory_budget_bytes())

@@ -9,12 +9,15 @@ use super::components::Components;
 use crate::context::Context;
 use crate::directory::{Command, Members};
 use crate::handover::{Envelope, HandoverMessage, HandoverTarget};
+use crate::resharing::ResharingOutput;
 
 impl Components {
     pub(super) fn advance_handovers(&mut self, context: &mut Context) {
         let resources = &mut self.resources;
         self.source
             .handle_tick(context.now, &mut resources.directory, self.target.is_none());
+        self.source
+            .deal_shares(context, (resources, &mut self.runs));
         if let Some(target) = &mut self.target
             && let Some(certificate) = target.handle_tick(context, resources, &mut self.runs)
         {
@@ -28,8 +31,24 @@ impl Components {
         self.process_events(context);
     }
 
+    pub(super) fn handle_resharing_output(&mut self, context: &Context, output: ResharingOutput) {
+        match (output, &mut self.target) {
+            (ResharingOutput::Dealing(item, dealing), _) => {
+                self.source.dealer.add_dealing(context.now, item, dealing)
+            }
+            (ResharingOutput::Pieces(party, pieces), _) => {
+                (self.source).send_pieces(&self.resources.directory, party, pieces)
+            }
+            (ResharingOutput::Chunk(id, chunk), Some(target)) => {
+                _ = target.resharing.add_chunk(id, chunk)
+            }
+            (ResharingOutput::Chunk(..), None) => {}
+        }
+    }
+
     pub(super) fn set_target(&mut self, target: Option<HandoverTarget>) {
         self.resources.content.set_predecessor(target.is_some());
+        self.resources.results.set_predecessor(target.is_some());
         self.service.get_host_mut().has_predecessor = target.is_some();
         self.target = target;
         let awaited_jobs = std::mem::take(&mut self.runs.inherited_progress).into_keys();

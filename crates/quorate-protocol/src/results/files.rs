@@ -1,7 +1,7 @@
 //! The result files of a party. A file is written only after its shares have been checked, and is
-//! complete by itself. Its record only saves a read.
+//! complete by itself. Its record saves a read, and shows that the file is not provisional.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use bytes::Bytes;
@@ -34,6 +34,8 @@ pub(super) struct ResultFiles {
     records: BTreeMap<PlanDigest, Bytes>,
     /// The files that have no record, are on a restored disk, or cannot be read now, each with its record.
     unchecked_plans: BTreeMap<PlanDigest, Option<Bytes>>,
+    /// The files of inherited results whose sharing may have fewer than 2t+1 files. Their records are not stored.
+    provisional_plans: BTreeSet<PlanDigest>,
     reads: BTreeMap<PlanDigest, Read>,
     writes: BTreeMap<PlanDigest, (WriteId, ResultRecord)>,
     /// With the time of the last use.
@@ -56,6 +58,7 @@ impl ResultFiles {
             owner,
             records,
             unchecked_plans,
+            provisional_plans: BTreeSet::new(),
             reads: BTreeMap::new(),
             writes: BTreeMap::new(),
             cache: BTreeMap::new(),
@@ -64,6 +67,32 @@ impl ResultFiles {
 
     pub(super) fn is_stored(&self, plan: PlanDigest) -> bool {
         self.records.contains_key(&plan)
+    }
+
+    /// Returns whether `plan` has a file that is not provisional.
+    pub(super) fn is_confirmed(&self, plan: PlanDigest) -> bool {
+        self.is_stored(plan) && !self.provisional_plans.contains(&plan)
+    }
+
+    /// Returns whether `plan` has an unchecked file without a record.
+    pub(super) fn lacks_record(&self, plan: PlanDigest) -> bool {
+        self.unchecked_plans.get(&plan) == Some(&None)
+    }
+
+    /// Makes the current and the next file of `plan` provisional.
+    pub(super) fn mark_provisional(&mut self, context: &mut Context, plan: PlanDigest) {
+        if self.is_confirmed(plan) {
+            (context.outbox).write_records(vec![(get_record_key(plan), None)]);
+        }
+        self.provisional_plans.insert(plan);
+    }
+
+    /// Stores the record of the file of `plan`, if that is provisional.
+    pub(super) fn confirm_file(&mut self, context: &mut Context, plan: PlanDigest) {
+        if self.provisional_plans.remove(&plan) {
+            let record = self.records.get(&plan).cloned();
+            (context.outbox).write_records(vec![(get_record_key(plan), record)]);
+        }
     }
 
     pub(super) fn get_record(&self, plan: PlanDigest) -> Option<ResultRecord> {
@@ -217,6 +246,7 @@ impl ResultFiles {
     pub(super) fn delete_file(&mut self, context: &mut Context, plan: PlanDigest) {
         self.reads.remove(&plan);
         self.cache.remove(&plan);
+        self.provisional_plans.remove(&plan);
         let has_file = self.records.remove(&plan).is_some()
             | self.unchecked_plans.remove(&plan).is_some()
             | self.writes.remove(&plan).is_some();
@@ -235,7 +265,9 @@ impl ResultFiles {
         let record = record.encode_record();
         self.reads.remove(&plan);
         self.unchecked_plans.remove(&plan);
-        if self.records.insert(plan, record.clone()).as_ref() != Some(&record) {
+        if self.records.insert(plan, record.clone()).as_ref() != Some(&record)
+            && self.is_confirmed(plan)
+        {
             (context.outbox).write_records(vec![(get_record_key(plan), Some(record))]);
         }
     }

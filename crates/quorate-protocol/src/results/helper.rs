@@ -30,7 +30,12 @@ impl Results {
             || result.is_some_and(|result| {
                 result.requirement.has_snapshot && !result.has_failed_derivation
             });
-        (stored.is_some() || derived.is_some() || !is_unsure).then_some(Holding { stored, derived })
+        let is_resharing = (self.window.get(&plan)).is_some_and(|active| active.is_resharing);
+        (stored.is_some() || derived.is_some() || !is_unsure).then_some(Holding {
+            stored,
+            derived,
+            is_resharing,
+        })
     }
 
     pub(super) fn send_holdings(

@@ -14,6 +14,8 @@ pub struct Holding {
     pub(super) stored: Option<(Sharing, PartySet)>,
     /// Another sharing that it has derived from its snapshot. It helps to recover only the tag of that.
     pub(super) derived: Option<Sharing>,
+    /// Whether a resharing may still replace its file.
+    pub(super) is_resharing: bool,
 }
 
 /// A part of a party's shares.
@@ -56,4 +58,6 @@ pub enum ResultOutput {
     Part(PartId, PartySet, Bytes),
     /// The recovered shares, unless their tag is wrong.
     Recovered(PlanDigest, Option<OutputShares>),
+    /// The shares from the previous roster epoch, unless they were corrupted in memory.
+    Reshared(PlanDigest, Option<OutputShares>),
 }

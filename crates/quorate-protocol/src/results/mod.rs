@@ -7,6 +7,7 @@
 
 mod files;
 mod helper;
+mod inherited;
 mod message;
 mod queue;
 mod recovery;
@@ -76,6 +77,7 @@ pub(crate) struct Results {
     /// The results whose holdings the peers have yet to be told.
     changed_plans: BTreeSet<PlanDigest>,
     events: VecDeque<ResultEvent>,
+    has_predecessor: bool,
     next_retry_at: Timestamp,
     next_scrub_at: Timestamp,
     last_scrubbed_plan: Option<PlanDigest>,
@@ -100,6 +102,7 @@ impl Results {
             waiting_requests: BTreeMap::new(),
             changed_plans: BTreeSet::new(),
             events: VecDeque::new(),
+            has_predecessor: false,
             next_retry_at: Timestamp::default(),
             next_scrub_at: Timestamp::default(),
             last_scrubbed_plan: None,
@@ -118,13 +121,18 @@ impl Results {
 
     /// Returns whether the result of `plan`, which has been required, is settled.
     pub(crate) fn is_settled(&self, plan: PlanDigest) -> bool {
-        self.files.is_stored(plan)
+        self.files.is_confirmed(plan)
             && (self.queue.get_result(plan)).is_none_or(|result| !result.requirement.has_snapshot)
     }
 
     /// Returns whether this party has no shares of the final result of `plan`, and too few others have any.
     pub(crate) fn is_lost(&self, plan: PlanDigest) -> bool {
         self.queue.is_lost(plan)
+    }
+
+    /// Like [`Self::is_lost`], but only if no party has started since the proof.
+    pub(crate) fn has_current_loss_proof(&self, plan: PlanDigest) -> bool {
+        self.queue.has_current_loss_proof(plan)
     }
 
     /// Returns the number of final results that this party has neither stored nor proven lost.
@@ -139,7 +147,7 @@ impl Results {
 
     /// Makes the party settle the result of `plan`.
     pub(crate) fn require_result(&mut self, plan: PlanDigest, requirement: Requirement) {
-        let is_stored = self.files.is_stored(plan);
+        let is_stored = self.files.is_confirmed(plan);
         if requirement.has_snapshot || !is_stored {
             self.queue.insert_result(plan, requirement);
             self.queue.set_stored(plan, is_stored);
@@ -156,7 +164,7 @@ impl Results {
     ) {
         if self.queue.get_result(plan).is_none() {
             self.queue.insert_result(plan, requirement);
-            self.queue.set_stored(plan, self.files.is_stored(plan));
+            self.queue.set_stored(plan, self.files.is_confirmed(plan));
         }
         let active = self.activate_result(now, plan);
         active.is_compared = true;
@@ -322,8 +330,9 @@ impl Results {
         if let Some(active) = self.window.get_mut(&plan).filter(|_| !is_durable) {
             active.resumes_at = context.now + BLOB_WRITE_RETRY_DELAY;
             (active.has_failed_write, active.is_requested) = (true, false);
+            active.is_resharing = false;
         }
-        self.queue.set_stored(plan, self.files.is_stored(plan));
+        self.queue.set_stored(plan, self.files.is_confirmed(plan));
         self.changed_plans.insert(plan);
         true
     }
@@ -331,8 +340,11 @@ impl Results {
     pub(crate) fn handle_computed(&mut self, context: &mut Context, output: ResultOutput) {
         match output {
             ResultOutput::File(plan, content) => {
+                if self.files.lacks_record(plan) && self.is_inherited(plan) {
+                    self.files.mark_provisional(context, plan);
+                }
                 self.files.finish_read(context, plan, content);
-                self.queue.set_stored(plan, self.files.is_stored(plan));
+                self.queue.set_stored(plan, self.files.is_confirmed(plan));
                 self.report_read(context, plan);
             }
             ResultOutput::Views(plan, views) => self.finish_derivation(context, plan, views),
@@ -352,6 +364,9 @@ impl Results {
                             .map(|active| active.progressed_at = context.now)
                     }
                 }
+            }
+            ResultOutput::Reshared(plan, shares) => {
+                _ = self.store_reshared_shares(context, plan, shares)
             }
             ResultOutput::Recovered(plan, shares) => {
                 (self.events).extend(shares.is_some().then_some(ResultEvent::SharesChanged(plan)));

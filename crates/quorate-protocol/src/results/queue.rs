@@ -16,6 +16,8 @@ pub(crate) struct Requirement {
     pub has_snapshot: bool,
     /// Whether only shares can serve the result, because the job is archived or has another compiler version.
     pub is_final: bool,
+    /// Whether an earlier roster epoch has computed it.
+    pub is_inherited: bool,
 }
 
 pub(super) struct UnsettledResult {
@@ -40,7 +42,7 @@ pub(super) struct ResultQueue {
     results: BTreeMap<PlanDigest, UnsettledResult>,
     /// The results that wait for their turn.
     queue: BTreeSet<QueueKey>,
-    /// The final results without a file.
+    /// The final results without a file, or with a provisional one.
     missing_plans: BTreeSet<PlanDigest>,
     /// Those of them whose loss has been proven, each with whether no party has started since. One that
     /// has may have restored a backup.
@@ -110,6 +112,10 @@ impl ResultQueue {
 
     pub(super) fn is_lost(&self, plan: PlanDigest) -> bool {
         self.lost_plans.contains_key(&plan)
+    }
+
+    pub(super) fn has_current_loss_proof(&self, plan: PlanDigest) -> bool {
+        self.lost_plans.get(&plan) == Some(&true)
     }
 
     /// Queues the lost results again. After a party `has_started`, they count as missing until the next proof.

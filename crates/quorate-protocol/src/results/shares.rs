@@ -28,7 +28,7 @@ pub(super) type Tag = [u8; TAG_BYTES];
 /// The public description of the polynomials of a result. Only shares with equal ones can be combined.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sharing {
-    /// The digest of the snapshot that the shares were derived from.
+    /// The digest of the snapshot that the shares were derived from, or the ID of their last resharing.
     pub snapshot: Digest,
     /// The version of the compiler that made that snapshot.
     pub compiler_version: u32,
@@ -46,7 +46,7 @@ impl Sharing {
     }
 
     /// Returns the size of one party's shares with their tag.
-    pub(super) fn get_size_bytes(&self) -> usize {
+    pub(crate) fn get_size_bytes(&self) -> usize {
         self.view_sizes_bytes.iter().sum::<usize>() + TAG_BYTES
     }
 

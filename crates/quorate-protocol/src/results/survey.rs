@@ -37,6 +37,17 @@ impl Survey {
         .collect()
     }
 
+    /// Returns the number of peers that have a file of `sharing`, which no resharing is about to replace.
+    pub(super) fn count_stable_files(&self, sharing: &Sharing) -> usize {
+        (self.find_file_holders(sharing).iter())
+            .filter(|peer| !self.holdings[peer].is_resharing)
+            .count()
+    }
+
+    pub(super) fn count_answers(&self) -> usize {
+        self.holdings.len()
+    }
+
     /// Returns the peers that have only derived `sharing`.
     pub(super) fn find_deriving_peers(&self, sharing: &Sharing) -> PartySet {
         let holdings = self.holdings.iter();

@@ -97,6 +97,7 @@ impl Cluster {
                     due_at: self.now,
                     has_snapshot,
                     is_final: true,
+                    is_inherited: false,
                 },
             );
         }
@@ -272,6 +273,7 @@ fn results_that_a_full_disk_refuses_do_not_block_the_conversion_of_an_older_snap
             due_at: Timestamp(1),
             has_snapshot: index < 3,
             is_final: true,
+            is_inherited: false,
         };
         for plan_index in 0..WINDOW_RESULT_COUNT {
             let plan = PlanDigest(Digest::from_value("plan", &plan_index));
@@ -306,6 +308,7 @@ fn the_work_on_a_year_of_snapshots_is_bounded_and_starts_with_the_newest() {
         due_at: Timestamp(index),
         has_snapshot: true,
         is_final: true,
+        is_inherited: false,
     };
     (0..270_000)
         .for_each(|index| results.require_result(get_plan(index), build_requirement(index)));

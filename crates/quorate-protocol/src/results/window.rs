@@ -52,6 +52,10 @@ pub(super) struct ActiveResult {
     pub is_requested: bool,
     /// Whether the sharing of a file is compared with those of the peers, although no snapshot depends on that.
     pub is_compared: bool,
+    /// Whether the party gets its shares from the previous roster epoch.
+    pub is_resharing: bool,
+    /// Whether that epoch has lost the result.
+    pub is_denied: bool,
     pub progressed_at: Timestamp,
     /// Whether a tag has been wrong.
     has_mismatched: bool,
@@ -145,8 +149,9 @@ impl Results {
         has_quorum: bool,
         paused_urgency: Option<Urgency>,
     ) {
+        // A resharing takes twice as many hops as a recovery.
         while has_quorum
-            && self.window.len() < WINDOW_RESULT_COUNT
+            && self.window.len() < WINDOW_RESULT_COUNT << u8::from(self.has_predecessor)
             && let Some(plan) = self.queue.pop_plan()
         {
             self.activate_result(context.now, plan);
@@ -212,9 +217,27 @@ impl Results {
             .as_ref()
             .map_or(RESULT_HOLDER_TIMEOUT, |_| ARCHIVE_FETCH_TIMEOUT);
         let has_timed_out = now - active.progressed_at >= timeout;
+        let has_dealers = self.has_predecessor && requirement.is_inherited && !active.is_denied;
+        let is_resharing = has_dealers
+            && target.is_none()
+            && !self.files.is_confirmed(plan)
+            && active.needs_resharing(context, threshold, own.as_ref())
+            && (active.is_resharing || pass.paused_urgency.is_none_or(|paused| urgency < paused));
+        if std::mem::replace(&mut active.is_resharing, is_resharing) != is_resharing
+            && own.is_some()
+        {
+            self.changed_plans.insert(plan);
+        }
+        let lacks_holders = requirement.is_final
+            && !has_dealers
+            && target.is_none()
+            && active.survey.holders.is_lost();
         if let Some(own) = &own {
-            let awaits_peers = requirement.has_snapshot || (active.is_compared && !has_timed_out);
-            if !awaits_peers || active.survey.find_file_holders(own).len() >= 2 * threshold {
+            let awaits_peers = requirement.has_snapshot
+                || (active.is_compared && !has_timed_out)
+                || !(self.files.is_confirmed(plan) || lacks_holders);
+            if !awaits_peers || active.survey.count_stable_files(own) >= 2 * threshold {
+                self.files.confirm_file(context, plan);
                 self.queue.remove_result(plan);
                 self.events.push_back(ResultEvent::Settled(plan));
                 return None;
@@ -236,8 +259,6 @@ impl Results {
             (self.events).push_back(ResultEvent::DerivationNeeded(plan, urgency.to_priority()));
         }
 
-        let lacks_holders =
-            requirement.is_final && target.is_none() && active.survey.holders.is_lost();
         if lacks_holders && own.is_none() {
             match active.unchecked_shares.take() {
                 // With at most t+1 holders, a second derivation is the only possible check.
@@ -354,11 +375,15 @@ impl Results {
         plan: PlanDigest,
         shares: Option<OutputShares>,
     ) -> Option<()> {
+        let is_provisional = self.has_predecessor && self.is_inherited(plan);
         let active = self.window.get_mut(&plan)?;
         match shares {
             Some(shares) => {
                 (active.unchecked_shares, active.progressed_at) = (None, context.now);
                 self.recoveries.end_recovery(context, plan);
+                if is_provisional {
+                    self.files.mark_provisional(context, plan);
+                }
                 self.files.write_shares(context, plan, shares);
             }
             None => {

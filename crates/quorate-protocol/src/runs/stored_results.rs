@@ -41,14 +41,24 @@ impl Runs {
     /// The one definition of what a result needs, for repair, retention and the count of missing data.
     fn find_requirement(&self, resources: &Resources, plan: PlanDigest) -> Option<Requirement> {
         let (id, directory) = (self.find_owner(resources, plan)?, &resources.directory);
+        let (due_at, is_inherited) = match directory.get_archive().get_entry(&id) {
+            Some(entry) => (entry.list_results().contains(&plan)).then(|| {
+                (
+                    entry.summary.due_at,
+                    directory.is_inherited_run(&entry.closing),
+                )
+            })?,
+            None => {
+                let plan = &directory.get_job(&id)?.get_plan()?.value;
+                (
+                    plan.get_due_time(),
+                    directory.is_inherited_run(&plan.closing),
+                )
+            }
+        };
         Some(Requirement {
-            due_at: match directory.get_archive().get_entry(&id) {
-                Some(entry) => entry
-                    .list_results()
-                    .contains(&plan)
-                    .then_some(entry.summary.due_at)?,
-                None => directory.get_job(&id)?.get_plan()?.value.get_due_time(),
-            },
+            due_at,
+            is_inherited,
             has_snapshot: resources.engine.may_have_snapshot(plan),
             is_final: self.is_result_final(resources, plan),
         })
@@ -64,7 +74,7 @@ impl Runs {
     }
 
     /// Like [`Self::require_result`], ahead of the queue.
-    pub(super) fn check_result(
+    pub(crate) fn check_result(
         &self,
         context: &Context,
         resources: &mut Resources,

@@ -1,0 +1,124 @@
+//! The messages and the task outputs of the resharing.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use quorate_math::Field;
+use quorate_transfer::content::Urgency;
+use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
+use serde::{Deserialize, Serialize};
+
+use super::dealer::Dealing;
+use super::download::CombinedChunk;
+
+/// A vector is dealt in chunks of this size. A message with pieces ends once it has that many bytes.
+pub(super) const CHUNK_BYTES: usize = 512 << 10;
+
+/// A vector that the old parties have shared with degree t.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    /// All views of the result of this plan.
+    Result(PlanDigest),
+}
+
+/// The public description of an old sharing. Only the shares of dealers with equal ones are combined.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct OldSharing {
+    pub field: Field,
+    pub size_bytes: usize,
+    /// See [`super::OldShare::descriptor`].
+    pub descriptor: Bytes,
+}
+
+impl OldSharing {
+    pub(super) fn count_chunks(&self) -> usize {
+        self.size_bytes.div_ceil(CHUNK_BYTES)
+    }
+
+    pub(super) fn get_chunk_range(&self, index: usize) -> Range<usize> {
+        index * CHUNK_BYTES..self.size_bytes.min((index + 1) * CHUNK_BYTES)
+    }
+}
+
+/// What one dealer can deal of an item.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub(super) sharing: OldSharing,
+    /// See [`super::OldShare::annotation`].
+    pub(super) annotation: Bytes,
+    /// Identifies the dealer's polynomials.
+    pub(super) dealing: Digest,
+}
+
+/// One new party's share of one chunk of a dealer's share.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
+    pub(super) item: Item,
+    pub(super) dealing: Digest,
+    pub(super) chunk_index: usize,
+    /// The field elements.
+    pub data: Bytes,
+}
+
+impl std::fmt::Debug for Piece {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "Piece({:?}, <redacted>)", self.item)
+    }
+}
+
+/// What a new party asks of a dealer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// An [`Offer`]. `is_repeated` if the earlier ones have not been enough.
+    Offer { is_repeated: bool },
+    /// The sender's [`Piece`] of the chunk with this index.
+    Piece(usize),
+}
+
+/// From a new party to an old one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DealerQuery(pub(super) Vec<(Item, Urgency, Request)>);
+
+/// From an old party to a new one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DealerAnswer {
+    /// `None` denies an item, whose loss the old party has proven.
+    Offers(Vec<(Item, Option<Offer>)>),
+    /// Requested pieces.
+    Pieces(Vec<Piece>),
+}
+
+/// The 2t+1 dealings that a new party combines. Parties adopt the greatest one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Selection {
+    pub round: u32,
+    /// The digest of the item, its old sharing, the dealers and their dealings.
+    pub id: Digest,
+    pub dealers: PartySet,
+}
+
+/// How far a new party is with one item.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Announcement {
+    pub selection: Selection,
+    /// Its shares of the parity checks, once it has all pieces.
+    pub checks: Option<Bytes>,
+}
+
+/// From a new party to its peers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announcements {
+    /// The dealers that the sender cannot reach, or has found late or wrong.
+    pub(super) avoided_dealers: PartySet,
+    pub(super) items: Vec<(Item, Announcement)>,
+}
+
+/// The output of a task of the resharing.
+pub enum ResharingOutput {
+    /// An old party's dealing, unless its share did not verify.
+    Dealing(Item, Option<Dealing>),
+    /// Its pieces for this new party.
+    Pieces(PartyId, Vec<Piece>),
+    /// A new party's chunk with this index of the selection with this ID, unless two computations have differed.
+    Chunk((Item, Digest, usize), Option<CombinedChunk>),
+}
