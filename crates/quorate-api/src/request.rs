@@ -303,6 +303,8 @@ pub struct SlotStatus {
     pub is_closed: bool,
     /// Whether the party has stored an input that was proposed for the register at `position`.
     pub has_undecided_input: bool,
+    /// Whether the party may have missed the seal of its epoch. An upload then needs the answers of a quorum.
+    pub may_be_sealed: bool,
 }
 
 /// One party's degree-t share of one view of a result.

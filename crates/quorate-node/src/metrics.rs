@@ -147,6 +147,11 @@ impl Snapshot {
                 "Pending proposals to change the roster",
                 self.party.roster_proposal_count as f64,
             ),
+            (
+                "is_changing_parties",
+                "1 from the seal of a roster epoch until its retirement",
+                (self.party.is_sealed || self.party.has_predecessor).into(),
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }

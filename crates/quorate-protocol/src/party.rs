@@ -73,6 +73,10 @@ pub struct PartyStatistics {
     pub clock_error_seconds: i64,
     /// Number of proposals to change the roster.
     pub roster_proposal_count: usize,
+    /// Whether the next roster epoch decides the open jobs.
+    pub is_sealed: bool,
+    /// Whether the previous roster epoch has yet to retire.
+    pub has_predecessor: bool,
     /// The statistics of job execution.
     pub engine: EngineStatistics,
 }
@@ -379,6 +383,8 @@ impl Party {
             archived_job_count: (self.components.resources.directory.get_archive()).get_job_count(),
             program_bytes: self.components.resources.directory.get_program_bytes(),
             forwarded_bytes: self.forwarded_bytes,
+            is_sealed: directory.get_registers().is_sealed(),
+            has_predecessor: self.components.target.is_some(),
             roster_proposal_count: directory.get_members().iter_proposals().count(),
             received_upload_bytes: self.components.service.get_uploads().get_received_bytes(),
             clock_error_seconds: self.clocks.get_host_error_seconds(),
@@ -449,6 +455,9 @@ impl Party {
 
     fn send_heartbeat(&mut self, now: Timestamp, peer: PartyId) {
         self.router.set_session(self.forwarding.get_session());
+        let registers = self.components.resources.directory.get_registers();
+        self.router
+            .set_unsealed(registers.is_synced() && !registers.is_sealed());
         let reports = self.router.build_heartbeat(now, peer);
         if self.router.needs_forwarded_clock(now, peer) {
             let message = Message::Heartbeat(reports[..1].to_vec());

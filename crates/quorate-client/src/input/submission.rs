@@ -377,9 +377,10 @@ async fn read_slot<E: Environment>(
         RequestBody::GetSlot(id.clone()),
         deadline,
     );
-    let mut latest = SlotStatus::default();
+    let (mut latest, mut may_be_sealed) = (SlotStatus::default(), true);
     for _ in 0..client.get_quorum_size() {
-        if let (_, ResponseBody::Slot(status)) = exchange.receive_answer().await? {
+        if let (_, ResponseBody::Slot(mut status)) = exchange.receive_answer().await? {
+            may_be_sealed &= std::mem::take(&mut status.may_be_sealed);
             latest = std::cmp::max_by_key(latest, status, |slot| {
                 (
                     slot.position,
@@ -389,7 +390,7 @@ async fn read_slot<E: Environment>(
                 )
             });
         }
-        if is_optimistic && latest == SlotStatus::default() {
+        if is_optimistic && !may_be_sealed && latest == SlotStatus::default() {
             break;
         }
         exchange.relay_to_undialed_parties();

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use itertools::Itertools;
 use quorate_math::SharingParameters;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
@@ -19,7 +20,7 @@ use super::queueing_delay::QueueingDelay;
 use super::timeouts::{
     BRIEF_ABSENCE_DURATION, FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY,
     INITIAL_ROUND_TRIP_TIME, MAX_SILENCE_EXTENSION, MIN_HEARTBEAT_INTERVAL, RECENT_PEER_DURATION,
-    RELAY_DELAY, REPORT_ORDER_LIFETIME,
+    REGISTER_LAG_TIMEOUT, RELAY_DELAY, REPORT_ORDER_LIFETIME,
 };
 use super::{ClockOffset, Session};
 
@@ -37,6 +38,8 @@ pub struct LinkReport {
     wall_time: Option<Timestamp>,
     /// In the sender's own report, a time that the receiver's monotonic clock has passed by then.
     receiver_time: Option<Timestamp>,
+    /// Whether `party` has synced, and has not accepted the seal of its roster epoch.
+    is_unsealed: bool,
     heard_parties: PartySet,
     /// The parties that `party` finds unresponsive or slow, which may include itself.
     suspects: PartySet,
@@ -57,6 +60,8 @@ struct Peer {
     clock_offset: Option<ClockOffset>,
     /// When the last of those arrived.
     clock_read_at: Timestamp,
+    /// A local time after which the peer has reported that it is unsealed.
+    unsealed_at: Option<Timestamp>,
     /// Since when every path to the peer has led through other parties.
     indirect_since: Option<Timestamp>,
     round_trip_ms: Option<u16>,
@@ -80,6 +85,7 @@ pub struct Router {
     view: PeerView<'static>,
     round_trip_times: Vec<Option<Duration>>,
     heartbeat_interval: Duration,
+    is_unsealed: bool,
     next_heartbeat_at: Timestamp,
     /// A change of the suspects advances at most one heartbeat per interval.
     next_early_heartbeat_at: Timestamp,
@@ -113,9 +119,17 @@ pub struct PeerView<'a> {
     pub round_trip_times: &'a [Option<Duration>],
     /// How far this host's clock is ahead of the peers', or 0 if it agrees with them.
     pub clock_error_seconds: i64,
+    /// A time after which n-2t parties, this one included, were synced and unsealed.
+    pub unsealed_at: Option<Timestamp>,
 }
 
 impl PeerView<'_> {
+    /// Returns whether no seal of the roster epoch was decided more than [`REGISTER_LAG_TIMEOUT`] before `now`.
+    pub fn is_epoch_confirmed(&self, now: Timestamp) -> bool {
+        self.unsealed_at
+            .is_some_and(|time| now - time <= REGISTER_LAG_TIMEOUT)
+    }
+
     /// Returns the measured round-trip time to `peer`, or the initial estimate.
     pub fn get_round_trip_time(&self, peer: PartyId) -> Duration {
         let time = self.round_trip_times.get(peer.to_index()).copied();
@@ -157,6 +171,7 @@ impl Router {
             suspects: PartySet::default(),
             view: PeerView::default(),
             round_trip_times: Vec::new(),
+            is_unsealed: false,
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL
                 .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
             next_heartbeat_at: now,
@@ -205,6 +220,11 @@ impl Router {
     /// Sets the session of this process, which the heartbeats announce.
     pub fn set_session(&mut self, session: Session) {
         self.session = session;
+    }
+
+    /// Sets whether the heartbeats report this party as synced and unsealed.
+    pub fn set_unsealed(&mut self, is_unsealed: bool) {
+        self.is_unsealed = is_unsealed;
     }
 
     /// Returns the session in the latest report of `peer`.
@@ -341,6 +361,9 @@ impl Router {
             .map(|time| now - time);
         let peer = &mut self.peers[sender.to_index()];
         peer.clock_read_at = now;
+        peer.unsealed_at = max_transit_time
+            .and(report.receiver_time)
+            .filter(|_| report.is_unsealed);
         peer.clock_offset = report.wall_time.and_then(|time| {
             ClockOffset::new(now, time).estimate_peer_offset(
                 max_transit_time,
@@ -379,6 +402,7 @@ impl Router {
             receiver_time: (self.peers[receiver.to_index()].report)
                 .filter(|&(_, received_at)| self.is_recent(now, receiver, received_at))
                 .map(|(report, received_at)| report.time + (now - received_at)),
+            is_unsealed: self.is_unsealed,
             heard_parties,
             suspects: self.suspects,
             round_trip_ms: None,
@@ -414,6 +438,11 @@ impl Router {
 
     /// Recomputes the shortest paths from this party.
     pub fn update_routes(&mut self, now: Timestamp) -> RouteChanges {
+        let unsealed_times = (self.peers.iter().filter_map(|peer| peer.unsealed_at))
+            .chain(self.is_unsealed.then_some(now));
+        // Every quorum has one of n-2t parties.
+        self.view.unsealed_at = (unsealed_times.sorted())
+            .nth_back(self.parameters.party_count - self.parameters.get_quorum_size());
         let mut unreached: Vec<_> = PartySet::with_all(self.peers.len())
             .iter()
             .filter_map(|party| self.get_report(now, party))

@@ -212,6 +212,7 @@ impl Slot {
                 .and_then(|record| record.has_skipped_ids),
             is_closed: end.is_closed,
             has_undecided_input: false,
+            may_be_sealed: false,
         })
     }
 }

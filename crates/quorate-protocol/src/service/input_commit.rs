@@ -126,7 +126,7 @@ fn vote_for_input(
     // After its deadline, a party endorses the end first. Its clock may be fast, so a ballot still gets its receipt.
     let is_open = |job: &&Job| {
         let deadline = job.instance.get_deadline();
-        let is_in_time = context.get_wall_time() < deadline
+        let is_in_time = context.get_wall_time() < deadline + context.wall_clock.deadline_delay
             || (record.committed_at < deadline && registers.get_probable(&key).is_some());
         is_in_time && !job.is_end_permitted(register)
     };

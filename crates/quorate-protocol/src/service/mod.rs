@@ -422,7 +422,7 @@ impl Service {
                     outcome => outcome.map(|_| None),
                 }
             }
-            RequestBody::GetSlot(_) => read_slot(resources, context.get_wall_time(), member, id),
+            RequestBody::GetSlot(_) => read_slot(context, resources, member, id),
             RequestBody::CommitInput {
                 position,
                 proposal,

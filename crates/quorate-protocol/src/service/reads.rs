@@ -10,7 +10,6 @@ use quorate_component::action::CLIENT_PRIORITY;
 use quorate_transfer::content::BlobCache;
 use quorate_types::ids::{BankId, Digest, MemberId};
 use quorate_types::roster::Roster;
-use quorate_types::time::Timestamp;
 
 use super::Requester;
 use crate::context::Context;
@@ -106,14 +105,15 @@ pub(super) fn send_chunks(
 }
 
 pub(super) fn read_slot(
+    context: &Context,
     resources: &mut Resources,
-    now: Timestamp,
     member: MemberId,
     id: &JobId,
 ) -> Outcome {
     let directory = &resources.directory;
     let bank = get_bank(directory.get_roster(), member)?;
-    let job = directory.find_opened_job(now, id)?;
+    let job = (directory.find_opened_job(context.get_wall_time(), id)?)
+        .filter(|_| !directory.get_registers().is_sealed());
     let slot = job.map(|job| job.get_slot(bank)).transpose()?;
     let status = slot.and_then(|slot| slot.get_settled_status());
 
@@ -127,6 +127,7 @@ pub(super) fn read_slot(
             .is_some();
         SlotStatus {
             has_undecided_input,
+            may_be_sealed: !context.peer_view.is_epoch_confirmed(context.now),
             ..status
         }
     });

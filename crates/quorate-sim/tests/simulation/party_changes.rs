@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_sim::history::FaultKind;
+use quorate_sim::history::{EventKind, FaultKind, SubmitOutcome};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::party_changes::PartyChange;
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
-use quorate_types::ids::{BankSet, PartySet};
+use quorate_types::ids::{BankSet, PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
 
@@ -130,4 +130,61 @@ fn a_lost_disk_at_any_step_only_delays_a_change() -> TestResult {
 #[ignore = "second tier"]
 fn a_restored_backup_at_any_step_only_delays_a_change() -> TestResult {
     interrupt_each_step(FaultKind::RestoredDisk, select_parties([1]))
+}
+
+#[test]
+fn a_bank_that_is_cut_off_with_its_party_uploads_nothing_for_the_old_parties() -> TestResult {
+    let (simulation, isolated) = (&mut start_parties(4, 3)?, select_parties([3]));
+    let mut script = JobScript::new("open", SHAPE, BankSet::with_all(4).iter());
+    for (submission, seconds) in script.submissions.iter_mut().zip([30, 30, 30, 20]) {
+        submission.delay = seconds * SECOND;
+    }
+    simulation.start_job(script);
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    simulation.run_for(3 * SECOND / 2);
+    let fault = simulation.start_fault(FaultKind::Partition, isolated);
+    simulation.run_for(25 * SECOND);
+    assert_eq!(simulation.list_unerased_machines(), isolated);
+    let is_upload = |kind: &_| matches!(kind, EventKind::MaskedValueSeen { label, .. } if label.contains("bundle"));
+    assert_eq!(simulation.count_events(is_upload), 0);
+    simulation.end_fault(fault);
+    finish_run(simulation, 1)?;
+    assert!(simulation.count_events(is_upload) >= 4);
+    Ok(())
+}
+
+#[test]
+fn submissions_that_the_seal_delays_beyond_their_deadline_are_saved_within_5_seconds() -> TestResult
+{
+    let run_job = |delay, deadline| -> TestResult<Simulation> {
+        let mut simulation = start_parties(7, 4)?;
+        simulation.start_fault(FaultKind::Kill, select_parties([5, 6]));
+        let mut script = JobScript::new("open", SHAPE, BankSet::with_all(7).iter());
+        script
+            .submissions
+            .iter_mut()
+            .for_each(|submission| submission.delay = delay);
+        simulation.start_job(JobScript { deadline, ..script });
+        simulation.start_party_changes(&[rekey_parties([0])]);
+        Ok(simulation)
+    };
+    let is_created = |kind: &_| matches!(kind, EventKind::JobCreated { .. });
+    let mut probe = run_job(TIMEOUT, TIMEOUT)?;
+    let opened_at = probe.get_time();
+    probe.run_until("the job is created", TIMEOUT, |probe| {
+        probe.count_events(is_created) > 0
+    })?;
+    let created_at = probe.get_time();
+    probe.run_until("the epoch is sealed", TIMEOUT, |probe| {
+        (probe.get_statistics(PartyId(0))).is_some_and(|statistics| statistics.is_sealed)
+    })?;
+    let sealed_at = probe.get_time();
+
+    let simulation = &mut run_job(sealed_at - created_at, sealed_at - opened_at + SECOND)?;
+    simulation.run_for(sealed_at - opened_at + 5 * SECOND);
+    let is_saved = |kind: &_| matches!(kind, EventKind::SubmitEnded(_, SubmitOutcome::Saved));
+    assert_eq!(simulation.count_events(is_saved), 7);
+    simulation.finish_run()?;
+    assert_eq!(simulation.count_results(), 2);
+    Ok(())
 }

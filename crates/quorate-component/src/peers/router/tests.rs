@@ -108,6 +108,7 @@ fn peer_that_is_briefly_unheard_keeps_its_direct_route() {
         receiver_time: None,
         party: PartyId(3),
         time: now,
+        is_unsealed: true,
         heard_parties: PartySet::from_iter([PartyId(1)]),
         suspects: PartySet::default(),
         round_trip_ms: None,
