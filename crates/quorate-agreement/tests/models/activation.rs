@@ -48,6 +48,13 @@ struct Store {
     has_lost_votes: bool,
 }
 
+impl Store {
+    /// A pending store neither sends nor answers a sync.
+    fn is_pending(&self) -> bool {
+        matches!(self.nonce, Nonce::Undecided | Nonce::Current)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     cluster: Cluster<Store>,
@@ -143,8 +150,8 @@ impl Protocol for ActivationModel {
         match step {
             Step::Party(step) => {
                 let is_permitted = match step {
-                    cluster::Step::ReadPeer { party, .. } => {
-                        get_store(party).nonce != Nonce::Undecided
+                    cluster::Step::ReadPeer { party, peer } => {
+                        !get_store(party).is_pending() && !get_store(peer).is_pending()
                             || has_defect(Defect::VotePrecedesNonceDecision)
                             || state.is_retired
                     }
@@ -230,7 +237,8 @@ impl Protocol for ActivationModel {
             Step::Retire => {
                 state.is_retired = true;
                 for party in &mut cluster.parties {
-                    if party.extension.nonce == Nonce::Undecided
+                    // No old party is left to copy from, so a store with the decided nonce syncs too.
+                    if party.extension.is_pending()
                         && self.defect != Some(Defect::RetirementLeavesNoncesOpen)
                     {
                         (party.extension.nonce, party.extension.has_failed) = (Nonce::Used, true);

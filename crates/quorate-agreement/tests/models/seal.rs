@@ -1,4 +1,7 @@
 //! The old epoch of a roster change: the successor register, the seal and the reports, around a job.
+//!
+//! The successor register is the product's seal register. That has one possible value, so the searches with two
+//! proposals cover more than the product does.
 
 use itertools::chain;
 

@@ -195,14 +195,13 @@ impl HandoverSource {
                 }
             }
             None => {
-                let is_ready =
-                    |roster: &&Roster| self.has_quorum(roster, |_, progress| progress.is_ready);
-                directory.permit_successor(
-                    successors
-                        .iter()
-                        .find(is_ready)
-                        .filter(|_| is_log_copied && is_predecessor_retired),
-                );
+                let ready_successor = successors.iter().find(|roster| {
+                    is_log_copied
+                        && is_predecessor_retired
+                        && self.has_quorum(roster, |_, progress| progress.is_ready)
+                        && directory.has_input_consent(roster)
+                });
+                directory.permit_successor(ready_successor);
             }
         }
         self.send_statuses(directory);

@@ -188,3 +188,17 @@ fn submissions_that_the_seal_delays_beyond_their_deadline_are_saved_within_5_sec
     assert_eq!(simulation.count_results(), 2);
     Ok(())
 }
+
+#[test]
+fn a_change_waits_while_a_job_needs_the_input_of_a_bank_that_has_not_approved() -> TestResult {
+    let (simulation, silent) = (&mut start_parties(4, 5)?, select_parties([3]));
+    let mut script = JobScript::new("open", SHAPE, BankSet::with_all(4).iter());
+    script.submissions[0].delay = 20 * SECOND;
+    simulation.start_job(script);
+    simulation.run_for(5 * SECOND);
+    simulation.start_fault(FaultKind::Partition, silent);
+    simulation.start_party_changes(&[rekey_parties([1])]);
+    simulation.run_for(14 * SECOND);
+    assert_eq!(simulation.get_latest_roster().get_version(), 0);
+    wait_for_retirement(simulation, 1, silent)
+}

@@ -138,6 +138,7 @@ fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
         let peers = PartySet::with_all(4).without_party(PartyId(0));
         for party in peers.iter() {
             let report = LinkReport {
+                is_unsealed: false,
                 session: Session::default(),
                 wall_time: None,
                 receiver_time: None,

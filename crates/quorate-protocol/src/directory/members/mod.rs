@@ -360,7 +360,10 @@ fn read_decision<T: DeserializeOwned>(registers: &Registers, key: &RegisterKey) 
 }
 
 /// Returns the unverified approvals of the roster with `fingerprint`.
-fn read_approvals(registers: &Registers, fingerprint: Digest) -> Vec<Signed<RosterApproval>> {
+pub(super) fn read_approvals(
+    registers: &Registers,
+    fingerprint: Digest,
+) -> Vec<Signed<RosterApproval>> {
     (registers.iter_group(&encode_approval_group(fingerprint)))
         .filter_map(|(_, value)| postcard::from_bytes(value).ok())
         .collect()
