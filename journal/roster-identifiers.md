@@ -28,8 +28,3 @@ The alternatives were compared on paper; none was built.
   showed that a released view counted its banks in one byte. The count is now a varint, with the same bytes below 128.
 - A dealt bundle seemed to need its bank's party, because the seeded parties follow the dealer. It does not: all keystreams come from an
   ephemeral key, so the signer's ID modulo n serves, and equals the old value.
-
-## Left open
-
-Log lines name banks and parties through one process-wide table. A scoped table would have to follow every task into the compute and
-I/O pools, so two rosters in one process need names passed to the log statements instead.

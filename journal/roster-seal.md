@@ -1,6 +1,6 @@
 # Sealing an epoch and activating its successor
 
-These rules are model-checked, and not in the product yet. The models are `seal.rs` and `activation.rs` in
+These rules are model-checked, and [changes of the parties](roster-epochs.md) follow them. The models are `seal.rs` and `activation.rs` in
 `crates/quorate-agreement/tests/models/`. They build on [receipts as votes](receipt-votes.md), with the same commands, faults and abstractions.
 
 ## Problem
@@ -19,7 +19,7 @@ whether it is a party's first one or replaces a lost one. Primes denote the new 
 
 ### Seal
 
-1. An epoch has one *successor* register. Any party proposes to it, once it has the approvals and 2t'+1 new parties have announced a store.
+1. An epoch has one *successor* register, which the product calls the seal register. Any party proposes to it, once the chain has the change and 2t'+1 new parties have a decided nonce.
 2. A party is *sealed* if it has accepted any value there, or knows the decision. The seal is part of that vote, so the sync restores it. Every register message carries it.
 3. In a register of a plan, a sealed party endorses only `Moved`. That is no default, and needs no support. Earlier endorsements and all accepted values stay, and acceptances are copied as before.
    **New:** this covers uploads. A sealed party may store one and list its receipt, but does not endorse it.
@@ -32,16 +32,16 @@ whether it is a party's first one or replaces a lost one. Primes denote the new 
 
 7. A synced party *reports* its decisions once it knows the successor's decision, and has no vote in an undecided register of a plan.
    An endorsement, a promise and a vote recovered in a sync all count as votes. A report stays valid after its sender loses its disk.
-8. The *handover* is the union of any 2t+1 reports, without `Moved`. A job with a complete plan in it finishes in the old epoch.
+8. The *handover* is the union of any 2t+1 reports, without `Moved`. The product waits for 2t+1 equal ones. A job with a complete plan in it finishes in the old epoch.
    Every other job reopens in the new one, with its decided inputs.
 9. Before an upload, n-2t synced parties must have answered that they are unsealed.
 
 ### Activation
 
-10. Each new store draws a nonce. After the successor is decided, it proposes the nonce to its party's *nonce register* in the old epoch, which the seal does not cover.
+10. Each new store draws a nonce. Once the chain has the change, it proposes the nonce to its party's *nonce register* in the old epoch, which the seal does not cover.
 11. A store counts as intact, once, if that register decides its nonce. Any other store is a damaged disk.
     **New:** so is a restored backup, although it has the decided nonce.
-12. **New.** A store neither completes a sync nor votes until it knows the decision of its nonce register. It answers syncs, but not as a source.
+12. **New.** A store neither syncs, answers a sync nor votes until it knows the decision of its nonce register.
 13. For each moved input, a register of the new epoch decides the dealers and their digests. A party's receipt says that it holds its share from those dealers, and the rules of
     receipts as votes apply, those of recovery included.
 14. The old epoch *retires*, and erases its shares, only after these registers are decided.
@@ -93,12 +93,12 @@ Each row is a test, at 4 parties unless it says otherwise.
 | two proposals | 4 | 0 | 2 wipes | 319,388 |
 | two proposals and an upload | 4 | 0 | none | 55,517 |
 | two proposals and an upload | 3 | 0 | any 1 | 65,167 |
-| activation | 4 | 0 | any 1 | 10,119 |
-| activation | 4 | 0 | 2 wipes | 1,063,209 |
-| activation | 3 | 0 | any 2 | 204,809 |
-| activation with two dealer sets | 4 | 1 | none | 44,445 |
-| activation with two dealer sets | 4 | 0 | 1 wipe | 392,665 |
-| activation with two dealer sets | 3 | 1 | 1 wipe | 333,780 |
+| activation | 4 | 0 | any 1 | 3,621 |
+| activation | 4 | 0 | 2 wipes | 181,998 |
+| activation | 3 | 0 | any 2 | 50,802 |
+| activation with two dealer sets | 4 | 1 | none | 44,343 |
+| activation with two dealer sets | 4 | 0 | 1 wipe | 194,922 |
+| activation with two dealer sets | 3 | 1 | 1 wipe | 245,458 |
 
 Random schedules pass at each of 4, 7 and 11 parties, with two ballots per register, and three wipes or five faults of any kind: 12,000 of the seal and 20,000 of the activation.
 Half of the seal's have two proposals, three commands, three positions and the deadline.
@@ -111,6 +111,5 @@ Half of the seal's have two proposals, three commands, three positions and the d
 - A dealer can always deal. With n-(2t+1) old parties gone and the others repaired, 4t+2-n running parties hold a decided input.
   That is at least t+1 for n <= 3t+1, as dealt shares need, and at least 2 otherwise, where one bundle suffices. This is a count, not a search.
 - Approvals, consent, the algebra of resharing, stored results, deletions, series, and chains of several changes are absent.
-- Rule 9 is checked for answers at one instant. Its freshness is a matter of timers.
-- A steady stream of uploads could keep some register undecided at all times, and so delay rule 7. The properties are per register, so a party should
-  be able to wait only for those in which it had a vote when it learned the decision. That variant was not searched with several registers.
+- Rule 9 is checked for answers at one instant. In the product they are up to 2 s old.
+- A steady stream of uploads could keep some register undecided at all times, and so delay rule 7. In the product, a sealed party therefore opens no register for a client.
