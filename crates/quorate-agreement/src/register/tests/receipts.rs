@@ -66,6 +66,13 @@ fn a_quorum_of_receipts_decides_in_two_hops_also_at_the_parties_without_the_data
 }
 
 #[test]
+fn a_party_without_the_value_asks_for_it_and_learns_the_decision_one_hop_later() {
+    let cluster = &mut Cluster::start_cluster(11, 3);
+    add_receipt(cluster, 0..7, INPUT);
+    assert_eq!(cluster.wait_for_decision(0), 3 * HOP_MS + WRITE_MS);
+}
+
+#[test]
 fn votes_that_precede_their_value_count_once_it_arrives() {
     let cluster = &mut Cluster::start_cluster(3, 1);
     add_receipt(cluster, 0..2, INPUT);
