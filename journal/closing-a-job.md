@@ -26,6 +26,8 @@ for a slot is the carried input itself, and a plan depends only on its own regis
 
 ## Hiding the hops
 
+[Receipts as votes](receipt-votes.md) have since replaced the commit that these figures count from.
+
 Closing takes a second register decision after the last input's. Two changes hide it:
 
 - **Close on probable inputs.** A party proposes the closing values when it has voted for an input of

@@ -1,11 +1,11 @@
 # The storage receipt as the vote
 
-These rules are model-checked, and not in the product yet. The model is `job.rs` and `cluster.rs` in
+These rules were model-checked, and then [built](#the-product). The model is `job.rs` and `cluster.rs` in
 `crates/quorate-agreement/tests/models/`.
 
 ## Problem
 
-Upload, receipts, slot and closing take 6.5 hops, because the receipts return to the client before it proposes.
+Upload, receipts, slot and closing took 6.5 hops, because the receipts returned to the client before it proposed.
 If storing a bundle endorses it, the plan is decided in 3: the upload, the endorsements and the acceptances.
 A lockstep run of the model confirms that at 3, 4, 7 and 11 parties, with all of them running or exactly 2t+1.
 
@@ -150,11 +150,12 @@ searches receipts, faults, syncs and denials alone. It requires durability from 
 
 | parties | faults | states |
 | --- | --- | --- |
-| 4 | any 3 | 36,694,622 |
-| 7 | 2 wipes | 2,394,632 |
-| 11 | any 1 | 5,351 |
+| 4 | any 3, before the model had repairs without a receipt | 36,694,622 |
+| 4 | 3 wipes or restarts that lose a reserved receipt | 21,796,330 |
+| 7 | 2 wipes | 5,874,373 |
+| 11 | any 1 | 8,039 |
 
-200,000 of its random schedules pass at each of 4, 7 and 11 parties. At 11 they find six of seven weakened rules within 4,000 schedules.
+200,000 of its random schedules pass at each of 4, 7 and 11 parties. At 11 they find six of seven weakened rules within 13,000 schedules.
 They miss the one with three wipes, whose test is a written schedule, so another defect of that depth could be missed too.
 
 ## What the model omits
@@ -167,3 +168,72 @@ They miss the one with three wipes, whose test is a written schedule, so another
 - Every party may act on a decision, or on an expiry, as soon as it exists. In the searches marked *atomic*, a decision also replaces all votes at once.
 - The signatures of rule 4 are absent, since they only delay exit 0. Clients follow the rules, and rollbacks are detected.
 - Progress means that a schedule exists with one further ballot per register. Timers and competing ballots are left to the simulator.
+
+## The product
+
+### Where it differs from the rules
+
+| rule | in the product | reason |
+| --- | --- | --- |
+| 1, 2 | The proposal is a request of its own, which the client sends once 512 KiB of the bank's uploads remain. | Inside the bundle, its time would be that of the upload's start, and a repeated command could not resume the upload. |
+| 2 | The nonce is the input's time in microseconds. | The stored and signed record needs no new field. |
+| 5 | A client first waits for its own party's copy, and with a range proof for any party's. | An input that every party refuses is then never proposed, and still exits 1. The peers need as long to store it. |
+| 6 | A party gives no receipt once it may end the register. | That register is decided without the client. |
+| 6 | A register has at most 256 receipts per party. A command that finds one proposes only after 2t+1 parties have stored its bundle. | Retries during full disks would otherwise use them up. |
+| 7 | The endorsement is written as `Reserved` beside the bundle, and cast without a further write. | It saves a sync. A crash then leaves a missed value, which `storage.rs` models. |
+| 10 | A party also copies an end that t+1 peers have endorsed. | One that lacks the job or a carried input would force a ballot. The properties rest on rule 12. |
+| 11 | An announcement is the latest deadline that has passed. | One message covers all jobs. |
+| 15, 16 | A repaired or restored bundle gives no receipt, and stays missed. It only stops counting as a missing blob. `storage.rs` models this. | The party has not verified its range proof, so wipes could otherwise complete the quorum of an invalid input. |
+
+### What the model omits, argued
+
+- **Several banks.** Only rule 12 relates their slots. A decision to run the job permits the ends above position 0, since it implies that rule's condition, but never an absence.
+- **Cancellations and missed occurrences** are decisions, so they permit every end. A party that has only endorsed running the job still proposes a cancellation, which a ballot prefers.
+- **Amendments** end before a job takes any upload.
+- **Carried inputs** are ends of position 0. An earlier plan holds their bundles.
+- **The continuity binding** starts when a party has accepted every register of the plan, as before.
+
+### Gains
+
+The simulator, with equal latencies, starts layer 0 after 3.1 hops and ends the submissions after 4.1. That holds for PRSS at 11 parties and dealt randomness at 7,
+each with all parties and with exactly 2t+1 (`submission_hops.rs`).
+
+On real processes, `81af19bf` ran alternately with its parent, three times each, on a 32-core host that other tenants disturbed:
+
+| seconds | slowest submission, before | after | longest wait, before | after |
+| --- | --- | --- | --- | --- |
+| `hourly --jobs 1` | 0.87, 0.85, 0.83 | 0.70, 0.61, 0.60 | 2.78, 2.54, 2.99 | 2.48, 2.33, 2.30 |
+| `slow-disk`, which has exactly 2t+1 parties | 3.37, 3.34, 3.34 | 2.36, 2.33, 2.38 | 6.37, 6.27, 6.25 | 5.72, 6.06, 5.79 |
+| `hourly`, where the noise exceeds any gain | 7.8, 5.2, 4.8 | 4.9, 4.0, 5.3 | 14.9, 9.4, 8.7 | 11.1, 8.0, 9.8 |
+
+The parts were counted, and not timed one by one:
+
+| change | gain |
+| --- | --- |
+| reserved endorsements | two syncs in sequence before layer 0, instead of three |
+| digests and runs of equal votes | under 100 bytes per input and peer, instead of two copies of the record and four of the job's name |
+| no signed receipts in a proposal | 2t+1 fewer signature checks per input and party, up to 16 parties |
+| a summary of the slots | a vote visits one bank's slot and requests, instead of all |
+
+With 250 banks and 300 rows, the symbols of the registers, the directory and the service had 0.41 of 25 CPU seconds in a profile of all processes
+of a development build. With 30 jobs and 11 banks they had 0.60 of 51.
+
+### Costs
+
+- A partial upload splits the endorsements at the deadline. A bare quorum then needs a ballot, and closes in 5 hops instead of 2. Simulator seed 250,000,170
+  exceeded P3 that way at `81af19bf`, with a job of 0.12 s.
+- A command that meets full disks after its proposal exits 3 at its timeout, where it used to exit 1 at once.
+- A party that restarts between a bundle and its proposal must get the bundle again before it gives a receipt.
+
+### Not built
+
+| idea | reason |
+| --- | --- |
+| One signature per batch of inputs, with Merkle paths | All curve arithmetic, with the clients' and that of TLS and sealing, had 6 to 8% of those profiles. A party makes two signatures per input, and each bank would still verify 2t+1. It would also change the receipt's format. |
+| Bitmaps of banks | An input's digest dominates its vote, and a run of equal votes takes 5 bytes per register. |
+
+### Mistakes
+
+- A vote whose digest was still unknown outlived its sender's incarnation, and completed a quorum. The test of rule 8 found it.
+- I expected a repeated upload to reach further parties. The bank's party answered it from the receipts that it remembered, also those of stopped parties, so a repetition now has its own transfer ID.
+- The first version took 6 hops in the simulator, because a client that dials all parties sent its proposal only over those new connections.

@@ -79,6 +79,31 @@ async fn a_bare_quorum_closes_a_job_at_its_deadline_despite_a_partial_upload() {
     assert!(cluster.lock_world().now >= job.instance.get_deadline());
 }
 
+/// Every party endorses one of two inputs, and with it the ends of all slots.
+#[tokio::test(start_paused = true)]
+async fn two_partial_uploads_that_cover_all_parties_close_the_job_only_at_its_deadline() {
+    let cluster = &Cluster::start_default().await;
+    let mut parameters = build_parameters("daily");
+    parameters.deadline = Duration::from_secs(20);
+    let job = &cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(job, 1..4, 1).await;
+    let bank = &cluster.banks[0];
+    for (amount, receivers) in [(100, 0..2), (200, 2..4)] {
+        let input = bank.store_input(job, build_values(amount), false, cluster.get_deadline());
+        let input = input.await.unwrap();
+        let outcome = bank.commit_input(input, bank.compute_deadline(Duration::ZERO));
+        assert_eq!(outcome.await.unwrap_err().get_exit_status(), 3);
+        cluster.lock_world().packets.retain(|packet| match packet {
+            Packet::Request(_, receiver, _) => receivers.contains(&receiver.to_index()),
+            _ => true,
+        });
+        sleep_seconds(1).await;
+    }
+    assert_eq!(cluster.replace_input(job, 1, 10).await.unwrap().revision, 1);
+    assert_eq!(get_state(cluster, job).await, JobState::Collecting);
+    assert_eq!(cluster.wait_for_total(job).await, 12);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_partial_upload_of_the_last_bank_leaves_the_job_open_to_all_submissions() {
     for is_dealt in [false, true] {
