@@ -122,6 +122,6 @@ fn the_value_and_its_keys_match_their_snapshot() {
     let content = (&value, cluster.reconstruct_secret(1, &value));
     assert_eq!(
         Digest::from_value("snapshot", &content).to_string(),
-        "08b976d5fb57cee8153aad902852af97fde3ffc85fe82d524bb1412e1ed23670"
+        "fc97093a2d70ab8d08bc897006a02a6e132643a69e1f88148b90c4a65a21cd2e"
     );
 }

@@ -249,7 +249,10 @@ fn a_full_disk_refuses_inputs_clearly_and_loses_nothing() {
         .submit_all_inputs()
         .verify_complete_result();
     restart_with_quota(2, Some(0));
-    open_job.submit_input(3, "").expect_error(1, "full");
+    // Two parties have stored the input, so it can still be decided: the outcome is unknown.
+    open_job
+        .submit_input(3, "--timeout 10s")
+        .expect_error(3, "full");
     cluster
         .run_as(
             RISK_DESK,
