@@ -11,6 +11,8 @@ One file per design decision: the problem, the options, their measurements and w
 - [The top-k algorithm for each cluster size](top-k-by-size.md)
 - [A top-k for dealt randomness](tournament.md)
 - [Fewer rounds for dealt randomness](filter-first.md)
+- [Filter first with PRSS](prepared-filter.md)
+- [From the filter's flags to the top k](survivors.md)
 - [Two layers per round](two-layers-per-round.md)
 - [Ring inputs](ring-inputs.md)
 - [Report sets](report-sets.md)
@@ -25,6 +27,8 @@ One file per design decision: the problem, the options, their measurements and w
 - [Pseudorandom secret sharing at the AES roofline](randomness.md)
 - [PRSS keys without a dealer](key-setup.md)
 - [Work before a report is due](preparation.md)
+- [A committee of 2t+1 for each preparation](preparation-committees.md)
+- [Sealing seeds through a key tree](seed-tree.md)
 - [A compiler version in every label](compiler-versions.md)
 - [Who deals a report's randomness, and where it is kept](dealers.md)
 - [Dealt randomness](dealt-randomness.md)
@@ -50,10 +54,17 @@ One file per design decision: the problem, the options, their measurements and w
 - [Register recovery](register-recovery.md)
 - [Certified removals](certified-removals.md)
 - [The storage receipt as the vote](receipt-votes.md)
-- [Members, banks, parties and shares](roster-identifiers.md)
-- [Sealing an epoch and activating its successor](roster-seal.md)
 - [Amendments and restatements](amendments.md)
 - [Wrong clocks](clocks.md)
+
+## Members
+
+- [Members, banks, parties and shares](roster-identifiers.md)
+- [Submissions of banks without a party](banks-without-a-party.md)
+- [Adding up inputs as they arrive](input-sums.md)
+- [Changing the members that hold no shares](member-changes.md)
+- [Sealing an epoch and activating its successor](roster-seal.md)
+- [Changing the parties in one process](roster-epochs.md)
 
 ## Faults and slow parties
 
@@ -66,12 +77,15 @@ One file per design decision: the problem, the options, their measurements and w
 - [Stalls and slow jobs with dealt randomness](lost-slack.md)
 - [A party on a slow link, with dealt randomness](slow-dealers.md)
 - [Submissions over a slow link](submissions.md)
+- [The slow bank's link](slow-bank.md)
+- [Slow disks](slow-disks.md)
 
 ## Speed and memory
 
 - [The top of the hour](top-of-the-hour.md)
 - [Scheduling a burst, with and without faults](scheduling.md)
 - [Direct or coded openings](wire-forms.md)
+- [The order of a layer's copies](copy-order.md)
 - [CPU time and memory of a party](cpu.md)
 - [CPU time outside compute tasks](wake-ups.md)
 - [Allocator settings](allocator.md)
@@ -90,6 +104,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [What deletes data, or declares it lost](deletion-audit.md)
 - [Transport and link emulation](transport.md)
 - [Congestion control](congestion-control.md)
+- [Packet loss](packet-loss.md)
 - [The randomness of TLS](tls-entropy.md)
 - [Authenticated relays](authenticated-relays.md)
 - [Two processes with one identity](fencing.md)
