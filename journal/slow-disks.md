@@ -34,3 +34,6 @@ The three changes together lowered the wait from 13.6 to 7.0 s, and the slowest 
 loaded host, with the full shuffle and before receipts were votes. They were not timed separately.
 
 The scenario delays each call independently, like a distant volume. A disk that serializes its syncs gains less.
+
+With the prepared filter and receipts as votes, one run on an idle machine took 6.2 s, against 2.4 s without faults. **That factor of 2.6 misses the
+target of 2.5.** The slowest submission took 2.9 s. Writing a bundle and its vote at once would save one more sync.
