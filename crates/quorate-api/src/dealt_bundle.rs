@@ -11,7 +11,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use quorate_circuit::machine::{Buffer, WireVector};
 use quorate_circuit::{InputKind, InputPart};
-use quorate_math::{Dealing, Field, Keystream, SharingKind, SharingParameters, unpack_bits};
+use quorate_math::{
+    Dealing, Field, Keystream, LinearHash, SharingKind, SharingParameters, compute_share_tag,
+    unpack_bits,
+};
 use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{Digest, MemberId, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
@@ -59,11 +62,14 @@ impl Signable for DealtHeader {
 /// What one party knows about its share of one part.
 #[derive(Clone, Copy, Debug)]
 pub struct DealtPart {
-    ephemeral_key: [u8; 32],
+    /// Absent if earlier parties have reshared the part. The party then encrypts its share to itself, and appends
+    /// a tag, because no header has the digest of its correction.
+    ephemeral_key: Option<[u8; 32]>,
     label: Digest,
     stream: u64,
-    layout: InputPart,
-    /// Absent for a party's own randomness, and in format version 1.
+    field: Field,
+    size_bytes: usize,
+    /// Absent for a party's own randomness, for a reshared part, and in format version 1.
     proof: Option<ShareProof>,
     /// Whether the header has format version 1. The share may be used only once the parties have
     /// checked the sharing among themselves.
@@ -138,7 +144,7 @@ impl DealtBundle {
                 index,
                 part,
             );
-            InputShares::from_explicit(wrap_share(get_field(part.kind), share))
+            InputShares::from_explicit(wrap_share(get_field(part.kind), Bytes::from_owner(share)))
         }))
     }
 
@@ -247,10 +253,11 @@ impl DealtHeader {
         }
         let (label, party) = (compute_label(owner, self.binding), party.to_index());
         let parts = (self.iter_subjects(owner).enumerate()).map(|(index, subject)| DealtPart {
-            ephemeral_key: self.ephemeral_key,
+            ephemeral_key: Some(self.ephemeral_key),
             label,
             stream: subject.stream,
-            layout: self.layout[index],
+            field: subject.field,
+            size_bytes: get_share_size_bytes(&self.layout[index]),
             lacks_proof: proofs.is_none(),
             proof: (proofs.and_then(|proofs| proofs.get(index)))
                 .map(|proof| proof.select_share_proof(subject, party)),
@@ -299,14 +306,32 @@ impl DealtHeader {
 }
 
 impl DealtPart {
-    /// Returns the field of the share.
-    pub fn get_field(&self) -> Field {
-        get_field(self.layout.kind)
+    /// Returns a part of `length` elements that earlier parties have reshared. `sharing` names its polynomials.
+    pub fn from_resharing(
+        sharing: Digest,
+        (field, length): (Field, usize),
+        correction: Digest,
+    ) -> Self {
+        Self {
+            ephemeral_key: None,
+            label: Digest::from_value("quorate v4 reshared input", &sharing),
+            stream: 0,
+            field,
+            size_bytes: length * field.get_element_size_bytes() + LinearHash::OUTPUT_SIZE_BYTES,
+            proof: None,
+            lacks_proof: false,
+            correction: Some(correction),
+        }
     }
 
-    /// Returns the size of the share.
+    /// Returns the field of the share.
+    pub fn get_field(&self) -> Field {
+        self.field
+    }
+
+    /// Returns the size of the share, with its tag if it is reshared.
     pub fn get_size_bytes(&self) -> usize {
-        get_share_size_bytes(&self.layout)
+        self.size_bytes
     }
 
     /// Returns this party's share, if it matches the proof. `correction` is the content of [`Self::correction`].
@@ -324,6 +349,13 @@ impl DealtPart {
             && !proof.accepts_share(field, &self.derive_keystream(keys), self.stream, &share)
         {
             return Err(BundleError::InvalidProof);
+        }
+        let mut share = Bytes::from_owner(share);
+        if self.ephemeral_key.is_none() {
+            let elements = self
+                .verify_tag(keys, &share)
+                .ok_or(BundleError::InvalidProof)?;
+            share.truncate(elements.len());
         }
         Ok(wrap_share(field, share))
     }
@@ -345,16 +377,57 @@ impl DealtPart {
         share
     }
 
-    /// Returns the correction that decrypts to `share`, if it is the one that the bank signed.
-    pub fn restore_correction(&self, keys: &PairwiseKeys, share: &[u8]) -> Option<Bytes> {
-        let mut correction = share.to_vec();
+    /// Returns the digest and the content of the correction that decrypts to `share`, if it is the one that the
+    /// bank signed, or if the part is reshared and `share` ends in its tag.
+    pub fn restore_correction(&self, keys: &PairwiseKeys, share: &[u8]) -> Option<(Digest, Bytes)> {
+        let mut correction = Some(share.to_vec()).filter(|share| share.len() == self.size_bytes)?;
         self.derive_keystream(keys)
             .add_bytes(self.stream, 0, &mut correction);
-        (self.correction == Some(Digest::from_bytes(&correction))).then(|| correction.into())
+        // The tag is verified after the digest is computed, so that a valid digest covers no corrupted bytes.
+        let digest = Digest::from_bytes(&correction);
+        let is_valid = match self.ephemeral_key {
+            Some(_) => self.correction == Some(digest),
+            None => {
+                let share = self.decrypt_range(keys, Some(&correction), 0..self.size_bytes);
+                self.verify_tag(keys, &share).is_some()
+            }
+        };
+        is_valid.then(|| (digest, correction.into()))
+    }
+
+    /// Like [`Self::restore_correction`], for the `elements` of a reshared part without their tag.
+    pub fn encrypt_reshared(
+        &self,
+        keys: &PairwiseKeys,
+        elements: &[u8],
+    ) -> Option<(Digest, Bytes)> {
+        let share = zeroize::Zeroizing::new([elements, &self.compute_tag(keys, elements)].concat());
+        self.restore_correction(keys, &share)
+    }
+
+    fn compute_tag(
+        &self,
+        keys: &PairwiseKeys,
+        elements: &[u8],
+    ) -> [u8; LinearHash::OUTPUT_SIZE_BYTES] {
+        let owner = (keys.parameters.threshold, keys.party.to_share_index());
+        compute_share_tag(self.field, &self.label.0, owner, elements)
+    }
+
+    /// Returns `share` without its tag, if that is valid.
+    fn verify_tag<'a>(&self, keys: &PairwiseKeys, share: &'a [u8]) -> Option<&'a [u8]> {
+        let (elements, tag) = share.split_last_chunk::<{ LinearHash::OUTPUT_SIZE_BYTES }>()?;
+        let expected = self
+            .field
+            .decode_elements(&self.compute_tag(keys, elements));
+        (self.field.decode_elements(tag) == expected).then_some(elements)
     }
 
     fn derive_keystream(&self, keys: &PairwiseKeys) -> Keystream {
-        keys.derive_ephemeral_keystream(self.ephemeral_key, self.label)
+        match self.ephemeral_key {
+            Some(key) => keys.derive_ephemeral_keystream(key, self.label),
+            None => keys.derive_keystream(keys.party, self.label),
+        }
     }
 }
 
@@ -384,12 +457,12 @@ fn decrypt_part(
     share
 }
 
-fn wrap_share(field: Field, share: Buffer) -> WireVector {
+fn wrap_share(field: Field, share: Bytes) -> WireVector {
     WireVector {
         field,
         is_packed: false,
         length: share.len() / field.get_element_size_bytes(),
-        data: Bytes::from_owner(share),
+        data: share,
     }
 }
 
@@ -521,6 +594,50 @@ mod tests {
         let keys = PairwiseKeys::new(&roster, &identities[0], PartyId(0));
         let share = parts[0].decrypt_share(&keys, Some(&correction));
         assert!(share.is_err(), "the share of another polynomial is used");
+    }
+
+    #[test]
+    fn a_reshared_share_is_restored_only_if_it_is_interpolated_from_intact_ones() {
+        let random = &mut ChaCha8Rng::seed_from_u64(1);
+        let (roster, identities) =
+            Roster::generate_local(SharingParameters::new(3, 1).unwrap(), random);
+        let keys = [0, 1, 2]
+            .map(|index| PairwiseKeys::new(&roster, &identities[index], PartyId(index as u8)));
+        for field in [Field::Binary, Field::Prime] {
+            let part = DealtPart::from_resharing(Digest([1; 32]), (field, 4), Digest::default());
+            let shares = quorate_math::share_vector(
+                field,
+                &field.encode_elements(&[1, 0, 0, 1]),
+                1,
+                3,
+                random,
+            );
+            let [receiver, helpers @ ..] = keys.each_ref().map(|keys| keys.party.to_share_index());
+            let weights = quorate_math::compute_lagrange_coefficients(
+                field,
+                &helpers,
+                field.get_evaluation_point(receiver),
+            );
+            let mut recovered = vec![0; part.get_size_bytes()];
+            for (index, weight) in (1..).zip(weights) {
+                let (_, blob) = part.encrypt_reshared(&keys[index], &shares[index]).unwrap();
+                assert!(!blob.starts_with(&shares[index]));
+                assert!(part.decrypt_share(&keys[0], Some(&blob)).is_err());
+                let share = part.decrypt_range(&keys[index], Some(&blob), 0..blob.len());
+                field.add_scaled(&mut recovered, weight, &share);
+            }
+            let (_, blob) = part.restore_correction(&keys[0], &recovered).unwrap();
+            assert_eq!(
+                part.decrypt_share(&keys[0], Some(&blob)).unwrap().data,
+                shares[0]
+            );
+            assert_eq!(
+                part.restore_correction(&keys[0], &vec![0; blob.len()]),
+                None
+            );
+            recovered[2] ^= 1;
+            assert_eq!(part.restore_correction(&keys[0], &recovered), None);
+        }
     }
 
     /// A known issue: a bank on a slow link needs n-t times as long as with PRSS.

@@ -34,7 +34,7 @@ pub use field::{Field, MatrixShape};
 pub use kernel::{SimdLevel, get_simd_level};
 pub use keystream::Keystream;
 pub use layout::{add_packed_bits, gather_strided, pack_bits, transpose_elements, unpack_bits};
-pub use linear_hash::LinearHash;
+pub use linear_hash::{LinearHash, compute_share_tag};
 pub use nibbles::{
     add_nibble_matrix_products, add_nibble_products, add_packed_nibbles, has_nibble_axis,
     has_nibble_rows, pack_nibbles, spread_bits, unpack_nibbles, write_nibble_axis_sums,

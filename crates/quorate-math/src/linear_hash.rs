@@ -4,7 +4,7 @@ use zeroize::Zeroize;
 
 use crate::kernel::{Combination, NibbleProduct, get_kernels};
 use crate::keystream::AesKey;
-use crate::{Field, unpack_nibbles};
+use crate::{Field, ShareIndex, unpack_nibbles, write_public_zero_share};
 
 /// A vector is cut into rows of this size. Weights are per row, and the same for all its lanes.
 const ROW_BYTES: usize = 256;
@@ -31,6 +31,26 @@ pub struct LinearHash {
     row_key: AesKey,
     compression_key: AesKey,
     accumulators: Vec<u8>,
+}
+
+/// Returns the hash of the `share` of `party`, plus its share of a public zero of `degree`, both derived from `seed`.
+///
+/// The tags of a sharing have its degree, so a share that is interpolated with its tag can be verified. The
+/// second term makes a zeroed share invalid.
+pub fn compute_share_tag(
+    field: Field,
+    seed: &[u8],
+    (degree, party): (usize, ShareIndex),
+    share: &[u8],
+) -> [u8; LinearHash::OUTPUT_SIZE_BYTES] {
+    let (mut hash, mut tag) = (
+        LinearHash::new(field, seed),
+        [0; LinearHash::OUTPUT_SIZE_BYTES],
+    );
+    hash.absorb_vector(0, 0, share);
+    write_public_zero_share(field, seed, degree, party, &mut tag);
+    field.add_vector(&mut tag, &hash.compute_hash());
+    tag
 }
 
 impl LinearHash {

@@ -374,6 +374,12 @@ impl Party {
         self.components.resources.directory.get_roster()
     }
 
+    /// Returns the number of shares of inputs that this party has to repair, or to get from the previous epoch.
+    pub fn count_missing_shares(&self) -> usize {
+        let resources = &self.components.resources;
+        resources.inputs.count_missing_shares(&resources.content)
+    }
+
     /// Returns the statistics for monitoring.
     pub fn get_statistics(&self) -> PartyStatistics {
         let directory = &self.components.resources.directory;

@@ -93,6 +93,7 @@ impl Simulation {
                     };
                     party.get_statistics().is_ready
                         && image.condition == DiskCondition::Intact
+                        && (roster.get_epoch_version() == 0 || party.count_missing_shares() == 0)
                         && required_blobs.iter().all(|&(job, name)| match name {
                             BlobName::Checkpoint(plan) => {
                                 (list_snapshot_names(plan).into_iter()).any(|slot| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_types::identity::Identity;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{BankId, BankSet, Digest, PartyId, PartySet};
 use quorate_types::roster::{Roster, RosterChange};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -32,6 +32,8 @@ pub struct PartyChange {
     pub rekeyed: PartySet,
     /// The new t.
     pub threshold: Option<usize>,
+    /// The banks that do not approve.
+    pub silent_banks: BankSet,
 }
 
 impl PartyChange {
@@ -85,6 +87,7 @@ pub(crate) fn draw_party_changes(
             rekeyed: choose_subset(parties),
             threshold: random.random_bool(0.3).then(|| random.random_range(1..=3)),
             delay: Duration::from_millis(random.random_range(0..3000)),
+            silent_banks: BankSet::default(),
         };
         if let Ok(successor) = roster.apply_change(change.generate_keys(random).0)
             && successor.get_epoch() != roster.get_epoch()
@@ -144,7 +147,7 @@ fn restrict_faults(faults: &mut Vec<ScheduledFault>, rosters: &[Roster]) {
 }
 
 impl Simulation {
-    /// Starts to propose `changes`, one after another. All banks approve them.
+    /// Starts to propose `changes`, one after another. All banks but the silent ones approve them.
     pub fn start_party_changes(&mut self, changes: &[PartyChange]) {
         let mut steps = Vec::new();
         for change in changes {
@@ -153,11 +156,17 @@ impl Simulation {
                 self.clients.add_identity(identity.clone());
                 self.machines[id.to_index()].identities.push(identity);
             }
-            steps.push((change.delay, roster_change));
+            steps.push((change.clone(), roster_change));
         }
         if !steps.is_empty() {
             (self.clients).spawn_task(self.get_workload().change_parties(steps));
         }
+    }
+
+    /// Lets `bank` approve the latest roster.
+    pub fn start_approval(&mut self, bank: BankId) {
+        let fingerprint = self.get_latest_roster().get_fingerprint();
+        self.get_workload().start_approval(bank, fingerprint);
     }
 
     /// Returns the latest roster in the chain file of any machine.
@@ -185,9 +194,20 @@ impl Simulation {
 }
 
 impl Workload {
-    async fn change_parties(self, steps: Vec<(Duration, RosterChange)>) {
-        for (delay, change) in steps {
-            self.runtime.sleep_for(delay).await;
+    fn start_approval(&self, bank: BankId, fingerprint: Digest) {
+        let client = self.start_client(self.roster.get_bank_member(bank).expect("the bank exists"));
+        self.runtime.spawn_task(async move {
+            let deadline = client.compute_deadline(APPROVAL_TIMEOUT);
+            client
+                .approve_roster_change(fingerprint, deadline)
+                .await
+                .expect("the bank approves");
+        });
+    }
+
+    async fn change_parties(self, steps: Vec<(PartyChange, RosterChange)>) {
+        for (script, change) in steps {
+            self.runtime.sleep_for(script.delay).await;
             let proposer = self.start_risk_desk();
             let roster = proposer
                 .propose_roster_change(&change, NO_DEADLINE)
@@ -196,15 +216,10 @@ impl Workload {
             self.runtime
                 .record_event(EventKind::PartiesChanged(roster.get_parameters()));
             let fingerprint = roster.get_fingerprint();
-            for member in self.roster.get_roles().banks {
-                let client = self.start_client(member);
-                self.runtime.spawn_task(async move {
-                    let deadline = client.compute_deadline(APPROVAL_TIMEOUT);
-                    client
-                        .approve_roster_change(fingerprint, deadline)
-                        .await
-                        .expect("the bank approves");
-                });
+            for bank in self.roster.get_banks().iter() {
+                if !script.silent_banks.contains(bank) {
+                    self.start_approval(bank, fingerprint);
+                }
             }
             proposer
                 .wait_for_roster(&[fingerprint], NO_DEADLINE)

@@ -36,6 +36,8 @@ pub struct JobScript {
     pub amendment_delays: Vec<Duration>,
     /// The correction with which the occurrence is restated once it has a result.
     pub restatement: Option<SubmissionScript>,
+    /// If set, the time from the result to the restatement.
+    pub restatement_delay: Option<Duration>,
     /// Whether the banks' policies accept any amendment and restatement.
     pub allows_corrections: bool,
     /// The job time without faults, if P3 is to be checked.
@@ -114,6 +116,7 @@ impl JobScript {
             cancel_delay: None,
             amendment_delays: Vec::new(),
             restatement: None,
+            restatement_delay: None,
             allows_corrections: false,
             no_fault_time: None,
             excluded_closing_time: None,

@@ -113,6 +113,9 @@ impl Workload {
         if self.fetch_result(script.id.clone()).await
             && let Some(correction) = script.restatement.clone()
         {
+            if let Some(delay) = script.restatement_delay {
+                self.runtime.sleep_for(delay).await;
+            }
             self.restate_occurrence(&script, correction).await;
         }
     }

@@ -315,7 +315,7 @@ fn explicit_input_shares_open_to_the_input_and_are_stored_encrypted() {
                 .data;
             assert_ne!(Some(&share), corrections.get(index));
             assert_eq!(
-                part.restore_correction(keys, &share).as_ref(),
+                part.restore_correction(keys, &share).unzip().1.as_ref(),
                 corrections.get(index)
             );
             assert_eq!(part.restore_correction(keys, &[0; 16]), None);

@@ -42,6 +42,11 @@ pub(crate) fn is_handed_over(key: &RegisterKey) -> bool {
         || (key.group.starts_with(GROUP_PREFIX) && JobRegister::is_plan_index(key.index))
 }
 
+/// Returns a register of the inherited input with `header`.
+pub(crate) fn build_input_key(header: Digest, index: RegisterIndex) -> RegisterKey {
+    RegisterKey::new(&[INPUT_PREFIX, &header.0].concat(), index)
+}
+
 /// Returns the decisions that mark the inputs in `log` as those of earlier parties.
 pub(crate) fn list_input_markers(log: &LogCopy) -> Vec<(RegisterKey, Bytes)> {
     let build_marker = |(key, value): (&RegisterKey, &Bytes)| {
@@ -52,8 +57,7 @@ pub(crate) fn list_input_markers(log: &LogCopy) -> Vec<(RegisterKey, Bytes)> {
             );
         let value: SlotValue = is_slot.then(|| postcard::from_bytes(value).ok())??;
         let bundle = &value.get_record().or(value.get_expired_record())?.bundle;
-        let group = [INPUT_PREFIX, &bundle.header.digest.0].concat();
-        let key = RegisterKey::new(&group, RegisterIndex::FIRST);
+        let key = build_input_key(bundle.header.digest, RegisterIndex::FIRST);
         Some((key, Bytes::from(encode_value(bundle))))
     };
     Vec::from_iter(BTreeMap::from_iter(

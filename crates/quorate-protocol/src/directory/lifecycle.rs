@@ -77,7 +77,9 @@ impl Directory {
 
     /// Returns the undecided inputs for which an earlier disk of this party may have given a receipt.
     pub(crate) fn iter_missed_bundles(&self) -> impl Iterator<Item = BundleId> {
-        (self.registers.iter_missed_values()).filter_map(|(_, value)| decode_bundle(value))
+        (self.registers.iter_missed_values())
+            .filter(|(key, _)| key.group.starts_with(super::GROUP_PREFIX))
+            .filter_map(|(_, value)| decode_bundle(value))
     }
 
     /// Takes every step that the register values allow. Returns whether one decided the job's plan.

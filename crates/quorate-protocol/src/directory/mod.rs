@@ -24,6 +24,7 @@ mod keys;
 mod lifecycle;
 mod list_changes;
 mod members;
+mod needed_inputs;
 mod programs;
 mod queries;
 mod removal_rules;
@@ -32,7 +33,7 @@ mod retention;
 mod roster_changes;
 mod slots;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -64,7 +65,7 @@ use self::failure_times::FailureTimes;
 use self::history::History;
 pub use self::history::SeriesOutcomes;
 pub(crate) use self::inheritance::{
-    InheritedFailure, InheritedOutcome, is_handed_over, list_input_markers,
+    InheritedFailure, InheritedOutcome, build_input_key, is_handed_over, list_input_markers,
 };
 pub use self::input_refusals::InputRefusal;
 pub(crate) use self::job::Job;
@@ -73,8 +74,9 @@ pub(crate) use self::job_id::{FIRST_ENGINE_INDEX, JobId, JobRegister, JobRegiste
 pub(crate) use self::keys::KeyEpochs;
 use self::list_changes::ListChanges;
 pub(crate) use self::list_changes::{ComparedLists, InputMaps};
-pub(crate) use self::members::Members;
 use self::members::is_roster_key;
+pub(crate) use self::members::{Members, verify_late_approval};
+pub(crate) use self::needed_inputs::NeededInput;
 pub(crate) use self::programs::{DecodedProgram, InputLayouts};
 use self::programs::{ProgramLoads, ProgramNeed, SharedPrograms};
 pub(crate) use self::removal_rules::REMOVAL_RULES;

@@ -24,7 +24,7 @@ fn build_series() -> Series {
     Series::new(Duration::from_secs(3600), Duration::from_secs(7200))
 }
 
-pub(super) fn build_plan() -> Plan {
+pub(crate) fn build_plan() -> Plan {
     let content = ContentId::from_bytes(b"content");
     let specification = Specification {
         waits_for_deadline: false,

@@ -10,6 +10,7 @@ use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::inputs::Approvals;
 use crate::resharing::{DealerAnswer, DealerQuery};
 
 /// A message for parties of the other epoch.
@@ -45,6 +46,8 @@ pub enum Query {
     Layers(JobId, Timestamp),
     /// Answered with any number of `Dealer`.
     Dealer(DealerQuery),
+    /// Has no answer.
+    Approvals(Approvals),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! exchange starts at a new party, which repeats it, so the old parties store nothing but registers for it.
 
 mod blobs;
+mod inputs;
 pub(crate) mod keys;
 mod layers;
 pub(crate) mod message;

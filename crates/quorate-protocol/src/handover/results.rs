@@ -17,7 +17,7 @@ pub(super) fn supply_shares(
 ) {
     let mut loading_bytes = 0;
     for (urgency, item) in dealer.list_needed_items() {
-        let Item::Result(plan) = item;
+        let Item::Result(plan) = item else { continue };
         if loading_bytes >= MAX_LOADING_BYTES {
             return;
         }

@@ -14,6 +14,7 @@ use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 use super::blobs::BlobServer;
+use super::inputs::InputSupply;
 use super::keys::{build_nonce_key, build_seal_rules, propose_value};
 use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, Status};
 use super::outcomes::list_outcomes;
@@ -33,6 +34,7 @@ struct NewParty {
 pub(crate) struct HandoverSource {
     pub outbox: HandoverOutbox,
     pub dealer: Dealer,
+    pub inputs: InputSupply,
     identity: Arc<Identity>,
     /// By proposed or decided successor.
     new_parties: BTreeMap<(Digest, PartyId), NewParty>,
@@ -48,6 +50,7 @@ impl HandoverSource {
         Self {
             outbox: HandoverOutbox::default(),
             dealer: Dealer::new(random),
+            inputs: InputSupply::default(),
             identity,
             new_parties: BTreeMap::new(),
             log: LogCopy::default(),
@@ -91,10 +94,14 @@ impl HandoverSource {
                 let certified = directory.get_members().get_certified_successor();
                 if certified.is_some_and(|roster| roster.get_epoch() == successor) {
                     for item in self.dealer.handle_query(context.now, party, query) {
-                        let Item::Result(plan) = item;
+                        let Item::Result(plan) = item else { continue };
                         runs.check_result(context, resources, plan, false);
                     }
                 }
+                return;
+            }
+            Query::Approvals(approvals) => {
+                self.inputs.record_approvals(directory, approvals);
                 return;
             }
             Query::Ranges(ranges) => self.blobs.handle_query(context, resources, party, ranges),
@@ -143,6 +150,8 @@ impl HandoverSource {
             .get_certified_successor()?;
         let (epoch, degree) = (successor.get_epoch(), successor.get_parameters().threshold);
         results::supply_shares(context, (resources, runs), (&mut self.dealer, degree));
+        self.inputs
+            .supply_shares(context, resources, &mut self.dealer);
         for (party, offers) in self.dealer.handle_tick(context) {
             self.outbox
                 .send_answer(epoch, party, Answer::Dealer(offers));

@@ -9,6 +9,7 @@ use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 use super::blobs::BlobDownloads;
+use super::inputs::ApprovalSender;
 use super::keys::{build_retirement_key, propose_value};
 use super::layers;
 use super::message::{Answer, EpochRetired, Progress, Query};
@@ -16,6 +17,7 @@ use super::outcomes::OutcomeQueries;
 use super::predecessor::Predecessor;
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::inputs::ResharedInputs;
 use crate::resharing::{Item, Resharing, ResharingEvent};
 use crate::runs::{Resources, Runs};
 
@@ -23,6 +25,7 @@ use crate::runs::{Resources, Runs};
 pub(crate) struct HandoverTarget {
     pub predecessor: Predecessor,
     pub resharing: Resharing,
+    approvals: ApprovalSender,
     blobs: BlobDownloads,
     outcomes: OutcomeQueries,
     synced_at: Option<Timestamp>,
@@ -38,6 +41,7 @@ impl HandoverTarget {
         Some(Self {
             predecessor,
             resharing: Resharing::new(old_parameters, roster.get_parameters().threshold),
+            approvals: ApprovalSender::default(),
             blobs: BlobDownloads::default(),
             outcomes: OutcomeQueries::default(),
             synced_at: None,
@@ -114,10 +118,12 @@ impl HandoverTarget {
         let is_held = |time| {
             (runs.find_complete_age(context, resources)).is_some_and(|age| age <= now - time)
         };
+        let awaits_approval =
+            (resources.inputs.get_reshared()).is_some_and(ResharedInputs::has_unapproved_input);
         let progress = Progress {
             is_ready: true,
             nonce: None,
-            is_complete: self.jobs_ended_at.is_some_and(is_held),
+            is_complete: self.jobs_ended_at.is_some_and(is_held) && !awaits_approval,
         };
         self.predecessor.announce_progress(now, progress);
         self.advance_retirement(&mut resources.directory)
@@ -130,7 +136,23 @@ impl HandoverTarget {
             self.resharing.is_progressing(Item::Result(plan))
         });
         let items = (plans.into_iter()).map(|(plan, urgency)| (Item::Result(plan), urgency));
-        self.resharing.set_items(items);
+        let (mut inputs, mut parts) = (resources.inputs.get_reshared_mut(), Vec::new());
+        if let Some(inputs) = &mut inputs {
+            let stores = (
+                &mut resources.content,
+                resources.directory.get_registers_mut(),
+            );
+            parts = inputs.advance_parts(context, stores, |part| {
+                self.resharing.is_progressing(Item::Input(part))
+            });
+            (self.approvals).send_approvals(
+                now,
+                (inputs, &resources.directory),
+                &mut self.predecessor,
+            );
+        }
+        let parts = (parts.into_iter()).map(|(part, urgency)| (Item::Input(part), urgency));
+        self.resharing.set_items(items.chain(parts));
         let dealers = self.predecessor.list_responsive_parties(now);
         for (dealer, query) in self.resharing.handle_tick(context, dealers) {
             self.predecessor.send_query([dealer], Query::Dealer(query));
@@ -142,6 +164,16 @@ impl HandoverTarget {
                 }
                 ResharingEvent::Lost(Item::Result(plan)) => results.record_predecessor_denial(plan),
                 ResharingEvent::Announced(Item::Result(plan)) => results.join_resharing(now, plan),
+                ResharingEvent::Reshared(Item::Input(part), vector) => {
+                    inputs
+                        .as_ref()
+                        .and_then(|inputs| inputs.add_vector(context, part, vector));
+                }
+                ResharingEvent::Lost(Item::Input(part)) => inputs
+                    .iter_mut()
+                    .for_each(|inputs| inputs.record_denial(part)),
+                // The registers give all parties the same order of inputs.
+                ResharingEvent::Announced(Item::Input(_)) => {}
             }
         }
     }

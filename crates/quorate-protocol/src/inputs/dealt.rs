@@ -14,6 +14,7 @@ use quorate_api::dealt_bundle::DealtPart;
 use quorate_api::input_shares::InputShares;
 use quorate_api::input_upload::ReceiverKeys;
 use quorate_api::pairwise_keys::PairwiseKeys;
+use quorate_api::plan::BundleId;
 use quorate_circuit::stage::InputId;
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_component::retry::Backoff;
@@ -44,8 +45,8 @@ const EXPEDITED_REPAIR_DURATION: Duration = Duration::from_secs(5);
 /// Names one sharing: a part of the input with this header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartId {
-    pub(super) header: Digest,
-    pub(super) index: usize,
+    pub(crate) header: Digest,
+    pub(crate) index: usize,
 }
 
 /// What waits for this party's share of a part.
@@ -77,6 +78,10 @@ pub(crate) struct DealtInputs {
 impl InputStore for DealtInputs {
     fn get_receiver_keys(&self, _: PartyId) -> ReceiverKeys {
         ReceiverKeys::Dealt(self.keys.clone())
+    }
+
+    fn count_parts(&self, bundle: &BundleId) -> Option<usize> {
+        Some(self.headers.get_parts(bundle.header.digest)?.len())
     }
 
     fn load_input(
@@ -276,7 +281,7 @@ impl InputStore for DealtInputs {
                 self.handle_check(context, content, checker, id, CheckMessage::Query);
             }
         } else if let InputOutput::ShareRepair(output) = output
-            && let Some((digest, correction)) = self.repair.handle_computed(context, output)
+            && let Some((digest, correction)) = self.advance_repair(context, output)
         {
             let now = context.get_wall_time();
             content.store_blob(context, digest, correction, now);
@@ -357,6 +362,33 @@ impl DealtInputs {
             cache: BlobCache::default(),
             expedited_parts: Default::default(),
         }
+    }
+
+    /// Serves and repairs the reshared `parts` in place of those that `header` describes.
+    pub(super) fn set_parts(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        header: Digest,
+        parts: Vec<DealtPart>,
+    ) {
+        let ids = (0..parts.len()).map(|index| PartId { header, index });
+        self.headers.remove_header(context, content, header);
+        self.headers.insert_parts(content, header, parts);
+        for id in ids {
+            if self.readers.contains_key(&id) {
+                self.start_read(context, content, id);
+            }
+        }
+    }
+
+    /// Returns a restored correction with its digest, which the caller stores.
+    pub(super) fn advance_repair(
+        &mut self,
+        context: &mut Context,
+        output: RepairOutput,
+    ) -> Option<(Digest, Bytes)> {
+        self.repair.handle_computed(context, output)
     }
 
     /// Applies a message of `sender`, which may be this party, about the check of a part without a proof.

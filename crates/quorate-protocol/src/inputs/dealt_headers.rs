@@ -51,6 +51,7 @@ impl DealtHeaders {
     pub(super) fn is_loading(&self, content: &Content) -> bool {
         self.undecoded
             .iter()
+            .filter(|&&header| !content.is_foreign(header))
             .any(|&header| match self.has_matched_stored_blobs {
                 true => !content.is_absent(header),
                 false => !content.is_lost(header),
@@ -120,12 +121,21 @@ impl DealtHeaders {
                 tracing::error!(%digest, %error, "an input header does not decode");
                 Vec::new()
             });
+        self.insert_parts(content, digest, parts);
+        true
+    }
+
+    pub(super) fn insert_parts(
+        &mut self,
+        content: &mut Content,
+        digest: Digest,
+        parts: Vec<DealtPart>,
+    ) {
         for correction in parts.iter().filter_map(|part| part.correction) {
             content.retain_private_blob(correction);
             self.corrections.insert((correction, digest));
         }
         self.undecoded.remove(&digest);
         self.parts.insert(digest, parts);
-        true
     }
 }

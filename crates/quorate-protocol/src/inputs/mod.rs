@@ -5,6 +5,7 @@ mod dealt_headers;
 mod groups;
 mod masked;
 mod opener;
+mod reshared;
 mod retries;
 mod share_repair;
 mod sharing_check;
@@ -28,9 +29,11 @@ use quorate_types::ids::{Digest, JobDigest, PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
 
 pub(crate) use self::dealt::DealtInputs;
-use self::dealt::PartId;
+pub(crate) use self::dealt::PartId;
 pub(crate) use self::groups::InputGroups;
 pub(crate) use self::masked::MaskedInputs;
+use self::reshared::Replacement;
+pub(crate) use self::reshared::{PartDescriptor, ResharedInputs};
 use self::share_repair::RepairOutput;
 pub(crate) use self::share_repair::{Holders, RepairMessage, WINDOW_BYTES};
 use self::sharing_check::ShareHash;
@@ -48,12 +51,14 @@ pub enum Consumer {
     Engine(PlanDigest),
     /// The load with this number of the [`InputSums`].
     Sum(u64),
+    /// The dealer that reshares this part to the next epoch.
+    Dealer(PartId),
 }
 
 /// What a party needs to open a stored input.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct SavedInput {
-    bundle: BundleId,
+    pub bundle: BundleId,
     /// The job that it was submitted to.
     job: JobDigest,
 }
@@ -89,11 +94,28 @@ pub enum InputOutput {
     ShareRepair(RepairOutput),
     /// The hash of this party's share of a part without a proof, for the check of this party or of a peer.
     ShareHash(PartyId, PartId, ShareHash),
+    /// This party's encrypted share of a reshared part with its digest, unless it was corrupted in memory.
+    Reshared(PartId, Replacement, Option<(Digest, Bytes)>),
 }
 
-/// Derives shares from stored bundles: [`MaskedInputs`] with PRSS, [`DealtInputs`] otherwise.
+/// Derives shares from stored bundles: [`MaskedInputs`] with PRSS, [`DealtInputs`] otherwise. After a change of the
+/// parties, [`ResharedInputs`] wraps either.
 #[allow(unused_variables)]
 pub(crate) trait InputStore: Send {
+    /// Returns the store as what it is in an epoch that has a predecessor.
+    fn get_reshared(&self) -> Option<&ResharedInputs> {
+        None
+    }
+
+    fn get_reshared_mut(&mut self) -> Option<&mut ResharedInputs> {
+        None
+    }
+
+    /// Returns the number of parts of the referenced `bundle`, once it is known.
+    fn count_parts(&self, bundle: &BundleId) -> Option<usize> {
+        Some(bundle.parts.len())
+    }
+
     /// Returns what this `party` verifies uploads with.
     fn get_receiver_keys(&self, party: PartyId) -> ReceiverKeys;
 
@@ -182,6 +204,14 @@ pub(crate) trait InputStore: Send {
     /// `None` until they are known.
     fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
         Some(Vec::new())
+    }
+
+    /// Returns the blobs of the referenced `bundle` that this party must hold, and whether that is all of them.
+    fn list_blobs(&self, content: &Content, bundle: &BundleId) -> (Vec<Digest>, bool) {
+        let share_blobs = self.list_share_blobs(bundle.header.digest);
+        let blobs = (bundle.iter_content().map(|id| id.digest))
+            .chain(share_blobs.iter().flatten().copied());
+        (blobs.collect(), share_blobs.is_some())
     }
 
     /// Returns whether a stored blob may be a share that nothing retains yet.

@@ -8,6 +8,7 @@ use quorate_circuit::migration::BitEncoding;
 use quorate_circuit::report::ReportParameters;
 use quorate_circuit::{InputKind, InputPart, Program};
 use quorate_math::SharingParameters;
+use quorate_types::roster::Roster;
 
 use super::dimensions::{find_network_radices, find_sample};
 
@@ -51,8 +52,10 @@ fn find_bit_layout(program: &Program) -> Option<Vec<InputPart>> {
 pub(crate) fn find_converting_program(
     program: &Program,
     plan: &Plan,
-    parameters: SharingParameters,
+    roster: &Roster,
 ) -> Option<Arc<Program>> {
+    // Such an input was submitted to the first parties, also if it has been reshared since.
+    let parameters = roster.get_ancestor(0)?.get_parameters();
     let layout = std::cell::LazyCell::new(|| find_bit_layout(program));
     let mut converted_banks = plan.get_included_banks();
     converted_banks.retain(|&bank| {

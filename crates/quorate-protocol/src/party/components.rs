@@ -30,7 +30,10 @@ use crate::directory::{
 };
 use crate::handover::keys::build_seal_rules;
 use crate::handover::{HandoverSource, HandoverTarget};
-use crate::inputs::{Consumer, DealtInputs, InputRequest, InputStore, InputSums, MaskedInputs};
+use crate::inputs::{
+    Consumer, DealtInputs, InputOutput, InputRequest, InputStore, InputSums, MaskedInputs,
+    ResharedInputs,
+};
 use crate::key_setup::KeySetup;
 use crate::message::{DirectoryMessage, Message};
 use crate::migration::register_index::migrate_index;
@@ -139,7 +142,14 @@ impl Components {
         let mut resources = Resources {
             directory,
             content,
-            inputs: mode.inputs,
+            inputs: match config.roster.get_epoch_version() {
+                0 => mode.inputs,
+                _ => Box::new(ResharedInputs::new(
+                    mode.inputs,
+                    (live_roster.clone(), pairwise_keys.clone()),
+                    stored,
+                )),
+            },
             sums: InputSums::new(config.engine.memory_budget_bytes),
             preparations,
             engine: Engine::new(config.engine, mode.properties, roster(), identity(), stored),
@@ -290,6 +300,9 @@ impl Components {
         if result.is_err() {
             self.runs.handle_failed_write(context, write);
         }
+        if let Some(inputs) = resources.inputs.get_reshared_mut() {
+            inputs.handle_written(write, result.is_ok());
+        }
         if resources.engine.handle_written(context, write, result) {
             return;
         }
@@ -337,7 +350,13 @@ impl Components {
             TaskOutput::Program(program) => {
                 (resources.directory).install_program(*program, engine.get_memory_budget_bytes())
             }
-            TaskOutput::Input(output) => resources.handle_input_output(context, *output),
+            TaskOutput::Input(output) => match *output {
+                InputOutput::Shares(Consumer::Dealer(part), _, shares) => {
+                    let HandoverSource { inputs, dealer, .. } = &mut self.source;
+                    inputs.deal_shares(context, (resources, dealer), part, shares);
+                }
+                output => resources.handle_input_output(context, output),
+            },
             TaskOutput::Service(output) => match *output {
                 ServiceOutput::Upload(upload) => {
                     (self.service.get_uploads_mut()).store_upload(context, resources, upload)

@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 const HASH_BYTES: usize = LinearHash::OUTPUT_SIZE_BYTES;
 
 /// Returns the result of `compute` if two calls agree on it, which faulty memory makes unlikely.
-pub(super) fn compute_twice<T: PartialEq>(compute: impl Fn() -> Option<T>) -> Option<T> {
+pub(crate) fn compute_twice<T: PartialEq>(compute: impl Fn() -> Option<T>) -> Option<T> {
     let first = std::hint::black_box(&compute)()?;
     (std::hint::black_box(&compute)()? == first).then_some(first)
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dealer::Dealing;
 use super::download::CombinedChunk;
+use crate::inputs::PartId;
 
 /// A vector is dealt in chunks of this size. A message with pieces ends once it has that many bytes.
 pub(super) const CHUNK_BYTES: usize = 512 << 10;
@@ -19,6 +20,8 @@ pub(super) const CHUNK_BYTES: usize = 512 << 10;
 pub enum Item {
     /// All views of the result of this plan.
     Result(PlanDigest),
+    /// One part of a saved input.
+    Input(PartId),
 }
 
 /// The public description of an old sharing. Only the shares of dealers with equal ones are combined.

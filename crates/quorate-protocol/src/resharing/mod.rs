@@ -13,6 +13,7 @@ mod receiver;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::algebra::compute_twice;
 pub(crate) use self::dealer::{Dealer, OldShare};
 pub(crate) use self::download::ResharedVector;
 pub use self::message::{Announcements, DealerAnswer, DealerQuery, Item, Piece, ResharingOutput};

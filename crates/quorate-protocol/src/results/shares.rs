@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use quorate_circuit::OutputFormat;
-use quorate_math::{LinearHash, ShareIndex, write_public_zero_share};
+use quorate_math::{LinearHash, ShareIndex, compute_share_tag};
 use quorate_types::ids::{Digest, PartySet, PlanDigest, encode_value};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -74,17 +74,12 @@ pub(super) struct Owner {
 impl Owner {
     fn compute_tag(self, sharing: &Sharing, elements: &[u8]) -> Tag {
         let (field, seed) = (sharing.format.get_field(), sharing.compute_digest().0);
-        let (mut hash, mut tag) = (LinearHash::new(field, &seed), Tag::default());
-        hash.absorb_vector(0, 0, elements);
-        write_public_zero_share(
+        compute_share_tag(
             field,
             &seed,
-            self.threshold,
-            ShareIndex(self.share_index),
-            &mut tag,
-        );
-        field.add_vector(&mut tag, &hash.compute_hash());
-        tag
+            (self.threshold, ShareIndex(self.share_index)),
+            elements,
+        )
     }
 }
 

@@ -233,19 +233,23 @@ impl Runs {
     pub(crate) fn propose_outcome(
         &self,
         context: &mut Context,
-        Resources {
-            directory,
-            engine,
-            outcomes,
-            ..
-        }: &mut Resources,
+        resources: &mut Resources,
         plan: PlanDigest,
         outcome: &Outcome,
     ) {
         let Some(id) = self.jobs_by_plan.get(&plan) else {
             return;
         };
-        let loss = (self.repair_order).describe_lost_inputs(directory.get_roster(), id);
+        let refusal = (resources.directory.get_job(id))
+            .and_then(|job| resources.describe_unapproved_inputs(job));
+        let Resources {
+            directory,
+            engine,
+            outcomes,
+            ..
+        } = resources;
+        let loss = refusal
+            .or_else(|| (self.repair_order).describe_lost_inputs(directory.get_roster(), id));
         let outcome = match (outcome, loss) {
             (Outcome::Failed(_), Some(cause)) => Outcome::Failed(cause),
             _ => outcome.clone(),
@@ -279,7 +283,8 @@ fn assign_plan(
     let due_at = plan.value.get_due_time() + job.get_rank_offset();
     let included_banks = plan.value.get_included_banks();
     let parameters = directory.get_roster().get_parameters();
-    let program = find_converting_program(&program, &plan.value, parameters).unwrap_or(program);
+    let program =
+        find_converting_program(&program, &plan.value, directory.get_roster()).unwrap_or(program);
     let needs_dealers = program.get_dealer_count(parameters) > 0;
     Assignment {
         plan: plan.digest,

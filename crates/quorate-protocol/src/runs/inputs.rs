@@ -22,6 +22,8 @@ impl Runs {
         let (sums, mut sources, directory) = resources.borrow_sums();
         let digest = match request.consumer {
             Consumer::Engine(digest) => digest,
+            // The handover repeats its own loads.
+            Consumer::Dealer(_) => return,
             Consumer::Sum(load) => {
                 return sums.repeat_load(context, &mut sources, load, request.backoff);
             }
@@ -41,6 +43,9 @@ impl Runs {
 
     /// Runs the timers of the input store and of the sums.
     pub(crate) fn advance_inputs(&self, context: &mut Context, resources: &mut Resources) {
+        if let Some(inputs) = resources.inputs.get_reshared_mut() {
+            inputs.scan_inputs(context, &mut resources.content, &mut resources.directory);
+        }
         for request in resources.inputs.take_due_retries(context.now) {
             self.load_input(context, resources, request);
         }

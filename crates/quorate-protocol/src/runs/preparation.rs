@@ -23,8 +23,8 @@ fn find_prepared_program(
     job: &Job,
     plan: Option<&Plan>,
 ) -> Option<PreparedProgram> {
-    let (program, parameters) = (job.get_program()?, directory.get_roster().get_parameters());
-    match plan.and_then(|plan| find_converting_program(&program, plan, parameters)) {
+    let program = job.get_program()?;
+    match plan.and_then(|plan| find_converting_program(&program, plan, directory.get_roster())) {
         Some(program) => directory.build_prepared_program(&program),
         None => job.get_prepared_program().cloned(),
     }

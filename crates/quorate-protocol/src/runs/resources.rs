@@ -1,12 +1,14 @@
 //! The components that runs and client requests act on.
 
 use quorate_api::job_id::JobId;
+use quorate_api::names::get_bank_names;
 use quorate_api::plan::{BundleId, InputRecord};
 use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{Engine, RunState, RunStatus};
 use quorate_engine::preparation::Preparations;
 use quorate_transfer::content::Content;
 use quorate_types::ids::{BankId, BankSet, Digest, PlanDigest};
+use quorate_types::names::summarize_banks;
 use serde::Serialize;
 
 use super::Outcomes;
@@ -70,12 +72,9 @@ impl Resources {
             || self.inputs.is_lost(&self.content, bundle.header.digest)
     }
 
-    /// Returns the blobs of the referenced `bundle` that this party must hold, and whether that is all of them.
+    /// See [`InputStore::list_blobs`].
     pub(crate) fn list_input_blobs(&self, bundle: &BundleId) -> (Vec<Digest>, bool) {
-        let share_blobs = self.inputs.list_share_blobs(bundle.header.digest);
-        let blobs = (bundle.iter_content().map(|id| id.digest))
-            .chain(share_blobs.iter().flatten().copied());
-        (blobs.collect(), share_blobs.is_some())
+        self.inputs.list_blobs(&self.content, bundle)
     }
 
     /// Returns the number of undecided inputs that this party lacks, although a receipt of its earlier disk
@@ -106,6 +105,22 @@ impl Resources {
                 .any(|id| self.content.is_unavailable(id.digest))
                 || self.inputs.is_unavailable(bundle.header.digest);
             is_unavailable && self.directory.has_quorum(context) && !self.is_input_lost(bundle)
+        })
+    }
+
+    /// Returns the cause of the failure of an unended `job`, if it has inputs that may not move to this epoch.
+    pub(super) fn describe_unapproved_inputs(&self, job: &Job) -> Option<String> {
+        let inputs = self.inputs.get_reshared()?;
+        let banks = self.find_banks(job, |bundle| inputs.is_unapproved(bundle.header.digest));
+        let names = get_bank_names(
+            self.directory.get_roster(),
+            banks.iter().map(BankId::to_index),
+        );
+        (!names.is_empty()).then(|| {
+            format!(
+                "the saved inputs of {} cannot move to the current parties without their `quorate roster approve`",
+                summarize_banks(&names)
+            )
         })
     }
 

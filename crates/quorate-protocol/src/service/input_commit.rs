@@ -62,7 +62,12 @@ pub(super) fn commit_input(
             // Only the client that made the bundle can upload it to a closed slot.
             let is_final = slot.find_end(Certainty::Decided).is_closed
                 && matches!(proposal, InputProposal::Confirmation { .. });
-            match awaited_inputs.watch_bundle(context, resources, id, &record.bundle) {
+            // The previous epoch runs such a job with its own shares.
+            let holding = match directory.find_inherited_plan(job) {
+                Some(_) => Holding::Held,
+                None => awaited_inputs.watch_bundle(context, resources, id, &record.bundle),
+            };
+            match holding {
                 Holding::Held => {}
                 Holding::Pending => return Ok(None),
                 Holding::Lost if is_final => return Err(Refusal::JobClosed(id.clone())),

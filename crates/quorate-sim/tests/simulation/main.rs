@@ -11,6 +11,7 @@ mod deadline_hops;
 mod dealt;
 mod faulty_memory;
 mod filtered_programs;
+mod input_resharing;
 mod long_absences;
 mod memory_budget;
 mod party_changes;

@@ -11,14 +11,14 @@ use quorate_types::ids::{BankSet, PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
 
-const SECOND: Duration = Duration::from_secs(1);
-const TIMEOUT: Duration = Duration::from_secs(60);
-const SHAPE: ReportShape = ReportShape {
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const SHAPE: ReportShape = ReportShape {
     counterparty_count: 4,
     top_count: 2,
 };
 
-fn start_parties(party_count: usize, seed: u64) -> TestResult<Simulation> {
+pub fn start_parties(party_count: usize, seed: u64) -> TestResult<Simulation> {
     let parameters =
         SharingParameters::with_default_threshold(party_count).expect("the size is allowed");
     start_cluster(ClusterConfig::new(parameters), seed)
@@ -35,7 +35,7 @@ fn start_job(simulation: &mut Simulation, id: &str, delay: Duration) {
     simulation.start_job(script);
 }
 
-fn rekey_parties(parties: impl IntoIterator<Item = u8>) -> PartyChange {
+pub fn rekey_parties(parties: impl IntoIterator<Item = u8>) -> PartyChange {
     PartyChange {
         rekeyed: select_parties(parties),
         ..PartyChange::default()
@@ -43,14 +43,18 @@ fn rekey_parties(parties: impl IntoIterator<Item = u8>) -> PartyChange {
 }
 
 /// Runs until the roster has `version`, and only `absent` machines have an earlier store.
-fn wait_for_retirement(simulation: &mut Simulation, version: u32, absent: PartySet) -> TestResult {
+pub fn wait_for_retirement(
+    simulation: &mut Simulation,
+    version: u32,
+    absent: PartySet,
+) -> TestResult {
     simulation.run_until("the old epoch retires", TIMEOUT, |simulation| {
         simulation.get_latest_roster().get_version() == version
             && (simulation.list_unerased_machines() - absent).is_empty()
     })
 }
 
-fn finish_run(simulation: &mut Simulation, job_count: usize) -> TestResult {
+pub fn finish_run(simulation: &mut Simulation, job_count: usize) -> TestResult {
     simulation.finish_run()?;
     assert_eq!(simulation.count_results(), 2 * job_count);
     simulation.run_until("the parties are repaired", TIMEOUT, Simulation::is_repaired)

@@ -23,6 +23,16 @@ impl Content {
         self.fetcher.remove_blob(context, digest);
     }
 
+    /// Returns whether [`Self::exclude_foreign_blob`] was called for `digest`.
+    pub fn is_foreign(&self, digest: Digest) -> bool {
+        self.inherited.foreign_blobs.contains(&digest)
+    }
+
+    /// Returns the last argument of [`Self::set_predecessor`].
+    pub fn has_predecessor(&self) -> bool {
+        self.fetcher.has_predecessor
+    }
+
     /// While `has_predecessor`, a blob is lost only after [`Self::record_predecessor_denial`].
     pub fn set_predecessor(&mut self, has_predecessor: bool) {
         self.fetcher.has_predecessor = has_predecessor;

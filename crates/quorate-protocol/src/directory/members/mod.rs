@@ -3,6 +3,7 @@
 //! Each proposal, approval and signature has a register of its own, and one register per version decides
 //! among the proposals. So a change needs no message or stored state besides those of the registers.
 
+mod consent;
 mod keys;
 mod requests;
 
@@ -19,6 +20,7 @@ use quorate_types::signed::Signed;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::consent::verify_late_approval;
 use self::keys::{
     build_approval_key, build_decision_key, build_signature_key, decode_proposal_key,
     encode_approval_group, encode_version_group,

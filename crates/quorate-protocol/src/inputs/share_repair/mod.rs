@@ -70,8 +70,29 @@ pub enum RepairOutput {
     Piece(PartyId, ChunkId, Urgency, Bytes),
     /// A chunk of this party's share.
     Chunk(ChunkId, Bytes),
-    /// The correction of a part, unless its digest is wrong.
-    Correction(PartId, Option<Bytes>),
+    /// The correction of a part with its digest, unless it is wrong.
+    Correction(PartId, Option<(Digest, Bytes)>),
+}
+
+impl RepairMessage {
+    /// Returns one of the parts that the message is about. They all belong to one store.
+    pub(super) fn find_part(&self) -> Option<PartId> {
+        match self {
+            Self::Query(ids) => ids.first().copied(),
+            Self::Answer { stored, lacking } => stored.first().or(lacking.first()).copied(),
+            Self::Request(id, _) | Self::Cancel(id) | Self::Piece(id, _) => Some(id.part),
+            Self::Refusal(id) | Self::Check(id, _) => Some(*id),
+        }
+    }
+}
+
+impl RepairOutput {
+    pub(super) fn get_part(&self) -> PartId {
+        match self {
+            Self::Piece(_, id, ..) | Self::Chunk(id, _) => id.part,
+            Self::Correction(id, _) => *id,
+        }
+    }
 }
 
 struct MissingPart {
@@ -273,7 +294,7 @@ impl ShareRepair {
             }
             RepairOutput::Correction(id, Some(correction)) => {
                 self.cancel_requests(context, |part, _| part == id);
-                return Some((self.missing_parts.remove(&id)?.part.correction?, correction));
+                return self.missing_parts.remove(&id).map(|_| correction);
             }
             RepairOutput::Correction(id, None) => {
                 let missing = self.missing_parts.get_mut(&id)?;

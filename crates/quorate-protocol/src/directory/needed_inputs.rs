@@ -1,0 +1,99 @@
+//! The saved inputs that a job of this epoch can still read.
+
+use std::collections::BTreeMap;
+
+use quorate_api::dealt_bundle::DealtBundle;
+use quorate_api::plan::InputRecord;
+use quorate_engine::decided_plan::Certainty;
+use quorate_transfer::content::Urgency;
+use quorate_types::ids::{BankId, Digest};
+use quorate_types::time::Timestamp;
+
+use super::{Directory, Job, JobId};
+
+/// The most urgent use of one input.
+#[derive(Clone, Copy)]
+pub(crate) struct NeededInput {
+    pub bank: BankId,
+    pub urgency: Urgency,
+    /// Whether a job whose deadline has passed waits for it.
+    pub is_overdue: bool,
+    /// The size of one party's explicit shares, or 0 until the job's program is known.
+    pub size_bytes: usize,
+}
+
+impl Job {
+    /// Yields the last decided input of each slot, whether it is used or expired, while the job retains it.
+    pub(crate) fn iter_saved_inputs(&self) -> impl Iterator<Item = (BankId, &InputRecord)> {
+        ((0..).zip(self.get_slots())).filter_map(|(bank, slot)| {
+            let record = (slot.find_end(Certainty::Decided).record).or(slot.get_expired_record())?;
+            (self.references_blob(record.bundle.header.digest)).then_some((BankId(bank), record))
+        })
+    }
+}
+
+impl Directory {
+    /// Yields the jobs in memory.
+    pub(crate) fn iter_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values()
+    }
+
+    /// Returns the needed inputs whose headers `is_selected` accepts, by header. `now` is a wall time.
+    pub(crate) fn list_needed_inputs(
+        &self,
+        now: Timestamp,
+        is_selected: impl Fn(Digest) -> bool,
+    ) -> BTreeMap<Digest, NeededInput> {
+        let (mut inputs, banks) = (BTreeMap::<_, NeededInput>::new(), self.roster.get_banks());
+        for (id, job) in &self.jobs {
+            let mut records = (job.iter_saved_inputs())
+                .filter(|(_, record)| is_selected(record.bundle.header.digest))
+                .peekable();
+            let Some(urgency) = records
+                .peek()
+                .and_then(|_| self.find_input_urgency(id, job))
+            else {
+                continue;
+            };
+            // A decided plan keeps the banks that were removed later.
+            let suppliers = urgency.is_awaited().then(|| job.get_suppliers());
+            let banks = suppliers.as_ref().unwrap_or(&banks);
+            for (bank, record) in records.filter(|&(bank, _)| banks.contains(bank)) {
+                let layout = (job.input_layouts.as_ref())
+                    .and_then(|layouts| layouts.banks.get(bank.to_index()));
+                let input = inputs
+                    .entry(record.bundle.header.digest)
+                    .or_insert(NeededInput {
+                        bank,
+                        urgency,
+                        is_overdue: false,
+                        size_bytes: layout
+                            .map_or(0, |layout| DealtBundle::get_upload_size_bytes(layout)),
+                    });
+                input.urgency = input.urgency.min(urgency);
+                input.is_overdue |= urgency.is_awaited() && now >= job.instance.get_deadline();
+            }
+        }
+        inputs
+    }
+
+    /// Returns how soon the inputs of the `job` with `id` may be read, by itself, by a later occurrence or by
+    /// a restatement. That depends on no clock: an occurrence counts as restatable until it is archived.
+    fn find_input_urgency(&self, id: &JobId, job: &Job) -> Option<Urgency> {
+        let Some(plan) = job.get_plan().map(|plan| &plan.value) else {
+            return Some(Urgency::Ahead(job.instance.get_deadline().0));
+        };
+        let is_run = plan.closing.get_key_epoch().is_some();
+        if is_run && !job.has_ended() && self.find_inherited_plan(job).is_none() {
+            return Some(Urgency::Needed(plan.get_due_time().0));
+        }
+        if self.is_carry_source(id) {
+            let reader = id.get_successor().and_then(|id| self.jobs.get(&id));
+            return Some(Urgency::Ahead(
+                reader.unwrap_or(job).instance.get_deadline().0,
+            ));
+        }
+        (is_run && id.get_occurrence().is_some() && plan.get_restatement_deadline().is_some())
+            .then_some(Urgency::LOWEST)
+    }
+}

@@ -1,0 +1,156 @@
+//! The inherited inputs that have yet to move, and which of them move now.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_api::roster_change::RosterApproval;
+use quorate_component::peers::timeouts::RESULT_HOLDER_TIMEOUT;
+use quorate_transfer::content::Urgency;
+use quorate_types::ids::{BankId, Digest};
+use quorate_types::signed::Signed;
+use quorate_types::time::Timestamp;
+
+use crate::context::Context;
+use crate::directory::{Directory, NeededInput};
+
+/// No further input starts to move while those in progress have this size.
+const WINDOW_BYTES: usize = 16 << 20;
+/// A smaller input counts as this size.
+const MIN_INPUT_BYTES: usize = 128 << 10;
+/// The most inputs in the window, including those that make no progress and so take no memory.
+const MAX_WINDOW_LENGTH: usize = 1024;
+
+/// Why an input has not moved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum MoveState {
+    Pending,
+    /// Its bank has not approved this epoch. With `is_overdue`, a job cannot wait for that any longer.
+    Unapproved {
+        is_overdue: bool,
+    },
+    /// The previous epoch has lost it, or has retired.
+    Lost,
+}
+
+struct QueuedInput {
+    need: NeededInput,
+    /// When it entered the window, or last made progress there.
+    progressed_at: Option<Timestamp>,
+    is_denied: bool,
+}
+
+#[derive(Default)]
+pub(super) struct MoveQueue {
+    /// By header.
+    inputs: BTreeMap<Digest, QueuedInput>,
+    /// The approved inputs. All parties that have the same decisions have the same order.
+    order: BTreeSet<(Urgency, Digest)>,
+    approvals: BTreeMap<BankId, Signed<RosterApproval>>,
+    /// Since when this party has had no predecessor.
+    retired_at: Option<Timestamp>,
+    /// Whether it has since read the decisions of a quorum, and so knows every replacement.
+    is_final: bool,
+}
+
+impl MoveQueue {
+    /// Replaces the inputs by those that the jobs need, among the headers that `is_unmoved` accepts.
+    pub(super) fn update_inputs(
+        &mut self,
+        context: &Context,
+        (directory, has_predecessor): (&Directory, bool),
+        is_unmoved: impl Fn(Digest) -> bool,
+    ) {
+        let (members, registers) = (directory.get_members(), directory.get_registers());
+        self.retired_at = self
+            .retired_at
+            .or((!has_predecessor).then_some(context.now));
+        self.is_final =
+            self.retired_at.is_some() && registers.get_caught_up_time() >= self.retired_at;
+        let previous_inputs = std::mem::take(&mut self.inputs);
+        for (header, need) in directory.list_needed_inputs(context.get_confirmed_time(), is_unmoved)
+        {
+            let previous = previous_inputs.get(&header);
+            let input = QueuedInput {
+                need,
+                progressed_at: previous.and_then(|input| input.progressed_at),
+                is_denied: previous.is_some_and(|input| input.is_denied),
+            };
+            self.inputs.insert(header, input);
+        }
+        for bank in BTreeSet::from_iter(self.inputs.values().map(|input| input.need.bank)) {
+            if !self.approvals.contains_key(&bank) {
+                let approval = members.find_epoch_approval(registers, bank);
+                self.approvals
+                    .extend(approval.map(|approval| (bank, approval)));
+            }
+        }
+        self.order = (self.inputs.iter())
+            .filter(|(_, input)| self.approvals.contains_key(&input.need.bank))
+            .map(|(&header, input)| (input.need.urgency, header))
+            .collect();
+    }
+
+    pub(super) fn remove_input(&mut self, header: Digest) {
+        if let Some(input) = self.inputs.remove(&header) {
+            self.order.remove(&(input.need.urgency, header));
+        }
+    }
+
+    /// Returns `None` if the input with `header` has moved, or if no job needs it.
+    pub(super) fn get_state(&self, header: Digest) -> Option<MoveState> {
+        let input = self.inputs.get(&header)?;
+        Some(if input.is_denied || self.is_final {
+            MoveState::Lost
+        } else if self.approvals.contains_key(&input.need.bank) {
+            MoveState::Pending
+        } else {
+            MoveState::Unapproved {
+                is_overdue: input.need.is_overdue,
+            }
+        })
+    }
+
+    pub(super) fn iter_states(&self) -> impl Iterator<Item = MoveState> {
+        self.inputs
+            .keys()
+            .filter_map(|&header| self.get_state(header))
+    }
+
+    /// Returns the approval that lets the input with `header` move.
+    pub(super) fn get_approval(&self, header: Digest) -> Option<&Signed<RosterApproval>> {
+        self.approvals.get(&self.inputs.get(&header)?.need.bank)
+    }
+
+    pub(super) fn record_denial(&mut self, header: Digest) {
+        if let Some(input) = self.inputs.get_mut(&header) {
+            input.is_denied = true;
+        }
+    }
+
+    pub(super) fn record_progress(&mut self, now: Timestamp, header: Digest) {
+        if let Some(input) = self.inputs.get_mut(&header) {
+            (input.progressed_at, input.is_denied) = (Some(now), false);
+        }
+    }
+
+    /// Returns the inputs that move now. One that the old parties cannot deal stays, but delays no other for long.
+    pub(super) fn fill_window(&mut self, now: Timestamp) -> Vec<(Urgency, Digest)> {
+        let mut size_bytes = 0;
+        let window = self
+            .order
+            .iter()
+            .take(MAX_WINDOW_LENGTH)
+            .map_while(|&(urgency, header)| {
+                let input = self
+                    .inputs
+                    .get_mut(&header)
+                    .filter(|_| size_bytes < WINDOW_BYTES)?;
+                if !input.is_denied
+                    && now - *input.progressed_at.get_or_insert(now) < RESULT_HOLDER_TIMEOUT
+                {
+                    size_bytes += input.need.size_bytes.max(MIN_INPUT_BYTES);
+                }
+                Some((urgency, header))
+            });
+        window.collect()
+    }
+}
