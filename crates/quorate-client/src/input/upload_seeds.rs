@@ -51,8 +51,7 @@ impl UploadSeeds {
         if positions.get(&name).is_some_and(|&last| position <= last) {
             return None;
         }
-        // Another release may encode the same amounts as other values, which need other masks.
-        let context = format!("{} {name} {position}", env!("CARGO_PKG_VERSION"));
+        let context = format!("{name} {position}");
         if positions.len() >= MAX_ACTIVE_JOB_COUNT {
             positions.pop_first();
         }
@@ -98,8 +97,11 @@ impl UploadSeeds {
     }
 }
 
+/// The name includes the release. Another one may encode the same amounts as other values, or seal the same
+/// random bytes to other parties.
 fn format_name(job: JobDigest, bank: BankId) -> String {
-    format!("{job}-{}", bank.0)
+    let release = env!("CARGO_PKG_VERSION").replace('.', "_");
+    format!("{job}-{}-{release}", bank.0)
 }
 
 #[cfg(test)]
@@ -120,6 +122,20 @@ mod tests {
         assert_eq!(derive_seed([0; 4]), derive_seed([0; 4]));
         for other in [[1, 0, 0, 0], [0, 1, 0, 0], [0, 0, 1, 0], [0, 0, 0, 1]] {
             assert_ne!(derive_seed([0; 4]), derive_seed(other));
+        }
+    }
+
+    /// The party keys of a bundle would be the first seeds of the bundle that release 0.3.0 has sent.
+    #[test]
+    fn a_cached_seed_is_read_only_by_the_release_that_wrote_it() {
+        let (directory, job) = (tempfile::tempdir().unwrap(), JobDigest::default());
+        DiskCache::new(directory.path().join("uploads"), 1)
+            .write_file(&format!("{job}-0"), &[1; 32]);
+        for byte in [2, 3] {
+            let mut seeds = UploadSeeds::default();
+            seeds.set_cache_directory(directory.path());
+            let seed = seeds.get_or_insert(job, BankId(0), [byte; 32].into());
+            assert_eq!(*seed, [2; 32]);
         }
     }
 
