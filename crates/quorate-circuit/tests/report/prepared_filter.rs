@@ -225,6 +225,23 @@ fn no_prepared_mask_covers_two_values() -> TestResult {
 }
 
 #[test]
+#[ignore = "second tier"]
+fn no_prepared_mask_covers_two_values_after_the_larger_shuffle_or_in_a_sort() -> TestResult {
+    let parameters = ReportParameters {
+        has_ranks_view: true,
+        ..create_parameters(6000, 100)
+    };
+    for seed in 0..200 {
+        let stages = list_due_stages(&Job::new(parameters.clone(), 3, 1, draw_heavy_tail, seed)?)?;
+        if stages[SHUFFLE_STAGE].get_round_count() > 2 {
+            assert!(assert_independent_masks(&stages) > 60 * parameters.counterparty_count);
+            return Ok(());
+        }
+    }
+    Err("no seed takes the larger shuffle".into())
+}
+
+#[test]
 fn an_unusable_pivot_ends_the_attempt_before_any_checkpoint_is_stored() -> TestResult {
     let job = create_job(FILTERED_ROW_COUNT, 5, draw_heavy_tail, 1)?;
     let order_size_bytes = {
