@@ -62,7 +62,12 @@ pub enum EventKind {
     /// A change of the parties was proposed, which leads to these n and t.
     PartiesChanged(SharingParameters),
     /// A finished report of a set is running again.
-    ReportRestarted,
+    ReportRestarted {
+        /// The ID of the set.
+        job: String,
+        /// That ID with the report index.
+        report: String,
+    },
     /// The creation of a job succeeded. From here on its recipient waits for the result.
     JobCreated {
         /// The job ID.

@@ -387,7 +387,10 @@ impl Workload {
                         if status.state == JobState::Finished {
                             finished_ids.insert(status.id.clone());
                         } else if finished_ids.remove(&status.id) {
-                            self.runtime.record_event(EventKind::ReportRestarted);
+                            self.runtime.record_event(EventKind::ReportRestarted {
+                                job: id.with_report(None).to_string(),
+                                report: status.id.to_string(),
+                            });
                         }
                     }
                     for status in statuses.iter().filter(|status| status.has_quorum) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::availability::list_quorum_periods;
 use super::job_record::Jobs;
 use super::timeliness::MAX_SLOWDOWN;
-use crate::history::{EventKind, History};
+use crate::history::{Event, EventKind, History};
 
 /// The time within which a paused job resumes.
 pub const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
@@ -63,14 +63,19 @@ fn collect_progress_times(history: &History) -> BTreeMap<&str, Vec<Duration>> {
     times
 }
 
-/// Returns whether earlier commits end at the event with `index`. After an upgrade, a finished report that too few
+/// Removes the `commits` that end at the event with `index`. After an upgrade, a finished report that too few
 /// parties have stored is computed again too.
-fn discards_commits(history: &History, index: usize) -> bool {
-    let mut events = history.events[..=index].iter();
-    matches!(
-        history.events[index].kind,
-        EventKind::CompilerUpgraded | EventKind::ReportRestarted
-    ) && events.any(|event| matches!(event.kind, EventKind::CompilerUpgraded))
+fn discard_commits<Layers>(history: &History, index: usize, commits: &mut BTreeMap<&str, Layers>) {
+    let is_upgrade = |event: &Event| event.kind == EventKind::CompilerUpgraded;
+    match &history.events[index].kind {
+        EventKind::CompilerUpgraded => commits.clear(),
+        EventKind::ReportRestarted { job, report }
+            if history.events[..index].iter().any(is_upgrade) =>
+        {
+            commits.retain(|id, _| id != job && id != report)
+        }
+        _ => {}
+    }
 }
 
 /// A later status shows at least the layer that an earlier one reported as committed, also after
@@ -79,9 +84,7 @@ fn check_committed_layers(history: &History) -> Vec<String> {
     let mut commits: BTreeMap<&str, BTreeMap<u64, Duration>> = BTreeMap::new();
     let mut violations = Vec::new();
     for (index, event) in history.events.iter().enumerate() {
-        if discards_commits(history, index) {
-            commits.clear();
-        }
+        discard_commits(history, index, &mut commits);
         if let EventKind::StatusReceived {
             job,
             requested_at,
@@ -109,9 +112,7 @@ fn check_reported_commits(history: &History) -> Vec<String> {
     let mut commits: BTreeMap<&str, BTreeMap<u32, Duration>> = BTreeMap::new();
     let mut violations = Vec::new();
     for (index, event) in history.events.iter().enumerate() {
-        if discards_commits(history, index) {
-            commits.clear();
-        }
+        discard_commits(history, index, &mut commits);
         if let EventKind::CommitReported {
             job,
             requested_at,

@@ -236,6 +236,30 @@ fn the_committed_layer_of_a_status_with_a_quorum_must_not_fall() {
 }
 
 #[test]
+fn a_report_that_an_upgrade_restarts_discards_only_its_own_commits() {
+    let check_restart = |report: &str, is_upgraded: bool| {
+        let [earlier, later] = [(2, 8), (3, 7)].map(|(seconds, committed_layer)| {
+            let commit = EventKind::CommitReported {
+                job: "first".into(),
+                requested_at: Duration::from_secs(seconds),
+                committed_layer,
+            };
+            (seconds, commit)
+        });
+        let restart = EventKind::ReportRestarted {
+            job: JOB.into(),
+            report: report.into(),
+        };
+        let upgrade = is_upgraded.then_some((1, EventKind::CompilerUpgraded));
+        let events = [earlier, (2, restart), later, build_result(4, 4, 4)];
+        check_events(upgrade.into_iter().chain(events))
+    };
+    assert_eq!(check_restart("first", true), []);
+    assert_eq!(check_restart("first", false), [Property::Resumption]);
+    assert_eq!(check_restart("second", true), [Property::Resumption]);
+}
+
+#[test]
 fn a_failure_with_enough_inputs_and_a_leak_are_reported() {
     let failure = EventKind::JobFailed {
         job: JOB.into(),
