@@ -21,10 +21,18 @@ In the simulator, the reports follow the decision within 1 s, and the new PRSS k
 
 The key setup ordered its contributions by member, and read them by party. The orders differ only once a party has left and returned.
 
+A sealed party that restarts is synced a moment before it reports again. In between, it told a client with an old roster that a job of the next epoch did not exist.
+
 ## Left open
 
-- Inputs and stored results are not reshared, so `DirectoryConfig::allows_party_changes` is false outside the simulator. The random schedules with changes, from seed 125,000,000, need both.
+`DirectoryConfig::allows_party_changes` is false outside the simulator until these are closed, and the handover and the resharing are reviewed.
+The seeds from 125,000,000 after the first of each kind change the parties. Of 320 such seeds, none had a wrong result or a leak.
+
+- 18 seeds stall with a link that stays cut. A third party sees enough ready parties and seals, while the two ends lack reports or dealings. The handover needs
+  end-to-end authenticated and encrypted relays, also for parties that have not started. `a_cut_link_within_a_bare_quorum_only_delays_a_change` shows it.
+- A restatement of a finished occurrence is refused during a change (seeds 125,000,087 and 125,000,157), and an occurrence ends 57 s late (375,000,009). Neither is diagnosed.
+- With the refusal disabled, real processes add, remove, rekey and re-add a party through `cluster change`, and keep their inputs and results. No committed test does that.
 - An inherited program is decoded under the new parameters. One that they do not permit fails, although the old epoch may have its result.
 - No option drops the input of a bank that does not approve. The change waits, or removes that bank.
 - A repetition of a submission needs `--replace` after its bank's key has changed.
-- Untested: crossing 13 parties, a long history, and in the simulator a machine that the first roster lacks.
+- Untested: a long history, and in the simulator a machine that the first roster lacks.

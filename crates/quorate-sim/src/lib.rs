@@ -41,7 +41,9 @@ pub use action_digest::ActionDigest;
 pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
 pub use rollback::Rollback;
-pub use scenario::{FIRST_DEALT_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario};
+pub use scenario::{
+    FIRST_DEALT_SEED, FIRST_EPOCH_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario,
+};
 pub use schedule::ScheduledFault;
 pub use script::{JobScript, SubmissionScript};
 pub use simulation::{RunError, Simulation};

@@ -118,6 +118,11 @@ fn restrict_faults(faults: &mut Vec<ScheduledFault>, rosters: &[Roster]) {
     } else {
         slack.min(threshold - damaged.len())
     };
+    let is_absence =
+        |fault: &ScheduledFault| fault.end.is_none() && fault.kind != FaultKind::LinkCut;
+    let absent =
+        (faults.iter().filter(|fault| is_absence(fault))).flat_map(|fault| fault.parties.iter());
+    let absent = PartySet::from_iter(PartySet::from_iter(absent).iter().take(absent_count));
     for fault in faults.iter_mut() {
         let delay = fault.start * (rosters.len() as u32 - 1);
         (fault.start, fault.end) = (fault.start + delay, fault.end.map(|end| end + delay));
@@ -131,14 +136,14 @@ fn restrict_faults(faults: &mut Vec<ScheduledFault>, rosters: &[Roster]) {
             FaultKind::FastClock | FaultKind::SlowClock => {
                 fault.parties.iter().take(threshold).collect()
             }
-            kind if fault.end.is_none() && kind != FaultKind::LinkCut => {
+            kind if is_absence(fault) => {
                 // A bank that is cut off for good could not approve that its inputs move.
                 fault.kind = if kind == FaultKind::Freeze {
                     kind
                 } else {
                     FaultKind::Kill
                 };
-                fault.parties.iter().take(absent_count).collect()
+                fault.parties & absent
             }
             _ => fault.parties,
         };

@@ -31,7 +31,9 @@ pub(super) fn read_definition(directory: &Directory, id: &JobId) -> Outcome {
     let key = id
         .with_occurrence(None)
         .to_register_key(JobRegister::Definition);
-    if directory.is_synced() && directory.get_registers().get_probable(&key).is_none() {
+    // After the seal, the next epoch may have the job.
+    let registers = directory.get_registers();
+    if directory.is_synced() && !registers.is_sealed() && registers.get_probable(&key).is_none() {
         return Err(Refusal::UnknownJob(id.clone()));
     }
     Ok(None)

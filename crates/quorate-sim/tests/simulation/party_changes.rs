@@ -6,7 +6,9 @@ use quorate_math::SharingParameters;
 use quorate_sim::history::{EventKind, FaultKind, SubmitOutcome};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::party_changes::PartyChange;
-use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_sim::{
+    ClusterConfig, FIRST_DEALT_SEED, FIRST_EPOCH_SEED, JobScript, Scenario, Simulation,
+};
 use quorate_types::ids::{BankSet, PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
@@ -205,4 +207,30 @@ fn a_change_waits_while_a_job_needs_the_input_of_a_bank_that_has_not_approved() 
     simulation.run_for(14 * SECOND);
     assert_eq!(simulation.get_latest_roster().get_version(), 0);
     wait_for_retirement(simulation, 1, silent)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_sealed_party_that_has_restarted_does_not_deny_a_job_of_the_next_epoch() -> TestResult {
+    (Scenario::from_seed(FIRST_DEALT_SEED + FIRST_EPOCH_SEED + 57).run_simulation()).map(drop)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn random_changes_keep_every_promise_unless_a_link_stays_cut() -> TestResult {
+    (FIRST_EPOCH_SEED..FIRST_EPOCH_SEED + 10).try_for_each(|seed| {
+        let mut scenario = Scenario::from_seed(seed);
+        (scenario.faults).retain(|fault| fault.kind != FaultKind::LinkCut || fault.end.is_some());
+        (scenario.run_simulation().map(drop)).inspect_err(|_| eprintln!("seed {seed} failed"))
+    })
+}
+
+/// A known issue: no party relays the messages between two epochs.
+#[test]
+#[should_panic(expected = "the old epoch retires")]
+fn a_cut_link_within_a_bare_quorum_only_delays_a_change() {
+    let simulation = &mut start_parties(3, 6).unwrap();
+    simulation.start_fault(FaultKind::LinkCut, select_parties([0, 1]));
+    simulation.start_party_changes(&[rekey_parties([2])]);
+    wait_for_retirement(simulation, 1, PartySet::default()).unwrap();
 }
