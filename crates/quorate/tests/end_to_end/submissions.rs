@@ -23,11 +23,12 @@ fn list_cached_files(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
 #[test]
 #[ignore = "second tier"]
 fn a_killed_submission_is_resumed_by_the_next_command() {
-    let cluster = TestCluster::start_cluster("--parties 4 --threshold 1 --latency-ms 1-2");
+    let cluster = TestCluster::start_cluster("--parties 3 --threshold 1 --latency-ms 1-2");
     let job = cluster.create_generated_job("report", ROW_COUNT, "");
-    job.submit_inputs(2..=4);
-    // With one party left, all that it receives comes from the client.
-    cluster.kill_banks([1, 3, 4]);
+    job.submit_inputs(2..=3);
+    // With one party left, all that it receives comes from the client. An upload needs n-2t parties that
+    // confirm the epoch.
+    cluster.kill_banks([1, 3]);
     (cluster.run_quorate("cluster link cluster --party 1 --bandwidth-mbit 1")).expect_success();
     let initial_bytes = cluster.get_metric(2, "received_bytes_total");
     let count_copies =
@@ -50,7 +51,8 @@ fn a_killed_submission_is_resumed_by_the_next_command() {
         cluster.get_metric(2, "blob_bytes") > blob_bytes + INPUT_BYTES
     });
     let copy_count = count_copies();
-    cluster.start_banks([3, 4]);
+    (cluster.run_quorate("cluster link cluster --party 1 --heal")).expect_success();
+    cluster.start_banks([1, 3]);
     assert!(second.wait().unwrap().success());
     assert!(copy_count < 1.5, "{copy_count}");
     assert!(list_cached_files(&cluster, "uploads").is_empty());
