@@ -264,7 +264,9 @@ pub enum ProgramError {
     #[error("the released result is malformed")]
     MalformedOutput,
     /// A total of a report is outside the range of any sum of valid amounts.
-    #[error("a total has overflowed: a bank's client has submitted an amount beyond the limit")]
+    #[error(
+        "a total has overflowed: a bank's client has submitted an amount beyond the limit, or the amounts leave no room for added banks"
+    )]
     Overflow,
     /// The input of this bank has no range proof, and has failed the test in the program's first stages.
     #[error("the input that {0} saved with an earlier release is outside its declared ranges")]
@@ -293,15 +295,8 @@ impl Program {
 
     /// Checks that the program can run for `bank_count` banks.
     pub fn validate_bank_count(&self, bank_count: usize) -> Result<(), ProgramError> {
-        if let Some(mapping) = self.get_report().and_then(|report| report.mapping.as_ref())
-            && mapping.bank_count < bank_count
-        {
-            return Err(ProgramError::InvalidParameters(format!(
-                "bank_count is {}, expected {bank_count}",
-                mapping.bank_count
-            )));
-        }
-        Ok(())
+        let mapping = self.get_report().and_then(|report| report.mapping.as_ref());
+        mapping.map_or(Ok(()), |mapping| mapping.validate_bank_count(bank_count))
     }
 
     /// Like [`ProgramContext::from_cluster`], with `bank_count` banks and as many dealers as this program needs.

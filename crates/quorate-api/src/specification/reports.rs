@@ -26,7 +26,7 @@ pub fn decode_table<'a>(
 ) -> Result<(Program, &'a [u8]), SpecificationError> {
     let (mut mapping, rest) = postcard::take_from_bytes::<ReportMapping>(table)
         .map_err(|error| SpecificationError::Program(error.to_string()))?;
-    mapping.bank_count = mapping.bank_count.max(bank_count);
+    mapping.widen_totals(bank_count);
     (report.attach_mapping(mapping).map(Program::Report))
         .and_then(|mut program| {
             program.adapt_algorithm(roster.get_parameters());

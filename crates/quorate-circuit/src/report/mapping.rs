@@ -22,10 +22,16 @@ pub fn compute_amount_limit(bank_count: usize, has_groups: bool) -> i64 {
     AMOUNT_LIMIT_HUNDREDTHS.min(10i64.pow((MAX_MAGNITUDE / summand_count).max(1).ilog10()))
 }
 
+/// Returns an exclusive bound of the absolute total of a group of `group_size` rows over `bank_count` banks.
+fn compute_max_total(bank_count: usize, group_size: usize) -> u128 {
+    (bank_count.max(1) as u128 * compute_amount_limit(bank_count, group_size > 1) as u128)
+        .saturating_mul(group_size.max(1) as u128)
+}
+
 /// A report ranks each mapped total minus its limit, and releases only the rows above their limits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportMapping {
-    /// The largest number of banks in a plan.
+    /// The number of banks whose amounts cannot overflow a total.
     pub bank_count: usize,
     /// The subset and the groups.
     pub rows: RowMap,
@@ -34,6 +40,30 @@ pub struct ReportMapping {
 }
 
 impl ReportMapping {
+    /// Widens the totals for `bank_count` banks, as far as their range allows. It never narrows them, because
+    /// carried inputs can have the higher amount limit of fewer banks.
+    pub fn widen_totals(&mut self, bank_count: usize) {
+        let group_size = self.rows.get_max_group_size();
+        let capacity = MAX_MAGNITUDE.saturating_sub(self.get_max_limit());
+        self.bank_count = (self.bank_count..=bank_count)
+            .filter(|&count| compute_max_total(count, group_size) <= capacity)
+            .max_by_key(|&count| compute_max_total(count, group_size))
+            .unwrap_or(self.bank_count);
+    }
+
+    /// Checks that no total of `bank_count` banks wraps around in the field, so that each is exact or reported
+    /// as an overflow.
+    pub(crate) fn validate_bank_count(&self, bank_count: usize) -> Result<(), ProgramError> {
+        let group_size = self.rows.get_max_group_size();
+        let capacity = (2 * MAX_MAGNITUDE).saturating_sub(self.get_max_limit());
+        if compute_max_total(bank_count, group_size) > capacity {
+            return Err(ProgramError::InvalidParameters(format!(
+                "a total could overflow undetected: a group of {group_size} rows is too large for {bank_count} banks"
+            )));
+        }
+        Ok(())
+    }
+
     /// Checks the mapping against the `parameters` that have it, and that no row can overflow.
     pub(super) fn validate_limits(
         &self,
@@ -64,8 +94,7 @@ impl ReportMapping {
 
     /// Returns an exclusive bound of the absolute value of a total minus its limit.
     pub(super) fn compute_max_magnitude(&self) -> u128 {
-        (self.get_max_row_total())
-            .saturating_mul(self.rows.get_max_group_size().max(1) as u128)
+        compute_max_total(self.bank_count, self.rows.get_max_group_size())
             .saturating_add(self.get_max_limit())
     }
 
@@ -85,8 +114,8 @@ impl ReportMapping {
     }
 
     fn get_max_row_total(&self) -> u128 {
-        let limit = compute_amount_limit(self.bank_count, self.rows.get_max_group_size() > 1);
-        self.bank_count.max(1) as u128 * limit as u128
+        let group_size = self.rows.get_max_group_size().max(1);
+        compute_max_total(self.bank_count, group_size) / group_size as u128
     }
 
     fn get_max_limit(&self) -> u128 {

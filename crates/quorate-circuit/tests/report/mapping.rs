@@ -191,6 +191,28 @@ fn a_group_that_could_overflow_is_refused() {
 }
 
 #[test]
+fn added_banks_never_narrow_the_totals_or_let_them_wrap_around() {
+    // The amount limit falls at 115 banks.
+    for (group_size, bank_count, expected_count, is_valid) in [
+        (5, 20, 20, true),
+        (5, 200, 114, true),
+        (52, 22, 11, true),
+        (52, 23, 11, false),
+    ] {
+        let mut parameters = build_parameters(build_groups(group_size), None, 4);
+        let mapping = Arc::make_mut(parameters.mapping.as_mut().unwrap());
+        mapping.widen_totals(bank_count);
+        assert_eq!(mapping.bank_count, expected_count);
+        assert_eq!(
+            Program::Report(parameters)
+                .validate_bank_count(bank_count)
+                .is_ok(),
+            is_valid
+        );
+    }
+}
+
+#[test]
 fn a_table_may_do_only_what_its_report_declares() {
     let mut report = SetReport {
         name: "plain".into(),

@@ -161,7 +161,7 @@ impl Job {
         })
     }
 
-    /// Returns the job of this set's report with `index`. If `previous` has the same definition, they
+    /// Returns the job of this set's report with `index`. If `previous` has the same definition and bank count, they
     /// share one decoded table.
     pub(super) fn derive_report(
         &self,
@@ -171,7 +171,8 @@ impl Job {
         previous: Option<&Self>,
     ) -> Option<Self> {
         let report = self.get_report_set()?.reports.get(usize::from(index))?;
-        let previous = previous.filter(|job| job.get_report() == Some(report));
+        let previous = previous
+            .filter(|job| job.get_report() == Some(report) && job.bank_count == self.bank_count);
         let mut job = Self {
             digest: self.digest.derive_report(Some(index)),
             missed_range: self.missed_range,

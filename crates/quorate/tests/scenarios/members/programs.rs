@@ -8,10 +8,22 @@ use crate::series::{PERIOD, wait_for_occurrence};
 
 #[tokio::test(start_paused = true)]
 async fn the_totals_of_a_set_widen_for_added_banks() {
+    check_widened_totals(2, false).await;
+    check_widened_totals(1, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_party_widens_the_totals_like_the_running_ones() {
+    check_widened_totals(1, true).await;
+}
+
+/// Adds six banks to a set whose report has `top_count` of two rows. With `has_restart`, the quorum then
+/// needs a party that has decoded the report again.
+async fn check_widened_totals(top_count: usize, has_restart: bool) {
     let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
     let mut options = JobOptions {
         every: Some(PERIOD),
-        reports: Some("[[report]]\nname = 'all'\n".to_owned()),
+        reports: Some(format!("[[report]]\nname = 'all'\ntop = {top_count}\n")),
         ..JobOptions::default()
     };
     let list = options
@@ -36,6 +48,10 @@ async fn the_totals_of_a_set_widen_for_added_banks() {
             &[],
         ));
     }
+    if has_restart {
+        cluster.stop_parties([0, 1]);
+        cluster.start_parties([0]);
+    }
     let job = wait_for_occurrence(&cluster, &series, 3).await;
     let (amount, deadline) = (job.get_amount_limit() - 1, cluster.get_deadline());
     for bank in &cluster.banks {
@@ -57,7 +73,7 @@ async fn the_totals_of_a_set_widen_for_added_banks() {
         .flat_map(|row| row.total_exposure);
     assert_eq!(
         Vec::from_iter(totals),
-        [11, -11].map(|count| count * i128::from(amount))
+        [11, -11].map(|count| count * i128::from(amount))[..top_count]
     );
     assert_eq!(
         cluster
@@ -68,6 +84,7 @@ async fn the_totals_of_a_set_widen_for_added_banks() {
             .definition,
         series.instance.definition
     );
+    cluster.stop_parties(0..4);
 }
 
 #[tokio::test(start_paused = true)]
@@ -105,4 +122,55 @@ async fn a_program_has_one_row_per_current_bank() {
         .to_outputs()
         .unwrap();
     assert_eq!(outputs[0].values, [1, 2, 3, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_report_with_the_largest_group_is_exact_or_overflows_after_an_addition() {
+    const GROUP_SIZE: usize = 114;
+    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let mut options = JobOptions {
+        every: Some(PERIOD),
+        reports: Some("[[report]]\nname = 'groups'\ntop = 1\ngroup_by = 'group_id'\n".to_owned()),
+        ..JobOptions::default()
+    };
+    let rows = String::from_iter((0..GROUP_SIZE).map(|row| format!("C{row},G\n")));
+    let text = format!("counterparty_id,group_id\n{rows}D,H\n");
+    let list = options.parse_list("list", text.as_bytes()).unwrap();
+    let parameters = options.build_report("hourly".parse().unwrap(), list);
+    let series = cluster.create_job(&parameters.unwrap()).await.unwrap();
+    let roster = change_roster(&cluster, build_addition("bank-06", 1)).await;
+    cluster.banks = Vec::from_iter([0, 1, 2, 3, 5, 6].map(|member| {
+        let identity = (cluster.identities.get(member).cloned()).unwrap_or(derive_identity(1));
+        let (environment, policy) = (
+            cluster.build_environment(member),
+            Policy::new_for_local_cluster(),
+        );
+        Client::new(environment, roster.clone().into(), identity, policy).unwrap()
+    }));
+    let max_amount = series.get_amount_limit() - 1;
+    for (occurrence, amount) in [(3, max_amount / 6 * 5), (4, max_amount), (5, -max_amount)] {
+        let job = wait_for_occurrence(&cluster, &series, occurrence).await;
+        let (id, deadline) = (job.get_id(), cluster.get_deadline());
+        for bank in &cluster.banks {
+            let values = vec![amount; GROUP_SIZE + 1];
+            bank.submit_input(&job, values, false, deadline)
+                .await
+                .unwrap();
+        }
+        let outcome = (cluster
+            .desk
+            .get_named_result(&id, Some("groups"), true, deadline)
+            .await)
+            .and_then(|result| result.to_report())
+            .map(|report| report.rows[0].total_exposure);
+        match outcome {
+            Err(error) if amount.abs() == max_amount => {
+                assert!(error.to_string().contains("overflow"), "{error}")
+            }
+            outcome => assert_eq!(
+                outcome.unwrap(),
+                Some(6 * GROUP_SIZE as i128 * i128::from(amount))
+            ),
+        }
+    }
 }
