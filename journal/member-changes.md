@@ -22,6 +22,8 @@ Banks without a party and clients hold no shares, so their changes need agreemen
 | Which inputs count? | Those of the banks in the version under which the plan closes. The slot of a removed bank decides `Excluded`. | The version of the slots: in a merger, an open occurrence would count the amounts twice. |
 | What binds an input? | A digest without the roster version. The engine's digest has it. | One digest: every change would void the carried inputs. |
 | How does an approval reach a carried input? | The input's record in the plan lists the recipients that its bank has approved since. | A new submission from every bank. |
+| What if an approved addition of a client lapses? | The appended name counts only under the approved fingerprint. | Appending it once the change is in effect: the approver's client may never run again, or have a read-only file by then. |
+| What if added banks leave no room for a report's largest group? | The report runs with the widest totals while none can wrap around in the field, so its overflow check covers the rest. | Failing it: a twelfth bank stopped every report with a group of 48 to 52 rows, whatever the amounts. |
 | What does "all banks" mean later? | A minimum that equaled the number of banks keeps meaning all. An added bank counts from its first input. | The signed number: after a removal no occurrence could run, and after an addition one could omit a bank. |
 
 ## Costs

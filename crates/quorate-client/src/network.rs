@@ -1,6 +1,6 @@
 //! The production environment: TLS connections, the system clock and tokio.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -13,7 +13,7 @@ use quorate_transport::membership::{ConfigError, Membership, read_toml_file};
 use quorate_transport::{ClientEndpoint, ClientEvent, Dialing};
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
-use quorate_types::ids::PartySet;
+use quorate_types::ids::{Digest, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use rand::RngCore;
@@ -41,7 +41,8 @@ pub(crate) fn connect_client(path: &Path, dialing: Dialing) -> Result<NetworkCli
         .membership
         .load_membership(path.parent().unwrap_or(path))?;
     let files = ConfigFiles::new(path, &config, &membership.roster, membership.member)?;
-    let policy = files.generalize_policy(config.policy);
+    let mut policy = files.generalize_policy(config.policy);
+    policy.recipients = (config.consent).select_recipients(&membership.roster, policy.recipients);
     let environment = NetworkEnvironment::start_dialing(&membership, dialing, files.into())?;
     let client = NetworkClient::new(environment, membership.roster, membership.identity, policy)?;
     Ok(match find_cache_directory() {
@@ -215,13 +216,18 @@ impl Environment for NetworkEnvironment {
     fn update_policy(
         &self,
         roster: &Roster,
-        recipients: &BTreeSet<String>,
+        recipients: &BTreeMap<String, Digest>,
     ) -> Result<(), ConfigError> {
         self.files.update_policy(Some(roster), recipients)
     }
 
-    fn read_recipients(&self) -> Option<Vec<String>> {
-        Some(self.files.read_config().ok()?.policy.recipients)
+    fn read_recipients(&self, roster: &Roster) -> Option<Vec<String>> {
+        let config = self.files.read_config().ok()?;
+        Some(
+            config
+                .consent
+                .select_recipients(roster, config.policy.recipients),
+        )
     }
 
     fn get_time(&self) -> Timestamp {

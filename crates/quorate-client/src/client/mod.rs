@@ -175,7 +175,7 @@ impl<E: Environment> Client<E> {
     pub(crate) fn get_policy(&self) -> Policy {
         let mut policy = Policy::clone(&self.policy);
         if self.roster.get_version() > 0
-            && let Some(recipients) = self.environment.read_recipients()
+            && let Some(recipients) = self.environment.read_recipients(&self.roster)
         {
             policy.recipients = recipients;
         }

@@ -1,6 +1,6 @@
 //! The files of a client that follow the roster: the chain, the policy and the key.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use quorate_api::policy::Policy;
@@ -8,7 +8,7 @@ use quorate_transport::membership::{
     ConfigError, Membership, MembershipConfig, RosterFile, promote_next_identity, read_toml_file,
     update_file,
 };
-use quorate_types::ids::MemberId;
+use quorate_types::ids::{Digest, MemberId};
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 use toml_edit::{Array, DocumentMut, TableLike};
@@ -95,7 +95,7 @@ impl ConfigFiles {
     pub(crate) fn update_policy(
         &self,
         approved: Option<&Roster>,
-        recipients: &BTreeSet<String>,
+        recipients: &BTreeMap<String, Digest>,
     ) -> Result<(), ConfigError> {
         let path = &self.config_path;
         update_file(path, |text| {
@@ -106,7 +106,7 @@ impl ConfigFiles {
             );
             (policy.recipients).extend(
                 recipients
-                    .iter()
+                    .keys()
                     .filter(|name| !old.policy.recipients.contains(name))
                     .cloned(),
             );
@@ -115,7 +115,7 @@ impl ConfigFiles {
                 .parse()
                 .map_err(|error| ConfigError::new(path, error))?;
             if policy != old.policy
-                && let Some(table) = open_table(&mut document, "policy")
+                && let Some(table) = open_table(document.as_table_mut(), "policy")
             {
                 if policy.min_bank_count.is_none() {
                     table.remove("min_bank_count");
@@ -128,7 +128,7 @@ impl ConfigFiles {
                 );
             }
             if consent != old.consent
-                && let Some(table) = open_table(&mut document, "consent")
+                && let Some(table) = open_table(document.as_table_mut(), "consent")
             {
                 append_strings(
                     table,
@@ -137,7 +137,27 @@ impl ConfigFiles {
                     old.consent.approved_rosters.len(),
                 );
             }
-            Ok((policy != old.policy || consent != old.consent).then(|| document.to_string()))
+            let mut is_changed = policy != old.policy || consent != old.consent;
+            for (name, fingerprint) in recipients {
+                let (known, fingerprint) = (
+                    old.consent.added_recipients.get(name),
+                    fingerprint.to_string(),
+                );
+                // A name that the operator has listed depends on no approval.
+                let is_accepted = known.map_or(old.policy.recipients.contains(name), |known| {
+                    known.contains(&fingerprint)
+                });
+                if !is_accepted
+                    && let Some(table) = open_table(document.as_table_mut(), "consent")
+                    && let Some(table) = open_table(table, "added_recipients")
+                {
+                    let values =
+                        Vec::from_iter(known.into_iter().flatten().cloned().chain([fingerprint]));
+                    append_strings(table, name, &values, values.len() - 1);
+                    is_changed = true;
+                }
+            }
+            Ok(is_changed.then(|| document.to_string()))
         })
     }
 
@@ -145,7 +165,7 @@ impl ConfigFiles {
     pub(crate) fn store_chain(&self, chain: &Roster) -> Result<(), ConfigError> {
         // The stored roster tells which minimum means all banks, so the policy goes first.
         if chain.get_banks().len() > self.bank_count {
-            self.update_policy(None, &BTreeSet::new())?;
+            self.update_policy(None, &BTreeMap::new())?;
         }
         RosterFile::store_chain(&self.roster_path, chain)?;
         match chain
@@ -158,11 +178,12 @@ impl ConfigFiles {
     }
 }
 
-fn open_table<'a>(document: &'a mut DocumentMut, name: &str) -> Option<&'a mut dyn TableLike> {
-    document
-        .entry(name)
-        .or_insert(toml_edit::table())
-        .as_table_like_mut()
+fn open_table<'a>(parent: &'a mut dyn TableLike, name: &str) -> Option<&'a mut dyn TableLike> {
+    // Unlike `entry`, `insert` converts the table if `parent` is an inline table.
+    if !parent.contains_key(name) {
+        parent.insert(name, toml_edit::table());
+    }
+    parent.get_mut(name)?.as_table_like_mut()
 }
 
 /// Extends the array `key` to `values`. It has the first `old_count` of them, or is absent.

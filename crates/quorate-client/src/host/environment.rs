@@ -1,12 +1,12 @@
 //! What a client needs from its surroundings: connections, a clock, randomness and threads.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_transport::membership::ConfigError;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -52,16 +52,17 @@ pub trait Environment: Sized + Send + Sync {
     }
 
     /// Adds the parties of the approved `roster`, and `recipients`, to the stored policy.
+    /// Each recipient has the fingerprint of the version that adds it.
     fn update_policy(
         &self,
         _roster: &Roster,
-        _recipients: &BTreeSet<String>,
+        _recipients: &BTreeMap<String, Digest>,
     ) -> Result<(), ConfigError> {
         Ok(())
     }
 
-    /// Returns the recipients of the stored policy, to which another process may have added some.
-    fn read_recipients(&self) -> Option<Vec<String>> {
+    /// Returns the recipients that the stored policy accepts under `roster`. Another process may have added some.
+    fn read_recipients(&self, _roster: &Roster) -> Option<Vec<String>> {
         None
     }
 

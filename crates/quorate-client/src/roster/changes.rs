@@ -1,6 +1,6 @@
 //! The operations that read, propose and approve changes of the roster.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
@@ -132,13 +132,12 @@ impl<E: Environment> Client<E> {
                 .await?;
             let roster = find_roster(&chain, &views, fingerprint)?;
             let versions = Vec::from_iter(iter_unapproved_versions(&roster, &views));
-            let changes = versions.iter().filter_map(Roster::get_change);
-            let names = changes.flat_map(|change| change.added_clients.keys());
-            let recipients = BTreeSet::from_iter(
-                names
+            let recipients = BTreeMap::from_iter(versions.iter().flat_map(|version| {
+                (version.get_change().into_iter())
+                    .flat_map(|change| change.added_clients.keys())
                     .filter(|name| roster.find_by_name(name).is_some())
-                    .cloned(),
-            );
+                    .map(|name| (name.clone(), version.get_fingerprint()))
+            }));
             // A repeated call would skip this step once the parties have the approval.
             client.environment.update_policy(&roster, &recipients)?;
             let approval = RosterApproval {

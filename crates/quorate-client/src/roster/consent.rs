@@ -1,4 +1,7 @@
-//! Which parties may hold a bank's inputs. The bank's own file decides, because new parties could claim any approval.
+//! Which parties may hold a bank's inputs, and which added clients may receive its reports.
+//! The bank's own file decides, because new parties could claim any approval.
+
+use std::collections::BTreeMap;
 
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
@@ -11,6 +14,10 @@ pub struct PartyConsent {
     pub approved_rosters: Vec<String>,
     /// How many parties may have a key that the last approved roster gave no party, if the threshold is no lower.
     pub max_changed_parties: usize,
+    /// By name, the fingerprints of the approved versions that add a client. Such a name in the policy's
+    /// `recipients` counts only if one of them is in effect, since another proposal can give it another key.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub added_recipients: BTreeMap<String, Vec<String>>,
 }
 
 impl PartyConsent {
@@ -46,6 +53,22 @@ impl PartyConsent {
             roster.get_parameters().threshold >= approved.get_parameters().threshold
                 && changed_parties.count() <= self.max_changed_parties
         })
+    }
+
+    /// Returns `recipients` without those whose approved additions `roster` lacks.
+    pub(crate) fn select_recipients(
+        &self,
+        roster: &Roster,
+        mut recipients: Vec<String>,
+    ) -> Vec<String> {
+        let is_in_effect = |text: &String| {
+            (text.parse()).is_ok_and(|fingerprint| roster.find_version(fingerprint).is_some())
+        };
+        recipients.retain(|name| {
+            (self.added_recipients.get(name))
+                .is_none_or(|fingerprints| fingerprints.iter().any(is_in_effect))
+        });
+        recipients
     }
 
     fn has_approved_parties(&self, roster: &Roster) -> bool {

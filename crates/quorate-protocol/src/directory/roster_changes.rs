@@ -123,14 +123,16 @@ impl Directory {
         mut record: InputRecord,
     ) -> InputRecord {
         let find_approval = |recipient| {
-            let version =
-                (self.roster.get_joining_version(recipient)).filter(|&version| version > 0)?;
             let member = self.roster.get_bank_member(BankId::from_index(bank))?;
+            // The approvals of a bank cover only the versions after the one that added it.
+            let bank_version = self.roster.get_joining_version(member)?;
+            let version = (self.roster.get_joining_version(recipient))
+                .filter(|&version| version > bank_version)?;
             let names = &record.get_terms()?.policy.recipients;
             (self.roster.get_member(recipient)).filter(|member| !names.contains(&member.name))?;
             self.members
                 .iter_approvals(&self.registers, member, version)
-                .next()
+                .min_by_key(|(_, approval)| approval.approved_at)
         };
         let recipients = Vec::from_iter(
             (instance

@@ -251,9 +251,12 @@ fn a_local_cluster_changes_its_members_under_running_servers() {
         change_members("--add-bank bank-06 --add-client supervisor --remove bank-05")
             .expect_success();
     }
-    removed_bank
-        .call_api("GET /v1/jobs", "")
-        .expect_error(403, "forbidden", REFUSED_KEY);
+    // The second request starts with the chain that lacks the key.
+    for _ in 0..2 {
+        removed_bank
+            .call_api("GET /v1/jobs", "")
+            .expect_error(403, "forbidden", REFUSED_KEY);
+    }
     change_members("--add-client bank-05").expect_error(2, "repeats the name");
 
     cluster.write_file("list.csv", "counterparty_id,name\nA,Ash\n");
@@ -304,4 +307,50 @@ fn a_local_cluster_changes_its_members_under_running_servers() {
         bank.call_api("GET /v1/roster?wait=true", "").parse_json()["pending_changes"],
         json!([])
     );
+}
+
+#[test]
+#[ignore = "second tier"]
+fn the_approval_of_a_lapsed_proposal_accepts_no_recipient_of_the_same_name() {
+    let mut consortium = Consortium::create_members();
+    consortium.start_parties();
+    consortium.write_file("list.csv", "counterparty_id,name\nA,Ash\n");
+    consortium.write_file("input.csv", "counterparty_id,exposure\nA,1\n");
+    let run_as_deodar = |command: &str| consortium.run_as("deodar", command);
+    (consortium.run_quorate("key generate supervisor --no-party --directory lapsed"))
+        .expect_success();
+    let change =
+        run_as_deodar("roster propose --json --add lapsed/supervisor.member.toml").parse_json();
+    let lapsed = change["fingerprint"].as_str().unwrap();
+    run_as_deodar(&format!("roster approve {lapsed}")).expect_success();
+    run_as_deodar("roster withdraw").expect_success();
+
+    let fingerprint = admit_key(&consortium, "other", ("supervisor", "--no-party"), "--add");
+    (consortium.run_as(
+        DESK,
+        "job create job --counterparties list.csv --recipient supervisor",
+    ))
+    .expect_success();
+    run_as_deodar("input submit job input.csv").expect_error(1, "`recipients`");
+    run_as_deodar(&format!("roster approve {fingerprint}")).expect_success();
+    run_as_deodar("input submit job input.csv").expect_success();
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_bank_whose_party_has_followed_an_addition_still_requires_all_banks() {
+    let mut consortium = Consortium::create_members();
+    consortium.start_parties();
+    consortium.write_file("list.csv", "counterparty_id,name\nA,Ash\n");
+    consortium.write_file("input.csv", "counterparty_id,exposure\nA,1\n");
+    // The quorum then needs the party of deodar, whose client does not approve.
+    consortium.stop_party("cedar");
+    admit_key(&consortium, "elm", ("elm", "--bank"), "--add");
+    (consortium.run_as(
+        DESK,
+        "job create partial --min-banks 4 --counterparties list.csv",
+    ))
+    .expect_success();
+    (consortium.run_as("deodar", "input submit partial input.csv"))
+        .expect_error(1, "`min_bank_count` is 5");
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quorate_api::plan::JobFailure;
 use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_client::{
     AmendmentOptions, AuditDocument, ClientError, InputUsage, Job, RestatementOptions, Series,
 };
@@ -260,6 +261,16 @@ async fn a_carried_input_accepts_a_supervisor_only_after_its_bank_has_approved()
 
 #[tokio::test(start_paused = true)]
 async fn parties_that_have_missed_a_change_cannot_close_an_occurrence_under_the_old_roster() {
+    check_missed_change(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_parties_complete_no_quorum_under_the_old_roster() {
+    check_missed_change(2).await;
+}
+
+/// Three of eight parties miss a change. `wiped_count` of the others lose their disks, and return first.
+async fn check_missed_change(wiped_count: usize) {
     for (is_removal, expected_total) in [(true, 404), (false, 505)] {
         let (parameters, random) = (
             SharingParameters::new(8, 2).unwrap(),
@@ -300,11 +311,79 @@ async fn parties_that_have_missed_a_change_cannot_close_an_occurrence_under_the_
                 tokio::time::sleep(time - now + Duration::from_millis(100)),
             )
             .await;
-        cluster.start_parties(0..5);
+        if wiped_count > 0 {
+            (0..wiped_count).for_each(|party| cluster.lock_world().wipe_disk(party));
+            cluster.start_parties(0..wiped_count);
+            sleep_seconds(2).await;
+        }
+        cluster.start_parties(wiped_count..5);
         cluster
             .submit_inputs(&job, [0, 1, 2, 9].into_iter().filter(|_| !is_removal), 1)
             .await;
         assert_eq!(cluster.wait_for_total(&job).await, expected_total);
         cluster.stop_parties(0..8);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_approval_restores_no_recipient_that_the_bank_has_deleted_from_its_policy() {
+    // `bank-05` approves version 1 after version 2. `bank-06` joins after the supervisor.
+    for (bank, bank_name) in [(4, "bank-05"), (5, "bank-06")] {
+        let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+        let first = change_roster(&cluster, build_addition("supervisor", 2)).await;
+        add_sixth_bank(&mut cluster).await;
+        let second = cluster.banks[0].get_chain();
+        approve_roster(&cluster, &second, [4]).await;
+        for index in (0..6).filter(|&index| index != bank) {
+            let member = usize::from(cluster.banks[index].get_member().0);
+            let identity = (cluster.identities.get(member).cloned()).unwrap_or(derive_identity(1));
+            cluster.banks[index] = connect_client(&cluster, &second, identity, &["supervisor"]);
+        }
+        let cluster = &cluster;
+        sleep_seconds(1).await;
+        let series = start_series(cluster, 100 * PERIOD).await;
+        let third = change_roster(cluster, build_addition("auditor", 3)).await;
+        approve_roster(cluster, &first, [4]).await;
+        approve_roster(cluster, &third, [5]).await;
+        let options = AmendmentOptions {
+            recipients: ["risk-desk", "supervisor"].map(str::to_owned).into(),
+            ..AmendmentOptions::default()
+        };
+        amend_series(cluster, options).await;
+
+        let job = run_occurrence(cluster, &series, 2).await;
+        let outcome = cluster
+            .wait_for_result(&job)
+            .await
+            .map(|result| get_total(&result));
+        assert!(
+            matches!(&outcome, Err(ClientError::JobFailed(_, JobFailure::RefusedInput { bank, .. })) if bank == bank_name),
+            "{bank_name}: {outcome:?}"
+        );
+        cluster.stop_parties(0..4);
+    }
+}
+
+/// A known issue: a result needs only t+1 parties, and a change only 2t+1.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replaced key has received a share")]
+async fn parties_that_are_cut_off_from_a_change_serve_no_replaced_key() {
+    let parameters = SharingParameters::new(8, 2).unwrap();
+    let (roster, identities) =
+        Roster::generate_with_banks(parameters, 8, &mut ChaCha20Rng::seed_from_u64(0));
+    let cluster = &Cluster::start_roster(roster, identities, DirectoryConfig::default()).await;
+    let series = start_series(cluster, PERIOD).await;
+    sleep_seconds(5).await;
+    let is_cut = |sender, receiver, _: &_| (sender < 3) != (receiver < 3);
+    let request_share = async {
+        change_roster(cluster, build_rekeying("risk-desk", 1)).await;
+        cluster
+            .send_request(cluster.banks.len(), RequestBody::GetResult(series.get_id()))
+            .await
+    };
+    let response = cluster.run_with_drops(is_cut, request_share).await;
+    assert!(
+        !matches!(response, ResponseBody::ResultShare(_)),
+        "the replaced key has received a share"
+    );
 }
