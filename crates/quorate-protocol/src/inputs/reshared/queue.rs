@@ -33,8 +33,8 @@ pub(super) enum MoveState {
 
 struct QueuedInput {
     need: NeededInput,
-    /// When it entered the window, or last made progress there.
-    progressed_at: Option<Timestamp>,
+    /// Whether it was in the window while no input made progress.
+    is_stalled: bool,
     is_denied: bool,
 }
 
@@ -45,6 +45,8 @@ pub(super) struct MoveQueue {
     /// The approved inputs. All parties that have the same decisions have the same order.
     order: BTreeSet<(Urgency, Digest)>,
     approvals: BTreeMap<BankId, Signed<RosterApproval>>,
+    /// When any input last made progress.
+    progressed_at: Option<Timestamp>,
     /// Since when this party has had no predecessor.
     retired_at: Option<Timestamp>,
     /// Whether it has since read the decisions of a quorum, and so knows every replacement.
@@ -71,7 +73,7 @@ impl MoveQueue {
             let previous = previous_inputs.get(&header);
             let input = QueuedInput {
                 need,
-                progressed_at: previous.and_then(|input| input.progressed_at),
+                is_stalled: previous.is_some_and(|input| input.is_stalled),
                 is_denied: previous.is_some_and(|input| input.is_denied),
             };
             self.inputs.insert(header, input);
@@ -128,12 +130,19 @@ impl MoveQueue {
 
     pub(super) fn record_progress(&mut self, now: Timestamp, header: Digest) {
         if let Some(input) = self.inputs.get_mut(&header) {
-            (input.progressed_at, input.is_denied) = (Some(now), false);
+            (input.is_stalled, input.is_denied) = (false, false);
+            self.progressed_at = Some(now);
         }
     }
 
-    /// Returns the inputs that move now. One that the old parties cannot deal stays, but delays no other for long.
+    /// Returns the inputs that move now. Those that the old parties cannot deal stay, and make room for others once
+    /// nothing has moved for a while. Inputs that merely wait for their turn do not, because that would add to an overload.
     pub(super) fn fill_window(&mut self, now: Timestamp) -> Vec<(Urgency, Digest)> {
+        let has_stalled = (self
+            .progressed_at
+            .take_if(|time| now - *time >= RESULT_HOLDER_TIMEOUT))
+        .is_some();
+        self.progressed_at.get_or_insert(now);
         let mut size_bytes = 0;
         let window = self
             .order
@@ -144,13 +153,50 @@ impl MoveQueue {
                     .inputs
                     .get_mut(&header)
                     .filter(|_| size_bytes < WINDOW_BYTES)?;
-                if !input.is_denied
-                    && now - *input.progressed_at.get_or_insert(now) < RESULT_HOLDER_TIMEOUT
-                {
+                if !input.is_denied && !input.is_stalled {
                     size_bytes += input.need.size_bytes.max(MIN_INPUT_BYTES);
                 }
+                input.is_stalled |= has_stalled;
                 Some((urgency, header))
             });
         window.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_grows_only_while_no_input_makes_progress() {
+        let mut queue = MoveQueue::default();
+        for header in (0..10).map(|byte| Digest([byte; 32])) {
+            let (bank, urgency) = (BankId(0), Urgency::LOWEST);
+            let need = NeededInput {
+                bank,
+                urgency,
+                is_overdue: false,
+                size_bytes: WINDOW_BYTES / 2,
+            };
+            queue.inputs.insert(
+                header,
+                QueuedInput {
+                    need,
+                    is_stalled: false,
+                    is_denied: false,
+                },
+            );
+            queue.order.insert((urgency, header));
+        }
+        let mut now = Timestamp::default();
+        let lengths = [true, true, true, false, false].map(|has_progress| {
+            now = now + RESULT_HOLDER_TIMEOUT;
+            if has_progress {
+                queue.record_progress(now, Digest([0; 32]));
+            }
+            queue.fill_window(now);
+            queue.fill_window(now).len()
+        });
+        assert_eq!(lengths, [2, 2, 2, 4, 6]);
     }
 }
