@@ -30,7 +30,7 @@ The seeds from 125,000,000 after the first of each kind change the parties. Of 3
 
 - 18 seeds stall with a link that stays cut. A third party sees enough ready parties and seals, while the two ends lack reports or dealings. The handover needs
   end-to-end authenticated and encrypted relays, also for parties that have not started. `a_cut_link_within_a_bare_quorum_only_delays_a_change` shows it.
-- A restatement of a finished occurrence is refused during a change (seeds 125,000,087 and 125,000,157), and an occurrence ends 57 s late (375,000,009). Neither is diagnosed.
+- A restatement of a finished occurrence is refused during a change (seeds 125,000,087 and 125,000,157), and an occurrence ends 57 s late (375,000,009). The refusal probably comes from the client: the new parties report the occurrence as running until its result has moved. The delay is not diagnosed.
 - With the refusal disabled, real processes add, remove, rekey and re-add a party through `cluster change`, and keep their inputs and results. No committed test does that.
 - An inherited program is decoded under the new parameters. One that they do not permit fails, although the old epoch may have its result.
 - No option drops the input of a bank that does not approve. The change waits, or removes that bank.
