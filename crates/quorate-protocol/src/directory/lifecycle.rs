@@ -476,7 +476,7 @@ impl Directory {
     }
 }
 
-fn decode_bundle(value: &Bytes) -> Option<BundleId> {
+pub(super) fn decode_bundle(value: &Bytes) -> Option<BundleId> {
     match postcard::from_bytes(value) {
         Ok(SlotValue::Fresh(record)) => Some(record.bundle),
         _ => None,

@@ -41,7 +41,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_agreement::register::{RegisterEvent, Registers};
-use quorate_api::plan::Closing;
+use quorate_api::plan::{BundleId, Closing};
 use quorate_circuit::Program;
 use quorate_engine::decided_plan::Certainty;
 use quorate_engine::lazy_program::LazyProgram;
@@ -130,6 +130,8 @@ pub(crate) enum Command {
     UpdateContinuity,
     /// A register of this job that belongs to the engine, with this index, is decided.
     PassDecision(JobId, JobRegister, Bytes),
+    /// A slot has decided this fresh input, so 2t+1 parties have stored it.
+    RestartLossProof(BundleId),
     /// These jobs were deleted, superseded by an amendment, or unloaded.
     RemoveJobs(Vec<JobId>),
     /// This job was archived, and the party may lack its results.
@@ -494,7 +496,11 @@ impl Directory {
                         return Some(Command::AdvanceAllJobs);
                     }
                     self.record_value(context, content, &key, &value, Certainty::Decided);
-                    self.update_undecided_bundles(context, content, &key);
+                    if (self.update_undecided_bundles(context, content, &key)).is_some()
+                        && let Some(bundle) = lifecycle::decode_bundle(&value)
+                    {
+                        return Some(Command::RestartLossProof(bundle));
+                    }
                 }
                 RegisterEvent::Deleted { group, .. } => {
                     self.keys.handle_deletion(&group);

@@ -108,6 +108,12 @@ impl InputStore for DealtInputs {
         self.headers.is_loading(content)
     }
 
+    fn restart_loss_proof(&mut self, header: Digest) {
+        for (id, ..) in Vec::from_iter(self.iter_corrections(header)) {
+            self.repair.restart_loss_proof(id);
+        }
+    }
+
     fn is_lost(&self, content: &Content, header: Digest) -> bool {
         (self.iter_corrections(header))
             .any(|(id, _, digest)| self.repair.is_lost(id) && content.is_absent(digest))

@@ -230,6 +230,9 @@ pub(crate) trait InputStore: Send {
         false
     }
 
+    /// Discards the answers that [`Self::is_lost`] has counted for `header`.
+    fn restart_loss_proof(&mut self, header: Digest) {}
+
     /// Returns whether at most t parties hold a share of some part of the input with this `header`.
     fn is_lost(&self, content: &Content, header: Digest) -> bool {
         false

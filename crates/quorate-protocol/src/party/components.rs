@@ -528,6 +528,7 @@ impl Components {
             Command::PassDecision(id, index, value) => {
                 Runs::handle_decision(context, resources, (&id, index), &value)
             }
+            Command::RestartLossProof(bundle) => resources.restart_loss_proof(&bundle),
             Command::RepairResults(id) => {
                 self.runs.require_archived_results(context, resources, &id)
             }

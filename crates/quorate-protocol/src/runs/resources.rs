@@ -77,6 +77,12 @@ impl Resources {
         self.inputs.list_blobs(&self.content, bundle)
     }
 
+    /// Discards the peers' denials of `bundle`, which may precede its upload to them.
+    pub(crate) fn restart_loss_proof(&mut self, bundle: &BundleId) {
+        (bundle.iter_content()).for_each(|id| self.content.restart_loss_proof(id.digest));
+        self.inputs.restart_loss_proof(bundle.header.digest);
+    }
+
     /// Returns the number of undecided inputs that this party lacks, although a receipt of its earlier disk
     /// may still count for them.
     pub(crate) fn count_missed_inputs(&self) -> usize {

@@ -110,6 +110,14 @@ impl Fetcher {
         self.lost_blobs.contains(&digest)
     }
 
+    pub(super) fn restart_loss_proof(&mut self, digest: Digest) {
+        self.update_blob(digest, |blob| {
+            if let Some(sources) = &mut blob.sources {
+                sources.restart_loss_proof();
+            }
+        });
+    }
+
     /// Returns whether every responsive peer has answered that it has no copy.
     pub(super) fn is_unavailable(&self, digest: Digest) -> bool {
         let sources = self

@@ -210,6 +210,11 @@ impl Content {
         self.fetcher.is_lost(digest) && self.is_absent(digest)
     }
 
+    /// Discards the answers that [`Self::is_lost`] has counted for `digest`.
+    pub fn restart_loss_proof(&mut self, digest: Digest) {
+        self.fetcher.restart_loss_proof(digest);
+    }
+
     /// Returns whether the party has no copy of the blob, not even an unreadable one.
     pub fn is_absent(&self, digest: Digest) -> bool {
         (self.entries.get(&digest))

@@ -64,6 +64,12 @@ impl Sources {
         self.lacking_round_count = self.lacking_round_count.min(LOSS_ROUND_COUNT - 1);
     }
 
+    /// Discards the denials of all rounds.
+    pub(super) fn restart_loss_proof(&mut self) {
+        self.lacking = PartySet::default();
+        (self.lacking_round_count, self.is_unavailable) = (0, false);
+    }
+
     pub(super) fn is_unavailable(&self) -> bool {
         self.is_unavailable
     }

@@ -57,6 +57,10 @@ async fn upload_partially(cluster: &Cluster, job: &Job, amount: i64, parties: Ra
     );
 }
 
+fn set_disks_full(cluster: &Cluster, parties: Range<usize>, is_full: bool) {
+    (cluster.lock_world().nodes[parties].iter_mut()).for_each(|node| node.is_disk_full = is_full)
+}
+
 async fn get_state(cluster: &Cluster, job: &Job) -> JobState {
     let status = cluster
         .desk
@@ -188,10 +192,7 @@ async fn a_submission_reaches_another_party_after_one_with_a_storage_receipt_has
 #[tokio::test(start_paused = true)]
 async fn full_disks_leave_the_outcome_of_a_proposed_input_unknown() {
     let (cluster, job) = &start_job(false).await;
-    let set_disks_full = |is_full| {
-        (cluster.lock_world().nodes[2..].iter_mut()).for_each(|node| node.is_disk_full = is_full)
-    };
-    set_disks_full(true);
+    set_disks_full(cluster, 2..4, true);
     let outcome = cluster.submit_input(job, 0, 100).await;
     assert!(
         matches!(
@@ -205,9 +206,48 @@ async fn full_disks_leave_the_outcome_of_a_proposed_input_unknown() {
     );
     let free_disks = async {
         sleep_seconds(5).await;
-        set_disks_full(false);
+        set_disks_full(cluster, 2..4, false);
     };
     tokio::join!(cluster.submit_input(job, 1, 1), free_disks)
         .0
         .unwrap();
+}
+
+/// Lets bank 0 propose `amount`, and leaves reserved endorsements of it, but too few copies to restore it.
+async fn reserve_without_bundle(cluster: &Cluster, job: &Job, amount: i64) {
+    let client = &cluster.banks[0];
+    let deadline = client.compute_deadline(Duration::from_secs(10));
+    set_disks_full(cluster, 1..4, true);
+    let (outcome, ()) = tokio::join!(
+        client.submit_input(job, build_values(amount), false, deadline),
+        restrict_uploads(cluster, 0..1, sleep_seconds(1))
+    );
+    assert_eq!(outcome.unwrap_err().get_exit_status(), 3);
+    cluster.lock_world().wipe_disk(0);
+    cluster.start_parties(0..4);
+    set_disks_full(cluster, 1..4, false);
+}
+
+#[tokio::test(start_paused = true)]
+async fn denials_from_before_the_decision_of_an_input_do_not_prove_its_loss() {
+    for is_dealt in [false, true] {
+        let (cluster, job) = &start_job(is_dealt).await;
+        cluster.submit_inputs(job, 1..3, 1).await;
+        reserve_without_bundle(cluster, job, 100).await;
+        sleep_seconds(17).await;
+        wait_until_complete(cluster).await;
+        let outcome = restrict_uploads(cluster, 0..3, cluster.submit_input(job, 0, 100)).await;
+        outcome.unwrap();
+        let status = (cluster.desk.get_cluster_status(cluster.get_deadline())).await;
+        let blob_count = cluster.count_blobs()[3];
+        sleep_seconds(30).await;
+        assert!(blob_count < cluster.count_blobs()[3], "is_dealt={is_dealt}");
+        assert!(
+            !status.unwrap().parties[0].is_safe_to_stop,
+            "is_dealt={is_dealt}"
+        );
+        cluster.stop_parties([0]);
+        cluster.submit_inputs(job, 3..4, 1).await;
+        assert_eq!(cluster.wait_for_total(job).await, 103);
+    }
 }

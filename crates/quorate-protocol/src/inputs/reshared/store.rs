@@ -265,6 +265,11 @@ impl InputStore for ResharedInputs {
         self.select_store(header).is_unavailable(header)
     }
 
+    fn restart_loss_proof(&mut self, header: Digest) {
+        self.select_store_mut(Some(header))
+            .restart_loss_proof(header);
+    }
+
     fn is_lost(&self, content: &Content, header: Digest) -> bool {
         match self.queue.get_state(header) {
             Some(MoveState::Lost | MoveState::Unapproved { is_overdue: true }) => true,

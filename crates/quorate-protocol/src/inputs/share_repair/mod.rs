@@ -138,6 +138,12 @@ impl ShareRepair {
         (self.missing_parts.get(&id)).is_some_and(|missing| missing.holders.is_lost())
     }
 
+    pub(super) fn restart_loss_proof(&mut self, id: PartId) {
+        if let Some(missing) = self.missing_parts.get_mut(&id) {
+            missing.holders.restart_loss_proof();
+        }
+    }
+
     /// Returns whether at most t responsive parties can have a share.
     pub(super) fn is_unavailable(&self, id: PartId) -> bool {
         (self.missing_parts.get(&id)).is_some_and(|missing| missing.holders.is_unavailable())
