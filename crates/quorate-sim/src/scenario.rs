@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::archive_phase::{draw_archive_delay, schedule_archive_fetches};
-use crate::checker::{DueCause, find_due_causes, measure_job_times};
+use crate::checker::{DueCause, Violation, find_due_causes, measure_job_times};
 use crate::config::ClusterConfig;
 use crate::corrections::{add_corrections, add_series_corrections};
 use crate::history::{History, InputSeed};
@@ -279,7 +279,15 @@ impl Scenario {
     }
 
     /// Runs the scenario, and returns its history if every check passes.
-    pub fn run_simulation(mut self) -> Result<History, RunError> {
+    pub fn run_simulation(self) -> Result<History, RunError> {
+        self.run_simulation_except(&mut |_| false)
+    }
+
+    /// Like [`Self::run_simulation`], but continues after the violations for which `is_expected` returns true.
+    pub fn run_simulation_except(
+        mut self,
+        is_expected: &mut dyn FnMut(&Violation) -> bool,
+    ) -> Result<History, RunError> {
         if !self.rollbacks.is_empty() {
             self.run_rollbacks()?;
         }
@@ -304,12 +312,12 @@ impl Scenario {
         if self.changes_members {
             simulation.start_member_changes(self.seed);
         }
-        let history = self.run_faults(&mut simulation, Some(self.backup_time))?;
+        let history = self.run_faults(&mut simulation, Some(self.backup_time), is_expected)?;
         if !self.repeats_faults {
             return Ok(history);
         }
         schedule_archive_fetches(&simulation);
-        self.run_faults(&mut simulation, None)
+        self.run_faults(&mut simulation, None, is_expected)
     }
 
     /// Applies the faults from now on, lets the clients finish, and waits for the repair.
@@ -317,6 +325,7 @@ impl Scenario {
         &self,
         simulation: &mut Simulation,
         backup_time: Option<Duration>,
+        is_expected: &mut dyn FnMut(&Violation) -> bool,
     ) -> Result<History, RunError> {
         let start_time = simulation.get_time();
         let mut steps = Vec::from_iter(backup_time.map(|time| (time, Step::TakeBackup)));
@@ -343,7 +352,7 @@ impl Scenario {
                     .for_each(|id| simulation.end_fault(id)),
             }
         }
-        let history = simulation.finish_run()?;
+        let history = simulation.finish_run_except(is_expected)?;
         active_faults
             .into_values()
             .for_each(|id| simulation.end_fault(id));

@@ -263,6 +263,14 @@ impl Simulation {
     ///
     /// The faults that have not ended must leave a quorum.
     pub fn finish_run(&mut self) -> Result<History, RunError> {
+        self.finish_run_except(&mut |_| false)
+    }
+
+    /// Like [`Self::finish_run`], without the violations for which `is_expected` returns true.
+    pub(crate) fn finish_run_except(
+        &mut self,
+        is_expected: &mut dyn FnMut(&Violation) -> bool,
+    ) -> Result<History, RunError> {
         let is_idle = |simulation: &Self| simulation.clients.get_task_count() == 0;
         let completion = self
             .run_until("the clients finish", COMPLETION_TIMEOUT, is_idle)
@@ -270,9 +278,11 @@ impl Simulation {
                 self.fetch_results(Duration::ZERO);
                 self.run_until("the results are fetched again", RESUME_TIMEOUT, is_idle)
             });
-        match self.end_history() {
-            (history, violations) if violations.is_empty() => completion.map(|()| history),
-            (_, violations) => Err(RunError::Violations(violations)),
+        let (history, mut violations) = self.end_history();
+        violations.retain(|violation| !is_expected(violation));
+        match violations.is_empty() {
+            true => completion.map(|()| history),
+            false => Err(RunError::Violations(violations)),
         }
     }
 

@@ -1,5 +1,6 @@
 //! What the named fault scenarios share.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quorate_sim::checker::Property;
@@ -17,17 +18,17 @@ pub fn select_parties(indices: impl IntoIterator<Item = u8>) -> PartySet {
     indices.into_iter().map(PartyId).collect()
 }
 
-/// Asserts the known issue that a job waits too long for memory, and that no other checker reports anything.
+/// Asserts the known issue that a job waits too long for memory, and that the run passes all other checks.
 pub fn expect_only_a_late_job(scenario: Scenario) {
-    let error = scenario.run_simulation().err();
-    let Some(RunError::Violations(violations)) = &error else {
-        panic!("expected a late job, but error={error:?}");
-    };
-    assert!(
-        matches!(&violations[..], [violation] if violation.property == Property::Resumption
-            && violation.description.contains("was due and had a quorum")),
-        "violations={violations:?}"
-    );
+    let mut late_jobs = BTreeSet::new();
+    let outcome = scenario.run_simulation_except(&mut |violation| {
+        let is_late_job = violation.property == Property::Resumption
+            && violation.description.contains("was due and had a quorum");
+        late_jobs.extend(is_late_job.then(|| violation.description.clone()));
+        is_late_job
+    });
+    outcome.expect("the run keeps every other promise");
+    assert_eq!(late_jobs.len(), 1, "late_jobs={late_jobs:?}");
 }
 
 /// Returns a cluster in which every party has caught up.
