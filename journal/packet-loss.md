@@ -70,8 +70,22 @@ One job of 19 rounds at 50 Mbit/s per party and 1% of loss, where bandwidth limi
 
 So parity costs 17% where the link is full anyway. The chosen controller's reductions were made faster afterwards, against a simulated bottleneck, and this table was not repeated.
 
+## A collapsed window
+
+The controller compares each round trip with a minimum that never expires. A lasting increase of over 40 ms therefore kept its window at the minimum, and the
+losses kept the connection open. Now a window below 60 kB ends the connection, TCP takes over, and a later dial measures the path anew.
+
+| 4 parties, 8 jobs, 1% of loss, from the first submission on | before, s | after, s |
+| --- | --- | --- |
+| no other fault | 3.44 | 3.49 |
+| each round trip takes 50 ms longer | 6.24 | 3.97 |
+| a firewall passes 10 Mbit/s of each party's UDP | 15.0 | 12.0 |
+| a firewall passes no UDP | | 10.6 |
+
+These are single runs of development builds on a shared host. The tables above precede this change, which can also end a connection on a full link.
+
 ## Not covered
 
 - Losses in the benchmark are independent. A burst beyond the parity costs one round trip, which only a unit test shows.
-- A path that slows UDP without dropping it keeps the datagrams while each block leaves within its timeout.
+- A path that slows UDP without dropping it keeps the datagrams while each block leaves within its timeout, and the window stays above 60 kB.
 - Clients use TCP, so a bank without a party uploads at TCP's speed.

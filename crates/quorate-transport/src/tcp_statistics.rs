@@ -23,6 +23,8 @@ pub(crate) fn read_statistics(socket: &OwnedFd) -> Option<TcpStatistics> {
 
     /// The prefix of `tcp_info` that every kernel has.
     type Words = [u32; offset_of!(tcp_info, tcpi_total_retrans) / 4 + 1];
+    // The macro expands to an `unsafe` call that the `unsafe_code` lint does not report. It is sound because the
+    // kernel writes at most the size of `Words`, every bit pattern is valid, and nix asserts the written length.
     sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Words);
 
     let words = nix::sys::socket::getsockopt(socket, TcpInfo).ok()?;

@@ -15,6 +15,9 @@ use crate::connection::BATCH_DURATION;
 const MIN_WINDOW_BYTES: u64 = 12_000;
 /// That of quinn's BBR.
 const MIN_INITIAL_WINDOW_BYTES: u64 = 240_000;
+/// A smaller window ends the connection. It takes at least two reductions, and stays small if the path limits
+/// the rate of UDP, or if its latency has grown since the minimum was measured.
+pub(super) const MIN_USABLE_WINDOW_BYTES: u64 = MIN_INITIAL_WINDOW_BYTES / 4;
 /// quinn spreads a window over a round trip, so a burst leaves quickly only from a window of several times its size.
 const BURST_FACTOR: u64 = 8;
 /// A round is congested if it loses more than this share of its bytes, plus two packets.

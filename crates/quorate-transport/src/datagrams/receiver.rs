@@ -58,7 +58,9 @@ impl BlockReceiver {
                 if let Some(block) = self.state.window.lock().take_block() {
                     return Ok(Some((block, tcp_blocks)));
                 }
+                // The sender does not repeat an acknowledged block, so that precedes the end of the stream.
                 tokio::select! {
+                    biased;
                     () = self.state.block_completed.notified() => {}
                     Some(outcome) = tcp_blocks.next() => {
                         let (sequence, block) = outcome?;
@@ -156,6 +158,29 @@ impl ReceiverState {
         tokio::select! {
             outcome = receive_shards => outcome,
             outcome = send_acknowledgements => outcome,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_complete_block_is_read_before_the_end_of_the_tcp_stream() {
+        let endpoint = DatagramEndpoint::bind_address(([127, 0, 0, 1], 0).into()).unwrap();
+        let receiver =
+            BlockReceiver::new(Arc::new(endpoint), SessionKey::from_seed(&[1; 32]).unwrap());
+        for sequence in 0..32 {
+            let (output, input) = tokio::io::duplex(1);
+            let mut blocks = Box::pin(receiver.read_blocks(input));
+            assert!(blocks.next().now_or_never().is_none());
+            assert!(receiver.state.window.lock().insert_block(sequence, vec![7]));
+            receiver.state.block_completed.notify_one();
+            drop(output);
+            assert_eq!(blocks.next().await.unwrap().unwrap(), [7]);
         }
     }
 }

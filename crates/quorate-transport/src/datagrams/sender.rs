@@ -15,6 +15,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use super::acknowledgement::Acknowledgement;
+use super::congestion::MIN_USABLE_WINDOW_BYTES;
 use super::loss::LossDetector;
 use super::send_window::SendWindow;
 use super::{DatagramEndpoint, LinkState};
@@ -24,7 +25,7 @@ use crate::connector::HANDSHAKE_TIMEOUT;
 use crate::frame::Header;
 use crate::tls::SessionKey;
 
-/// After this many failed dials in a row, the pause between dials stops doubling.
+/// After this many failed dials or connections in a row, the pause between dials stops doubling.
 const MAX_DIAL_FAILURE_COUNT: u32 = 6;
 /// The loss rate is measured over this many packets.
 const LOSS_SAMPLE_PACKET_COUNT: u64 = 500;
@@ -84,6 +85,7 @@ impl BlockSender {
         F: Future<Output = io::Result<Vec<SocketAddr>>>,
     {
         let mut failure_count = 0;
+        let compute_pause = |failure_count: u32| HANDSHAKE_TIMEOUT / 8 * (1 << failure_count);
         loop {
             self.state.link.wait_for_state(true).await;
             let outcome = async {
@@ -95,17 +97,21 @@ impl BlockSender {
                     .endpoint
                     .dial_addresses(addresses, &self.key, window_bytes)
                     .await?;
-                failure_count = 0;
-                self.endpoint
-                    .spawn_task(self.state.clone().run_connection(connection))
-                    .await?
+                let connected_at = Instant::now();
+                let task = self.state.clone().run_connection(connection);
+                let outcome = self.endpoint.spawn_task(task).await?;
+                if outcome.is_ok() || connected_at.elapsed() > compute_pause(MAX_DIAL_FAILURE_COUNT)
+                {
+                    failure_count = 0;
+                }
+                outcome
             };
             let outcome = outcome.await;
             self.state.window.lock().set_round_trip_time(None);
             self.state.window_changed.notify_one();
             if let Err(error) = outcome {
                 tracing::debug!(%error, "no QUIC connection");
-                tokio::time::sleep(HANDSHAKE_TIMEOUT / 8 * (1 << failure_count)).await;
+                tokio::time::sleep(compute_pause(failure_count)).await;
                 failure_count = (failure_count + 1).min(MAX_DIAL_FAILURE_COUNT);
             }
         }
@@ -218,7 +224,7 @@ impl BlockSender {
 }
 
 impl SenderState {
-    /// Runs until the connection fails, or the link no longer counts as lossy.
+    /// Runs until the connection fails, its window is too small, or the link no longer counts as lossy.
     async fn run_connection(self: Arc<Self>, connection: Connection) -> io::Result<()> {
         self.window
             .lock()
@@ -304,6 +310,12 @@ impl SenderState {
                 path.sent_packets - previous.sent_packets,
                 path.lost_packets > previous.lost_packets,
             );
+            if path.cwnd < MIN_USABLE_WINDOW_BYTES {
+                return Err(io::Error::other(format!(
+                    "the congestion window is {} bytes, expected at least {MIN_USABLE_WINDOW_BYTES}",
+                    path.cwnd
+                )));
+            }
             previous = path;
             let sent_count = path.sent_packets - sample_start.sent_packets;
             if sent_count >= LOSS_SAMPLE_PACKET_COUNT {

@@ -1,4 +1,4 @@
-//! Two parties on loopback, each behind a proxy that can drop UDP.
+//! Two parties on loopback, each behind a proxy that can drop and delay UDP.
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -10,6 +10,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::time::Instant;
 
 use super::*;
 
@@ -17,8 +18,16 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const RECEIVER: PartyId = PartyId(1);
 const MESSAGE_BYTES: usize = 100_000;
 
-/// The percentages of the dropped datagrams to the party behind a proxy, and from it.
-type LossRates = Arc<[AtomicU32; 2]>;
+/// What a test shares with its proxies.
+#[derive(Default)]
+struct ProxyState {
+    /// The percentages of the dropped datagrams to the party behind a proxy, and from it.
+    loss_rates: [AtomicU32; 2],
+    /// The one-way delay of the datagrams.
+    latency_ms: AtomicU32,
+    /// The datagrams with QUIC's long header, which only a handshake has.
+    handshake_packet_count: AtomicU32,
+}
 
 /// Returns a TCP and a UDP socket with the same port.
 async fn bind_port() -> (TcpListener, UdpSocket) {
@@ -30,7 +39,7 @@ async fn bind_port() -> (TcpListener, UdpSocket) {
     }
 }
 
-async fn start_proxy(target: SocketAddr, loss_rates: LossRates) -> SocketAddr {
+async fn start_proxy(target: SocketAddr, state: Arc<ProxyState>) -> SocketAddr {
     let (listener, socket) = bind_port().await;
     let address = listener.local_addr().unwrap();
     socket2::SockRef::from(&socket)
@@ -44,6 +53,17 @@ async fn start_proxy(target: SocketAddr, loss_rates: LossRates) -> SocketAddr {
             });
         }
     });
+    let (sender, mut delayed_datagrams) = unbounded_channel::<(Instant, Vec<u8>, SocketAddr)>();
+    let socket = Arc::new(socket);
+    let output_socket = socket.clone();
+    tokio::spawn(async move {
+        while let Some((time, datagram, destination)) = delayed_datagrams.recv().await {
+            if time > Instant::now() {
+                tokio::time::sleep_until(time).await;
+            }
+            output_socket.send_to(&datagram, destination).await.unwrap();
+        }
+    });
     tokio::spawn(async move {
         let (mut buffer, mut dialer, mut random) =
             ([0; 2000], target, ChaCha8Rng::seed_from_u64(1));
@@ -54,11 +74,14 @@ async fn start_proxy(target: SocketAddr, loss_rates: LossRates) -> SocketAddr {
                 dialer = source;
                 target
             };
-            let percent = loss_rates[usize::from(source == target)].load(Ordering::Relaxed);
+            (state.handshake_packet_count).fetch_add((buffer[0] >> 7).into(), Ordering::Relaxed);
+            let percent = state.loss_rates[usize::from(source == target)].load(Ordering::Relaxed);
             if !random.random_ratio(percent, 100) {
-                socket
-                    .send_to(&buffer[..size_bytes], destination)
-                    .await
+                let latency =
+                    Duration::from_millis(state.latency_ms.load(Ordering::Relaxed).into());
+                let datagram = buffer[..size_bytes].to_vec();
+                sender
+                    .send((Instant::now() + latency, datagram, destination))
                     .unwrap();
             }
         }
@@ -70,20 +93,20 @@ struct Pair {
     /// The sender, and the receiver.
     endpoints: Vec<PartyEndpoint>,
     messages: UnboundedReceiver<Bytes>,
-    loss_rates: LossRates,
+    proxy_state: Arc<ProxyState>,
     message_count: u8,
 }
 
 impl Pair {
     async fn start_parties() -> Self {
         let keys = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
-        let (mut listeners, mut addresses, loss_rates) =
-            (Vec::new(), Vec::new(), LossRates::default());
+        let (mut listeners, mut addresses, proxy_state) =
+            (Vec::new(), Vec::new(), Arc::<ProxyState>::default());
         for member in [0, 1].map(MemberId) {
             let socket = bind_port().await.0.into_std().unwrap();
             let address = socket.local_addr().unwrap();
             listeners.push(Listener::start_accepting(socket, member, None).unwrap());
-            addresses.push(start_proxy(address, loss_rates.clone()).await.to_string());
+            addresses.push(start_proxy(address, proxy_state.clone()).await.to_string());
         }
         let (sender, messages) = unbounded_channel();
         let endpoints = keys.iter().zip(&listeners).map(|(key, listener)| {
@@ -109,7 +132,7 @@ impl Pair {
         let pair = Self {
             endpoints: endpoints.collect(),
             messages,
-            loss_rates,
+            proxy_state,
             message_count: 0,
         };
         // By the second keepalive, the simultaneous dials have been resolved.
@@ -124,7 +147,7 @@ impl Pair {
     }
 
     fn set_loss_rates(&self, percentages: [u32; 2]) {
-        for (rate, percent) in self.loss_rates.iter().zip(percentages) {
+        for (rate, percent) in self.proxy_state.loss_rates.iter().zip(percentages) {
             rate.store(percent, Ordering::Relaxed);
         }
     }
@@ -254,4 +277,23 @@ async fn a_link_without_further_loss_returns_to_tcp() {
         }
     };
     tokio::time::timeout(TIMEOUT, exchange).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "second tier"]
+async fn a_lasting_increase_of_the_latency_replaces_the_quic_connection() {
+    let mut pair = Pair::start_parties().await;
+    pair.exchange_until_datagrams_arrive().await;
+    pair.exchange_until_datagrams_arrive().await;
+    let state = pair.proxy_state.clone();
+    state.latency_ms.store(40, Ordering::Relaxed);
+    state.handshake_packet_count.store(0, Ordering::Relaxed);
+    let exchange = async {
+        while state.handshake_packet_count.load(Ordering::Relaxed) == 0 {
+            pair.report_loss();
+            pair.exchange_messages(3).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, exchange).await.unwrap();
+    pair.exchange_until_datagrams_arrive().await;
 }
