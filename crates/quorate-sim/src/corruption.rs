@@ -8,6 +8,7 @@ use quorate_component::storage::ReadResult;
 use quorate_engine::engine;
 use quorate_protocol::action::Task;
 use quorate_protocol::message::{DirectoryMessage, Message, TaskOutput};
+use quorate_protocol::resharing::ResharingOutput;
 use quorate_protocol::results::ResultMessage;
 use quorate_transfer::content;
 use quorate_types::identity::Identity;
@@ -103,15 +104,25 @@ pub fn corrupt_response(
 
 /// Runs a task of a party with faulty memory. If an input differs from an earlier read of it, a debug
 /// build refuses to use its label again, and the task has no output. Any other panic fails the run.
-pub fn run_corrupted_task(task: Task) -> Option<TaskOutput> {
+pub fn run_corrupted_task(task: Task, random: &mut ChaCha8Rng) -> Option<TaskOutput> {
     let panic = match catch_unwind(AssertUnwindSafe(task.run)) {
-        Ok(output) => return Some(output),
+        Ok(output) => return Some(corrupt_output(output, random)),
         Err(panic) => panic,
     };
     match panic.downcast_ref::<String>() {
         Some(message) if message.ends_with("is used for two purposes") => None,
         _ => resume_unwind(panic),
     }
+}
+
+/// Corrupts the pieces of a resharing after their dealer has computed them twice.
+fn corrupt_output(mut output: TaskOutput, random: &mut ChaCha8Rng) -> TaskOutput {
+    if let TaskOutput::Resharing(output) = &mut output
+        && let ResharingOutput::Pieces(_, pieces) = &mut **output
+    {
+        (pieces.iter_mut()).for_each(|piece| flip_bit(&mut piece.data, BLOB_PROBABILITY, random));
+    }
+    output
 }
 
 fn flip_bit(data: &mut Bytes, probability: f64, random: &mut ChaCha8Rng) {

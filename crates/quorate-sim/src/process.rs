@@ -321,7 +321,7 @@ impl Simulation {
             Action::MarkDiskIntact => self.access_disk(party, store, DiskOperation::MarkIntact),
             Action::Compute(task) => {
                 let output = if is_corrupting {
-                    run_corrupted_task(task)
+                    run_corrupted_task(task, &mut self.random)
                 } else {
                     Some((task.run)())
                 };

@@ -51,6 +51,8 @@ pub(super) struct Attempt {
     /// Since when the party has waited for further offers, or for consistent shares of the checks.
     waiting_since: Option<Timestamp>,
     query_count: u32,
+    /// When the party first asked for its current `offers`, until it has reported the silent dealers.
+    first_query_at: Option<Timestamp>,
     next_query_at: Timestamp,
     next_announcement_at: Timestamp,
 }
@@ -69,6 +71,7 @@ impl Attempt {
             selection: None,
             waiting_since: None,
             query_count: 0,
+            first_query_at: None,
             next_query_at: Timestamp::default(),
             next_announcement_at: Timestamp::default(),
         }
@@ -101,10 +104,18 @@ impl Attempt {
             let backoff = Backoff::from_failure_count(self.query_count + 1);
             self.next_query_at = now + backoff.get_delay(HOLDER_QUERY_INTERVALS);
             self.query_count += 1;
+            self.first_query_at.get_or_insert(now);
             Request::Offer {
                 is_repeated: self.query_count > 1,
             }
         })
+    }
+
+    /// Returns the responsive dealers whose offers are overdue, although 2t+1 others have arrived.
+    pub(super) fn take_silent_dealers(&mut self, view: &View) -> Option<PartySet> {
+        (self.first_query_at).take_if(|time| view.now - *time > 2 * view.timeout)?;
+        (self.offers.len() > 2 * view.old_threshold)
+            .then(|| view.responsive_dealers - self.offers.keys().copied().collect())
     }
 
     /// Adopts a selection of `peers`, or makes one.
@@ -135,7 +146,9 @@ impl Attempt {
                 Some(download) if download.id == selection.id => {
                     (self.download, self.waiting_since) = (Some(download), None)
                 }
-                _ if self.has_waited(view.now, view.timeout + *HOLDER_QUERY_INTERVALS.end()) => {
+                _ if !(selection.dealers - view.responsive_dealers).is_empty()
+                    || self.has_waited(view.now, view.timeout + *HOLDER_QUERY_INTERVALS.end()) =>
+                {
                     self.start_round()
                 }
                 _ => {}
@@ -177,6 +190,7 @@ impl Attempt {
         self.round = self.round.saturating_add(1);
         (self.selection, self.waiting_since, self.is_supported) = (None, None, false);
         self.offers.clear();
+        self.first_query_at = None;
     }
 
     /// Handles that the selection or this party's share of the checks has changed.

@@ -1,6 +1,6 @@
 //! The part of an old party: it shares its shares among the parties of the certified successor.
 //!
-//! The polynomials of a chunk derive from a secret of this process, the item and the chunk's own bytes. All new parties
+//! The polynomials of a chunk derive from a secret of this process, the item and the chunk's index and bytes. All new parties
 //! therefore get pieces of the same ones whenever they ask, no coefficient masks two values, and no stored key reveals any.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +29,10 @@ type Seed = Zeroizing<[u8; 32]>;
 
 fn derive_seed(key: &Seed, data: &[u8]) -> Seed {
     Zeroizing::new(blake3::keyed_hash(key, data).into())
+}
+
+fn derive_chunk_seed(item_key: &Seed, (index, chunk): (usize, &[u8])) -> Seed {
+    derive_seed(&derive_seed(item_key, &encode_value(&index)), chunk)
 }
 
 /// An old party's verified share of an item.
@@ -60,8 +64,8 @@ impl Dealing {
             descriptor: share.descriptor,
         };
         let item_key = derive_seed(secret, &encode_value(&(item, degree, &sharing)));
-        let chunks = share.data.chunks(CHUNK_BYTES);
-        let chunk_seeds = Vec::from_iter(chunks.map(|chunk| derive_seed(&item_key, chunk)));
+        let chunks = share.data.chunks(CHUNK_BYTES).enumerate();
+        let chunk_seeds = Vec::from_iter(chunks.map(|chunk| derive_chunk_seed(&item_key, chunk)));
         let mut hasher = blake3::Hasher::new_derive_key("quorate v4 dealing of a share");
         (chunk_seeds.iter()).for_each(|seed| _ = hasher.update(&**seed));
         Self {
@@ -86,7 +90,7 @@ impl Dealing {
             let coefficients = (&Keystream::new(seed.as_chunks().0[0]), self.degree);
             Some(compute_piece(sharing.field, chunk, coefficients, receiver))
         })?;
-        (derive_seed(&self.item_key, chunk) == *seed).then(|| Piece {
+        (derive_chunk_seed(&self.item_key, (chunk_index, chunk)) == *seed).then(|| Piece {
             item: self.item,
             dealing: self.offer.dealing,
             chunk_index,

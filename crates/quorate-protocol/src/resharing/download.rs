@@ -16,8 +16,7 @@ use crate::context::Context;
 /// A new party's share of one chunk.
 #[derive(PartialEq)]
 pub struct CombinedChunk {
-    /// The field elements.
-    pub share: Zeroizing<Vec<u8>>,
+    share: Zeroizing<Vec<u8>>,
     digest: Digest,
     /// Its term of the party's shares of the parity checks.
     checks: Vec<u8>,

@@ -184,6 +184,7 @@ impl Resharing {
                 attempt.start_round();
                 has_timed_out = true;
             }
+            suspects = suspects | attempt.take_silent_dealers(&view).unwrap_or_default();
             attempt.update_selection(&view, peers);
             announcements.extend(
                 attempt

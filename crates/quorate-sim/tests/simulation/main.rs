@@ -22,6 +22,7 @@ mod recovery;
 mod release_snapshots;
 mod repair;
 mod report_sets;
+mod reshared_results;
 mod rollback;
 mod seeds;
 mod slow_uplink;

@@ -27,7 +27,7 @@ pub fn start_parties(party_count: usize, seed: u64) -> TestResult<Simulation> {
 }
 
 /// Creates a job now, to which all banks submit after `delay`.
-fn start_job(simulation: &mut Simulation, id: &str, delay: Duration) {
+pub fn start_job(simulation: &mut Simulation, id: &str, delay: Duration) {
     let banks = BankSet::with_all(simulation.get_latest_roster().get_bank_count());
     let mut script = JobScript::new(id, SHAPE, banks.iter());
     script
@@ -202,11 +202,13 @@ fn a_change_waits_while_a_job_needs_the_input_of_a_bank_that_has_not_approved() 
     script.submissions[0].delay = 20 * SECOND;
     simulation.start_job(script);
     simulation.run_for(5 * SECOND);
-    simulation.start_fault(FaultKind::Partition, silent);
+    let fault = simulation.start_fault(FaultKind::Partition, silent);
     simulation.start_party_changes(&[rekey_parties([1])]);
     simulation.run_for(14 * SECOND);
     assert_eq!(simulation.get_latest_roster().get_version(), 0);
-    wait_for_retirement(simulation, 1, silent)
+    wait_for_retirement(simulation, 1, silent)?;
+    simulation.end_fault(fault);
+    finish_run(simulation, 1)
 }
 
 #[test]
