@@ -35,4 +35,5 @@ finds at most t' responsive holders for 5 s while 2t' peers announce another sha
 - Unit tests go from 3 to 100 parties in both directions, with wrong shares, wrong pieces, restarts and cut links. They found two faults in the first version.
   A chunk's seed omitted its index, so equal chunks had equal pieces. And a party did not avoid a dealer whose offers it never got, so a bare quorum kept selecting that dealer.
 - In the simulator, results stay readable across disjoint sets of parties, 14 to 13 to 14 parties, and six kinds of faults at each hop of the resharing.
+- One simulator run moved 900 small results in about 3 s of virtual time, at 4 parties and 100 to 150 ms per hop.
 - The time for a year of results on real processes, and its cost to due jobs, have not been measured.

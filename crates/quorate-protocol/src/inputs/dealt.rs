@@ -24,7 +24,6 @@ use quorate_transfer::content::{
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
-use serde::{Deserialize, Serialize};
 
 use super::dealt_headers::DealtHeaders;
 use super::retries::InputRetries;
@@ -35,19 +34,13 @@ use super::{
 };
 use crate::context::Context;
 use crate::directory::Directory;
+pub(crate) use crate::resharing::PartId;
 
 /// The most parts that are repaired at a time although no unended job reads them.
 const MAX_UNRANKED_PART_COUNT: usize = 4096;
 
 /// A client that still waits repeats its request within this time.
 const EXPEDITED_REPAIR_DURATION: Duration = Duration::from_secs(5);
-
-/// Names one sharing: a part of the input with this header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct PartId {
-    pub(crate) header: Digest,
-    pub(crate) index: usize,
-}
 
 /// What waits for this party's share of a part.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -10,10 +10,16 @@ use serde::{Deserialize, Serialize};
 
 use super::dealer::Dealing;
 use super::download::CombinedChunk;
-use crate::inputs::PartId;
 
 /// A vector is dealt in chunks of this size. A message with pieces ends once it has that many bytes.
 pub(super) const CHUNK_BYTES: usize = 512 << 10;
+
+/// Names one sharing: a part of the input with this header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartId {
+    pub(crate) header: Digest,
+    pub(crate) index: usize,
+}
 
 /// A vector that the old parties have shared with degree t.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -16,5 +16,7 @@ mod tests;
 pub(crate) use self::algebra::compute_twice;
 pub(crate) use self::dealer::{Dealer, OldShare};
 pub(crate) use self::download::ResharedVector;
-pub use self::message::{Announcements, DealerAnswer, DealerQuery, Item, Piece, ResharingOutput};
+pub use self::message::{
+    Announcements, DealerAnswer, DealerQuery, Item, PartId, Piece, ResharingOutput,
+};
 pub(crate) use self::receiver::{Resharing, ResharingEvent};
