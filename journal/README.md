@@ -65,6 +65,8 @@ One file per design decision: the problem, the options, their measurements and w
 - [Changing the members that hold no shares](member-changes.md)
 - [Sealing an epoch and activating its successor](roster-seal.md)
 - [Changing the parties in one process](roster-epochs.md)
+- [Resharing](resharing.md)
+- [Resharing inputs](input-resharing.md)
 
 ## Faults and slow parties
 
