@@ -187,9 +187,7 @@ impl PartyEndpoint {
 
     /// Queues the concatenation of `pieces` for those of `receivers` that have a connection.
     pub fn send_message(&self, receivers: PartySet, pieces: &[Bytes], delivery: Delivery) {
-        if self.shared.pacer.push_message(receivers, pieces, delivery) {
-            return;
-        }
+        let receivers = self.shared.pacer.push_message(receivers, pieces, delivery);
         let lane = match delivery {
             Delivery::Control => Lane::Control,
             Delivery::Bulk { .. } => Lane::Bulk,

@@ -70,27 +70,33 @@ impl AsRef<[u8]> for NotifyingPiece {
 }
 
 impl Pacer {
-    /// Queues a large live message. Returns false for any other.
+    /// Queues a live message that is large, or that would overtake a queued one for the same receiver.
+    /// Returns the receivers for which it is not queued.
     pub(super) fn push_message(
         &self,
         receivers: PartySet,
         pieces: &[Bytes],
         delivery: Delivery,
-    ) -> bool {
+    ) -> PartySet {
         let size_bytes = pieces.iter().map(Bytes::len).sum();
-        let (
-            Delivery::Bulk {
-                class: TrafficClass::Live,
-                priority,
-                ..
-            },
-            MIN_PACED_BYTES..,
-        ) = (delivery, size_bytes)
+        let Delivery::Bulk {
+            class: TrafficClass::Live,
+            priority,
+            ..
+        } = delivery
         else {
-            return false;
+            return receivers;
         };
         let (state, queued_at) = (&mut *self.state.lock(), Instant::now());
-        for receiver in receivers.iter() {
+        let paced_receivers: PartySet = if size_bytes >= MIN_PACED_BYTES {
+            receivers
+        } else {
+            (state.messages.range(..=(priority, u64::MAX)))
+                .map(|(_, message)| message.receiver)
+                .filter(|&receiver| receivers.contains(receiver))
+                .collect()
+        };
+        for receiver in paced_receivers.iter() {
             state.message_count += 1;
             state.queued_bytes += size_bytes;
             let pieces = pieces.to_vec();
@@ -105,8 +111,10 @@ impl Pacer {
                 .messages
                 .insert((priority, state.message_count), message);
         }
-        self.changed.notify_one();
-        true
+        if !paced_receivers.is_empty() {
+            self.changed.notify_one();
+        }
+        receivers - paced_receivers
     }
 
     /// Drops the messages for `receivers` whose tag matches.
@@ -189,8 +197,10 @@ mod tests {
                 }),
             };
             let receivers = PartySet::from_iter([PartyId(index)]);
-            assert!(pacer.push_message(receivers, &[vec![0; size_bytes].into()], delivery));
-            assert!(!pacer.push_message(receivers, &[vec![0; 100].into()], delivery));
+            let push_message =
+                |size_bytes| pacer.push_message(receivers, &[vec![0; size_bytes].into()], delivery);
+            assert_eq!(push_message(100), receivers);
+            assert!(push_message(size_bytes).is_empty());
         }
         (pacer, Instant::now())
     }
@@ -214,6 +224,21 @@ mod tests {
         let _stalled = expect_receivers(&pacer, now, &[1]);
         expect_receivers(&pacer, now + Duration::from_micros(999), &[]);
         expect_receivers(&pacer, now + Duration::from_millis(2), &[2, 3]);
+    }
+
+    #[test]
+    fn a_small_message_overtakes_only_less_urgent_ones_for_its_receiver() {
+        let (pacer, now) = create_pacer(125_000);
+        let delivery = Delivery::Bulk {
+            class: TrafficClass::Live,
+            priority: 1,
+            tag: None,
+        };
+        let unpaced_receivers =
+            pacer.push_message(PartySet::with_all(3), &[vec![0; 100].into()], delivery);
+        assert_eq!(unpaced_receivers, PartySet::from_iter([PartyId(2)]));
+        let _stalled = expect_receivers(&pacer, now, &[0]);
+        expect_receivers(&pacer, now + Duration::from_secs(3600), &[1, 0, 1, 2, 3]);
     }
 
     #[test]
