@@ -1,4 +1,4 @@
-//! The global allocator of the `quorate` binary. It is here because no other crate has `unsafe`.
+//! The global allocator of the `quorate` binary. It is here because the other crates' lints forbid `unsafe`.
 //!
 //! Small objects come from mimalloc, whose pages belong to one thread and one size class. Buffers
 //! move between threads and change size from stage to stage, so they come from the C library's
