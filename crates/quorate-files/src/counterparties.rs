@@ -6,6 +6,7 @@ use std::hash::BuildHasher;
 use std::path::Path;
 
 use foldhash::{HashMap, HashMapExt, HashSet};
+pub use quorate_circuit::report::MAX_COUNTERPARTY_COUNT;
 pub(crate) use quorate_circuit::report::normalize_id;
 use quorate_circuit::report::trim_id;
 use serde::de::{Error, SeqAccess, Visitor};
@@ -20,9 +21,6 @@ use crate::table::cell::trim_padding;
 use crate::table::{
     Column, ColumnType, MAX_FILE_BYTES, TableSource, TableSummary, parse_file, read_table,
 };
-
-/// The longest counterparty list.
-pub const MAX_COUNTERPARTY_COUNT: usize = 1_000_000;
 
 /// Errors name a list that is not from a file by this.
 const LIST_NAME: &str = "counterparties";
@@ -129,12 +127,6 @@ impl CounterpartyList {
             list.text.reserve(bytes.len());
         }
         read_table(source, &COLUMNS, options, |row| {
-            // The rows of a workbook can share one long name.
-            check_limit(
-                "the text of the list in bytes",
-                list.text.len(),
-                MAX_FILE_BYTES,
-            )?;
             let [id, name, group_id] = row.cells;
             lines.push(row.line);
             list.push_row(&Counterparty {
@@ -241,7 +233,12 @@ impl CounterpartyList {
             row.name.len(),
             MAX_NAME_BYTES,
         )?;
-        // The limits above keep `text` below 2^32 bytes.
+        // The rows of a workbook can share one long name. This limit keeps `text` below 2^32 bytes.
+        check_limit(
+            "the text of the list in bytes",
+            self.text.len(),
+            MAX_FILE_BYTES,
+        )?;
         let cell_ends = [row.id, row.name, row.group_id.unwrap_or_default()].map(|cell| {
             self.text.push_str(cell);
             self.text.len() as u32

@@ -12,7 +12,7 @@ use crate::ProgramError;
 use crate::integer::MAX_RANKED_COUNT;
 
 /// The largest number of rows in a report's input.
-pub const MAX_COUNTERPARTY_COUNT: usize = 1_000_000;
+pub const MAX_COUNTERPARTY_COUNT: usize = 5_000_000;
 
 /// The exclusive limit of the absolute value of a bank's net amount per counterparty.
 pub const AMOUNT_LIMIT_HUNDREDTHS: i64 = 1_000_000_000_000_000;

@@ -183,7 +183,8 @@ fn the_converted_sum_is_masked_by_each_dealer_and_only_by_intact_masks() -> Test
 #[test]
 fn the_sizes_of_its_parts_identify_the_encoding_of_an_input() -> TestResult {
     for is_floored in [false, true] {
-        for row_count in 1..=MAX_COUNTERPARTY_COUNT {
+        // Only release 0.1.0 has bit inputs, and this is its limit.
+        for row_count in 1..=1_000_000 {
             // A bit input of any other report has more than one part.
             let parameters = ReportParameters {
                 is_floored,
@@ -374,7 +375,7 @@ fn values_outside_the_limits_are_refused() {
     }
     for parameters in [
         ReportParameters::new(0, 1),
-        ReportParameters::new(1_000_001, 1),
+        ReportParameters::new(MAX_COUNTERPARTY_COUNT + 1, 1),
         ReportParameters::new(1, 0),
         ReportParameters {
             rounding_unit_hundredths: 0,

@@ -30,10 +30,10 @@ use crate::output::unescape_formula;
 use crate::scale::Scale;
 
 /// The largest input file.
-pub const MAX_FILE_BYTES: usize = 256 << 20;
+pub const MAX_FILE_BYTES: usize = 1 << 30;
 
 /// The largest number of data rows in a file.
-pub const MAX_ROW_COUNT: usize = 5_000_000;
+pub const MAX_ROW_COUNT: usize = 10_000_000;
 
 /// The longest cell of a column that is used.
 const MAX_CELL_BYTES: usize = 2048;
