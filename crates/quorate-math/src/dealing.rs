@@ -8,13 +8,14 @@ use zeroize::Zeroizing;
 
 use crate::ShareIndex;
 use crate::keystream::Keystream;
+use crate::packing::iter_lane_points;
 use crate::shamir::{compute_interpolation_matrix, interpolate_points};
-use crate::{Field, SharingParameters};
+use crate::{Field, SharingParameters, transpose_elements};
 
 /// With 100 vectors of this size, the operands of one kernel call stay in the L2 cache.
 const TILE_BYTES: usize = 4096;
 
-/// The polynomials of a dealing.
+/// The polynomials of a dealing. With k lanes, each has k secrets, and t+k-1 replaces t in its degree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SharingKind {
     /// Degree t, with a uniform secret.
@@ -30,7 +31,7 @@ pub enum SharingKind {
 pub struct Dealing {
     /// The field of the shares.
     pub field: Field,
-    /// n and t.
+    /// n, t and the number of lanes.
     pub parameters: SharingParameters,
     /// The polynomials.
     pub kind: SharingKind,
@@ -51,7 +52,8 @@ impl Dealing {
     /// [`Self::has_correction`] must hold. The outputs have one size.
     ///
     /// `keystreams` has one entry per party. For [`SharingKind::Chosen`], `write_secrets`
-    /// overwrites its second argument with the secrets from the byte offset in its first.
+    /// overwrites its second argument with the secrets from the byte offset in its first. With k lanes,
+    /// the secrets are interleaved, and have k times the size of an output.
     pub fn write_corrections(
         &self,
         keystreams: &[Keystream],
@@ -66,7 +68,10 @@ impl Dealing {
             .iter()
             .map(|&party| field.get_evaluation_point(ShareIndex(party)))
             .collect();
-        points.extend((self.kind != SharingKind::Random).then_some(0));
+        let lane_count = self.parameters.lane_count;
+        if self.kind != SharingKind::Random {
+            points.extend(iter_lane_points(field, lane_count));
+        }
         let targets = outputs
             .iter()
             .map(|&(party, _)| field.get_evaluation_point(party));
@@ -75,18 +80,28 @@ impl Dealing {
         let size_bytes = outputs.first().map_or(0, |(_, output)| output.len());
         let tile_bytes = TILE_BYTES.min(size_bytes).max(1);
         let mut buffer = Zeroizing::new(vec![0; points.len() * tile_bytes]);
+        let mut interleaved = Zeroizing::new(Vec::new());
         for start in (0..size_bytes).step_by(tile_bytes) {
             let range = start..size_bytes.min(start + tile_bytes);
-            let mut inputs = Vec::with_capacity(points.len());
-            for (index, tile) in buffer.chunks_exact_mut(tile_bytes).enumerate() {
-                let tile = &mut tile[..range.len()];
-                match seeded_parties.get(index) {
-                    Some(&party) => keystreams[party].write_share(self.stream, start, None, tile),
-                    None if self.kind == SharingKind::Chosen => write_secrets(start, tile),
-                    None => {}
-                }
-                inputs.push(&*tile);
+            let buffer = &mut buffer[..points.len() * range.len()];
+            let (shares, lanes) = buffer.split_at_mut(seeded_parties.len() * range.len());
+            for (&party, tile) in seeded_parties
+                .iter()
+                .zip(shares.chunks_exact_mut(range.len()))
+            {
+                keystreams[party].write_share(self.stream, start, None, tile);
             }
+            match self.kind {
+                SharingKind::Chosen if lane_count == 1 => write_secrets(start, lanes),
+                SharingKind::Chosen => {
+                    interleaved.resize(lanes.len(), 0);
+                    write_secrets(lane_count * start, &mut interleaved);
+                    let length = range.len() / field.get_element_size_bytes();
+                    transpose_elements(field, lanes, &interleaved, length, lane_count);
+                }
+                SharingKind::Random | SharingKind::Zero => lanes.fill(0),
+            }
+            let inputs = Vec::from_iter(buffer.chunks_exact(range.len()));
             let mut tiles: Vec<_> = outputs
                 .iter_mut()
                 .map(|(_, output)| &mut output[range.clone()])
@@ -99,11 +114,11 @@ impl Dealing {
     }
 
     fn get_seeded_count(&self) -> usize {
-        let threshold = self.parameters.threshold;
+        let (threshold, degree) = (self.parameters.threshold, self.parameters.get_degree());
         match self.kind {
-            SharingKind::Random => threshold + 1,
+            SharingKind::Random => degree + 1,
             SharingKind::Chosen => threshold,
-            SharingKind::Zero => 2 * threshold,
+            SharingKind::Zero => degree + threshold,
         }
     }
 }

@@ -17,6 +17,7 @@ mod keystream;
 mod layout;
 mod linear_hash;
 mod nibbles;
+mod packing;
 mod parameters;
 mod permutation;
 mod prime;
@@ -39,8 +40,12 @@ pub use nibbles::{
     add_nibble_matrix_products, add_nibble_products, add_packed_nibbles, has_nibble_axis,
     has_nibble_rows, pack_nibbles, spread_bits, unpack_nibbles, write_nibble_axis_sums,
 };
+pub use packing::{
+    compute_lane_weights, interleave_lanes, reconstruct_lanes, split_lanes, write_public_bit_shares,
+};
 pub use parameters::{
-    MAX_BANK_COUNT, MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError, SharingParameters,
+    MAX_BANK_COUNT, MAX_LANE_COUNT, MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError,
+    SharingParameters,
 };
 pub use permutation::{PermutationShape, add_permuted_rows, write_permutation_share};
 pub use prime::PRIME_MODULUS;

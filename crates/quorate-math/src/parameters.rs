@@ -9,6 +9,8 @@ pub const MAX_PARTY_COUNT: usize = 100;
 pub const MAX_BANK_COUNT: usize = 2048;
 /// The largest cluster that uses pseudorandom secret sharing.
 pub const MAX_PRSS_PARTY_COUNT: usize = 13;
+/// The most secrets of one packed sharing.
+pub const MAX_LANE_COUNT: usize = 8;
 const MIN_PARTY_COUNT: usize = 3;
 
 /// Why a pair of party count and threshold is refused.
@@ -65,6 +67,9 @@ pub struct SharingParameters {
     pub threshold: usize,
     /// Whether the randomness is dealt, as it always is above 13 parties, or comes from PRSS.
     pub is_dealt: bool,
+    /// The number of secrets per polynomial, k. It is 1 except after [`Self::with_lane_count`], and is not serialized.
+    #[serde(skip)]
+    pub lane_count: usize,
 }
 
 #[derive(Deserialize)]
@@ -107,6 +112,7 @@ impl SharingParameters {
                 party_count,
                 threshold,
                 is_dealt: party_count > MAX_PRSS_PARTY_COUNT,
+                lane_count: 1,
             })
         }
     }
@@ -147,9 +153,23 @@ impl SharingParameters {
         }
     }
 
-    /// Returns 2t+1.
+    /// Returns the parameters of packed sharings with `lane_count` secrets each, if the cluster has enough
+    /// parties to multiply them.
+    pub fn with_lane_count(self, lane_count: usize) -> Option<Self> {
+        let max_lane_count = (self.party_count.div_ceil(2) - self.threshold).min(MAX_LANE_COUNT);
+        (1..=max_lane_count)
+            .contains(&lane_count)
+            .then_some(Self { lane_count, ..self })
+    }
+
+    /// Returns the degree of a sharing: t, or t+k-1 with k lanes.
+    pub fn get_degree(self) -> usize {
+        self.threshold + self.lane_count - 1
+    }
+
+    /// Returns the number of shares that open a product: 2t+1, and two more for each further lane.
     pub fn get_quorum_size(self) -> usize {
-        2 * self.threshold + 1
+        2 * self.get_degree() + 1
     }
 
     /// Returns whether the cluster is small enough for pseudorandom secret sharing.

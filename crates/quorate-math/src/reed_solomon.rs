@@ -16,6 +16,8 @@ pub struct ReedSolomon {
     field: Field,
     stripe_count: usize,
     symbol_count: usize,
+    /// The size of a symbol is a multiple of this.
+    alignment_bytes: usize,
     /// One row of `stripe_count` coefficients for each symbol that is not a stripe.
     parity_matrix: Vec<u64>,
 }
@@ -36,7 +38,16 @@ impl ReedSolomon {
             field,
             stripe_count,
             symbol_count,
+            alignment_bytes: field.get_element_size_bytes(),
             parity_matrix,
+        }
+    }
+
+    /// Returns the code for the interleaved secrets of packed shares that this code encodes.
+    pub fn with_interleaved_lanes(self, lane_count: usize) -> Self {
+        Self {
+            alignment_bytes: lane_count * self.alignment_bytes,
+            ..self
         }
     }
 
@@ -44,7 +55,7 @@ impl ReedSolomon {
     pub fn get_symbol_size_bytes(&self, payload_bytes: usize) -> usize {
         payload_bytes
             .div_ceil(self.stripe_count)
-            .next_multiple_of(self.field.get_element_size_bytes())
+            .next_multiple_of(self.alignment_bytes)
     }
 
     /// Returns the range of the payload that equals symbol `index`, unless that symbol is parity

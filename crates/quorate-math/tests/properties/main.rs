@@ -3,4 +3,5 @@
 mod algebra;
 mod dealing;
 mod nibbles;
+mod packing;
 mod prss;
