@@ -57,9 +57,22 @@ pub(crate) fn write_checksum(field: Field, output: &mut [u8], elements: &[u8]) {
 
 /// Returns the checksum of the elements of `parts`, one part after another. It is local.
 pub(crate) fn compute_checksum(builder: &mut Builder, field: Field, parts: &[NodeId]) -> NodeId {
-    let length = parts.iter().map(|&part| builder.get_length(part)).sum();
-    let shape = get_shape(field, length);
-    let padding = builder.create_constant(0, shape.inner_count * COLUMN_COUNT - length);
+    compute_lane_checksums(builder, field, parts, 1)
+}
+
+/// Like [`compute_checksum`], for each of `lane_count` interleaved vectors. The checksums are interleaved too.
+pub(crate) fn compute_lane_checksums(
+    builder: &mut Builder,
+    field: Field,
+    parts: &[NodeId],
+    lane_count: usize,
+) -> NodeId {
+    let length: usize = parts.iter().map(|&part| builder.get_length(part)).sum();
+    let shape = MatrixShape {
+        column_count: lane_count * COLUMN_COUNT,
+        ..get_shape(field, length / lane_count)
+    };
+    let padding = builder.create_constant(0, shape.inner_count * shape.column_count - length);
     let matrix = builder.concatenate_values(&[parts, &[padding]].concat());
     let weights = generate_weights(
         field,

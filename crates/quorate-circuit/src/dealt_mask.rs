@@ -6,7 +6,8 @@ use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use crate::checksum::{
-    WeightStream, compute_checksum, count_checksum_elements, generate_weights, write_checksum,
+    WeightStream, compute_checksum, compute_lane_checksums, count_checksum_elements,
+    generate_weights, write_checksum,
 };
 use crate::gadgets::pack_planes;
 use crate::integer::combine_values;
@@ -94,14 +95,28 @@ impl DealtMask {
 
     /// Reads the integers of `dealers`, and compares them with their checksums.
     pub fn read_integers(self, builder: &mut Builder, dealers: &[usize]) -> DealtIntegers {
-        let checksum_length = count_checksum_elements(Field::Prime);
+        self.read_interleaved_integers(builder, dealers, 1)
+    }
+
+    /// Like [`Self::read_integers`], if each dealer has interleaved the integer parts of `lane_count` masks.
+    pub fn read_interleaved_integers(
+        self,
+        builder: &mut Builder,
+        dealers: &[usize],
+        lane_count: usize,
+    ) -> DealtIntegers {
+        let length = lane_count * self.length;
+        let checksum_length = lane_count * count_checksum_elements(Field::Prime);
         let (mut summands, mut differences) = (Vec::new(), Vec::new());
         for id in dealers.iter().map(|&dealer| self.get_integer_part(dealer)) {
-            summands.push(builder.read_input(id, 0, self.length));
-            differences.push((-1, builder.read_input(id, self.length, checksum_length)));
+            summands.push(builder.read_input(id, 0, length));
+            differences.push((-1, builder.read_input(id, length, checksum_length)));
         }
         let sum = builder.add_values(&summands);
-        differences.push((1, compute_checksum(builder, Field::Prime, &[sum])));
+        differences.push((
+            1,
+            compute_lane_checksums(builder, Field::Prime, &[sum], lane_count),
+        ));
         let difference = combine_values(builder, &differences, 0);
         let weights = generate_weights(Field::Prime, WeightStream::Residual, checksum_length);
         let weights = builder.create_literal(weights);

@@ -22,6 +22,7 @@ pub use compiler::Builder;
 pub use program::{
     CostEstimate, DerivedInput, InputKind, InputPart, Phase, Program, ProgramContext, ProgramError,
 };
+pub use report::filter_first::PackedMask;
 pub use stage::OutputFormat;
 
 /// The version of the mapping from programs to stages and dealers' bundles. Releases up to 0.3.0 count as 0.

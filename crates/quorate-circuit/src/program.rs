@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_math::{
-    MAX_BANK_COUNT, MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, RangeClaim, SharingParameters,
+    Field, MAX_BANK_COUNT, MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, RangeClaim, SharingParameters,
 };
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::compiler::Builder;
 use crate::custom::{CustomProgram, FilteredPlan};
 use crate::dealt_mask::draw_integers;
 use crate::migration::ConvertedReport;
-use crate::report::filter_first::{self, Dimensions, FilterFirst, FilteredReport};
+use crate::report::filter_first::{self, Dimensions, FilterFirst, FilteredReport, PackedMask};
 use crate::report::{self, BundleLayout, ReportParameters, ReportSet, RowMap};
 use crate::stage::{InputId, Stage, Step};
 
@@ -63,7 +64,7 @@ pub struct ProgramContext {
     /// to the program's input rows. It may drop and reorder rows, but not add any up.
     pub input_maps: BTreeMap<usize, Arc<RowMap>>,
     /// Any [`Program::get_dealer_count`] parties, in ascending order. Only one plan may read their
-    /// bundles after it is decided.
+    /// bundles after it is decided. See also [`Self::find_packed_parameters`].
     pub dealers: Vec<usize>,
     /// The included banks whose inputs to a user's program have no range proof, in ascending order.
     pub unproven_banks: Vec<usize>,
@@ -121,6 +122,22 @@ impl ProgramContext {
             unproven_banks: Vec::new(),
             phase: Phase::Whole,
         }
+    }
+
+    /// Returns the parameters of the packed preparation, if the dealers are those of one. It has as many
+    /// dealers as its quorum, and every other preparation has at most 2t+1.
+    pub fn find_packed_parameters(&self) -> Option<SharingParameters> {
+        let cluster = SharingParameters::new(self.party_count, self.threshold).ok()?;
+        let lane_count = self
+            .dealers
+            .len()
+            .div_ceil(2)
+            .saturating_sub(self.threshold);
+        (cluster
+            .with_dealt_randomness()
+            .ok()?
+            .with_lane_count(lane_count))
+        .filter(|_| self.is_dealt && lane_count > 1)
     }
 
     /// Returns whether `banks` are in the roster and in ascending order.
@@ -402,6 +419,11 @@ impl Program {
         self.get_filtered_plan().is_some() || self.get_filter_first_report().is_some()
     }
 
+    /// Returns the length of the conversion mask, if a [`PackedMask`] can replace the dealers' bundles.
+    pub fn find_packable_mask_length(&self) -> Option<usize> {
+        Some(self.find_filter_dimensions()?.get_mask_length())
+    }
+
     fn find_bundle_layout(&self, threshold: usize, is_dealt: bool) -> Option<BundleLayout> {
         match self.get_filtered_plan() {
             Some(plan) => plan.dimensions.get_bundle_layout(threshold, is_dealt).ok(),
@@ -472,6 +494,15 @@ impl Program {
         revealed: &[Bytes],
     ) -> Result<Step, ProgramError> {
         self.validate_parameters()?;
+        if context.phase == Phase::Preparation
+            && let Some(parameters) = context.find_packed_parameters()
+            && let Some(mask_length) = self.find_packable_mask_length()
+        {
+            return Ok(match revealed {
+                [] => Step::Stage(PackedMask::new(mask_length, parameters).build_stage()),
+                _ => Step::Release(Builder::new(Field::Binary).compile_release(&[])),
+            });
+        }
         match self {
             _ if let Some(report) = self.get_converted_report() => {
                 report.build_step(context, revealed)

@@ -4,3 +4,4 @@
 
 pub mod dealing;
 pub mod evaluation;
+pub mod packed_bundle;

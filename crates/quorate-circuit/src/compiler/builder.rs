@@ -33,6 +33,7 @@ impl Builder {
         Self {
             graph: Graph {
                 field,
+                is_packed: false,
                 vertices: Vec::new(),
             },
             constants: BTreeMap::new(),
@@ -41,6 +42,13 @@ impl Builder {
             zero_assertions: Vec::new(),
             retained: Vec::new(),
         }
+    }
+
+    /// Starts a binary stage for [`crate::machine::BitShares::Packed`], whose rounds have one layer each.
+    pub fn with_packed_sharings() -> Self {
+        let mut builder = Self::new(Field::Binary);
+        builder.graph.is_packed = true;
+        builder
     }
 
     /// Returns the number of elements of `value`.

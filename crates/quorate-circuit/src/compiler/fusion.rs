@@ -141,6 +141,7 @@ mod tests {
         const SUM_COUNT: usize = 1000;
         let mut graph = Graph {
             field: Field::Prime,
+            is_packed: false,
             vertices: Vec::new(),
         };
         let mut push_expression =

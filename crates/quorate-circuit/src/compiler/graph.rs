@@ -41,6 +41,9 @@ pub(super) struct Vertex {
 #[derive(Debug)]
 pub(super) struct Graph {
     pub field: Field,
+    /// Whether products have odd layers only. An even one multiplies a sharing by an opened value, which would
+    /// raise the degree of a packed sharing.
+    pub is_packed: bool,
     pub vertices: Vec<Vertex>,
 }
 
@@ -181,7 +184,9 @@ impl Graph {
         let products = terms
             .iter()
             .filter(|&&term| self.get_secret_factors(term).is_some());
-        products.map(|&term| self.get_operand_layer(term) + 1).max()
+        products
+            .map(|&term| (self.get_operand_layer(term) + 1) | usize::from(self.is_packed))
+            .max()
     }
 
     /// Derives a vertex's properties from its operands. A vertex without any counts as public bits.

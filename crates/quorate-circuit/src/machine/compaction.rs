@@ -16,6 +16,22 @@ pub enum BitShares {
     Bytes,
     /// In the subfield GF(16), as PRSS shares and cleartext bits do.
     Subfield,
+    /// Anywhere in GF(2^8), on polynomials with several lanes. The result of a round is then the party's shares of
+    /// the opened lanes, with eight bytes for each byte of the wire form: one per bit, or the elements of an opening and
+    /// then padding.
+    ///
+    /// The stage may only add opened values to sharings. Its openings are whole bytes of [`Encoding::Bits`], or elements.
+    Packed,
+}
+
+impl BitShares {
+    /// Returns the size of the result of a round per byte of its shares.
+    pub(super) fn get_result_expansion(self) -> usize {
+        match self {
+            Self::Bytes | Self::Subfield => 1,
+            Self::Packed => 8,
+        }
+    }
 }
 
 /// Marks the values that lie in GF(16) if the shares of bits do, and whose readers take that form.

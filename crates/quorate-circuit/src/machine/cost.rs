@@ -145,7 +145,7 @@ impl ScheduledStage {
         let (mut opened_bytes, mut start, mut estimates) = (0, 0, Vec::new());
         for (round, ends) in schedule.rounds.iter().enumerate() {
             let size_bytes = self.get_round_size_bytes(round);
-            opened_bytes += size_bytes;
+            opened_bytes += bit_shares.get_result_expansion() * size_bytes;
             let kept_bytes = self.count_kept_bytes(round, bit_shares);
             let input_bytes = (input_sizes_bytes.iter())
                 .filter(|(id, _)| {

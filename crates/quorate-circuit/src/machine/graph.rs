@@ -127,8 +127,14 @@ pub(super) fn iter_term_operands(terms: &[Term]) -> impl DoubleEndedIterator<Ite
 }
 
 impl Graph {
-    /// Lowers `nodes` and `openings`, which must have been validated.
-    pub fn new(field: Field, nodes: &[Node], openings: &[Opening]) -> Self {
+    /// Lowers `nodes` and `openings`, which must have been validated. The result of a round has
+    /// `result_expansion` times the size of its shares. Above 1, it has one element per bit.
+    pub fn new(
+        field: Field,
+        nodes: &[Node],
+        openings: &[Opening],
+        result_expansion: usize,
+    ) -> Self {
         let mut graph = Self {
             field,
             values: Vec::new(),
@@ -141,7 +147,12 @@ impl Graph {
             if opening.round != round {
                 (round, offset_bytes) = (opening.round, 0);
             }
-            graph.lower_opening(OpeningId(index as u32), opening, offset_bytes);
+            graph.lower_opening(
+                OpeningId(index as u32),
+                opening,
+                offset_bytes,
+                result_expansion,
+            );
             offset_bytes += opening.get_size_bytes(field);
         }
         // By address, because the bit planes of a value share one index list.
@@ -234,7 +245,13 @@ impl Graph {
         NodeId(self.values.len() as u32 - 1)
     }
 
-    fn lower_opening(&mut self, id: OpeningId, opening: &Opening, offset_bytes: usize) {
+    fn lower_opening(
+        &mut self,
+        id: OpeningId,
+        opening: &Opening,
+        offset_bytes: usize,
+        result_expansion: usize,
+    ) {
         let (round, mask_length) = (opening.round, opening.get_mask_length());
         let mask = match opening.is_revealed() {
             true => Kind::Constant(0),
@@ -243,14 +260,13 @@ impl Graph {
         let mask = self.push_value(mask_length, mask);
         let wire = Kind::Wire {
             round,
-            offset_bytes,
+            offset_bytes: result_expansion * offset_bytes,
         };
-        let wire = self.push_value(opening.get_wire_length(), wire);
-        let opened = match opening.encoding {
-            Encoding::Elements => wire,
-            Encoding::Bits | Encoding::BytesToBits => {
-                self.push_value(mask_length, Kind::Unpack(wire))
-            }
+        let [wire, opened] = if opening.encoding == Encoding::Elements || result_expansion > 1 {
+            [self.push_value(mask_length, wire); 2]
+        } else {
+            let wire = self.push_value(opening.get_wire_length(), wire);
+            [wire, self.push_value(mask_length, Kind::Unpack(wire))]
         };
         self.opening_values.push(OpeningValues {
             wire_range: offset_bytes..offset_bytes + opening.get_size_bytes(self.field),

@@ -94,6 +94,7 @@ pub struct Machine {
     stage: Arc<Stage>,
     executor: Executor,
     is_current_round_sent: bool,
+    result_expansion: usize,
 }
 
 impl Machine {
@@ -112,6 +113,7 @@ impl Machine {
             executor: Executor::new(schedule),
             stage: Arc::clone(stage),
             is_current_round_sent: false,
+            result_expansion: source.get_bit_shares().get_result_expansion(),
         })
     }
 
@@ -163,7 +165,7 @@ impl Machine {
         if round == self.stage.get_round_count() {
             return;
         }
-        let size_bytes = self.stage.get_round_size_bytes(round);
+        let size_bytes = self.result_expansion * self.stage.get_round_size_bytes(round);
         if opened.len() != size_bytes {
             let mut resized = opened.to_vec();
             resized.resize(size_bytes, 0);

@@ -46,7 +46,12 @@ pub(super) struct Schedule {
 impl Schedule {
     /// Schedules `stage`, which must have been validated.
     pub fn from_stage(stage: &Stage, bit_shares: BitShares) -> Self {
-        let mut graph = Graph::new(stage.field, &stage.nodes, &stage.openings);
+        let mut graph = Graph::new(
+            stage.field,
+            &stage.nodes,
+            &stage.openings,
+            bit_shares.get_result_expansion(),
+        );
         let passes = build_passes(&mut graph, stage);
         let usages = place_values(&graph, &passes, None);
         if bit_shares == BitShares::Subfield {
@@ -66,7 +71,7 @@ impl Schedule {
 
     /// Schedules `view` of the validated `release`, and returns the value that holds the result.
     pub fn from_release(release: &Release, view: NodeId) -> (Self, NodeId) {
-        let graph = Graph::new(release.field, &release.nodes, &[]);
+        let graph = Graph::new(release.field, &release.nodes, &[], 1);
         let result = graph.resolve_node(view);
         let mut scheduler = Scheduler::new(&graph, &[], place_values(&graph, &[], Some(result)));
         scheduler.store_values(std::iter::once(result), 0);

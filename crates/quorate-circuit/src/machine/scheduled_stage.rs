@@ -12,7 +12,7 @@ pub struct ScheduledStage {
     #[deref]
     stage: Arc<Stage>,
     /// By [`BitShares`].
-    schedules: [OnceLock<Result<Arc<Schedule>, StageError>>; 2],
+    schedules: [OnceLock<Result<Arc<Schedule>, StageError>>; 3],
 }
 
 impl<Source: Into<Arc<Stage>>> From<Source> for ScheduledStage {

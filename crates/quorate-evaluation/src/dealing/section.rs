@@ -32,6 +32,12 @@ impl Section {
     }
 }
 
+impl From<Vec<Buffer>> for Section {
+    fn from(rows: Vec<Buffer>) -> Self {
+        Self { rows }
+    }
+}
+
 impl<'a> From<&'a [u8]> for ShareParts<'a> {
     fn from(shares: &'a [u8]) -> Self {
         Self(vec![shares])

@@ -210,9 +210,11 @@ impl SecretSource for StageBackend {
 impl Backend for StageBackend {
     fn get_bit_shares(&self) -> BitShares {
         let mut inputs = self.inputs.values();
-        match inputs.any(|input| !input.get_masked().is_packed) {
-            true => BitShares::Bytes,
-            false => self.randomness.properties.bit_shares,
+        match self.randomness.properties.bit_shares {
+            BitShares::Subfield if inputs.any(|input| !input.get_masked().is_packed) => {
+                BitShares::Bytes
+            }
+            bit_shares => bit_shares,
         }
     }
 

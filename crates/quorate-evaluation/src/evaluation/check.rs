@@ -14,9 +14,7 @@
 
 use quorate_circuit::machine::{CheckTerm, Subject};
 use quorate_circuit::stage::OpeningId;
-use quorate_math::{
-    Field, LinearHash, ShareIndex, SharingError, check_degree, reconstruct_checked,
-};
+use quorate_math::{Field, LinearHash, ShareIndex, SharingError, check_degree, reconstruct_lanes};
 use serde::{Deserialize, Serialize};
 
 use super::label::Purpose;
@@ -54,36 +52,49 @@ pub fn verify_check(
     threshold: usize,
     shares: &[(ShareIndex, CheckShare)],
 ) -> Result<(), CheckError> {
+    verify_packed_check(field, threshold, 1, shares)
+}
+
+/// Like [`verify_check`], for sharings of `degree` with `lane_count` lanes, in each of which `B` must be zero.
+pub fn verify_packed_check(
+    field: Field,
+    degree: usize,
+    lane_count: usize,
+    shares: &[(ShareIndex, CheckShare)],
+) -> Result<(), CheckError> {
     // B needs more shares than A, so it reports an unusable set first.
-    let identity_result = verify_identity(field, threshold, shares);
+    let identity_result = verify_identity(field, degree, lane_count, shares);
     if !matches!(identity_result, Err(CheckError::Shares(_))) {
-        verify_degree(field, threshold, shares)?;
+        verify_degree(field, degree, shares)?;
     }
     identity_result
 }
 
 pub(super) fn verify_degree(
     field: Field,
-    threshold: usize,
+    degree: usize,
     shares: &[(ShareIndex, CheckShare)],
 ) -> Result<(), CheckError> {
     let shares: Vec<_> = shares
         .iter()
         .map(|(party, share)| (*party, &share.degree[..]))
         .collect();
-    check_degree(field, threshold, &shares).map_err(|_| CheckError::Degree)
+    check_degree(field, degree, &shares).map_err(|_| CheckError::Degree)
 }
 
 pub(super) fn verify_identity(
     field: Field,
-    threshold: usize,
+    degree: usize,
+    lane_count: usize,
     shares: &[(ShareIndex, CheckShare)],
 ) -> Result<(), CheckError> {
     let shares: Vec<_> = shares
         .iter()
         .map(|(party, share)| (*party, &share.identity[..]))
         .collect();
-    match reconstruct_checked(field, 2 * threshold, &shares) {
+    let value = check_degree(field, 2 * degree, &shares)
+        .and_then(|()| reconstruct_lanes(field, 2 * degree, lane_count, &shares));
+    match value {
         Ok(value) if value.iter().all(|&byte| byte == 0) => Ok(()),
         Ok(_) | Err(SharingError::Inconsistent(_)) => Err(CheckError::Identity),
         Err(error) => Err(CheckError::Shares(error)),

@@ -40,6 +40,11 @@ impl MaskedVariable {
         }
     }
 
+    /// Returns the wire form of the opened value.
+    pub(crate) fn get_opened_bytes(&self) -> &[u8] {
+        &self.masked.data
+    }
+
     fn get_digest(&self) -> Digest {
         *self.digest.get_or_init(|| {
             let WireVector {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::machine::BitShares;
-use quorate_circuit::stage::{Encoding, Stage};
+use quorate_circuit::stage::{Encoding, Masking, Stage};
 use quorate_math::{Field, LinearHash, PrssKeys};
 use quorate_types::ids::{Attempt, Digest, encode_value};
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,7 @@ impl MaskShares {
 }
 
 /// The position of each of a stage's sharings in its segment.
+#[derive(Clone)]
 pub struct SegmentLayout {
     /// The size of the segment.
     pub demand: Demand,
@@ -70,6 +71,7 @@ pub struct SegmentLayout {
     tag_offset_bytes: usize,
 }
 
+#[derive(Clone)]
 struct OpeningRanges {
     is_bits: bool,
     mask: Range<usize>,
@@ -79,6 +81,15 @@ struct OpeningRanges {
 impl SegmentLayout {
     /// Lays out the sharings of the check and of the state share, then those of the openings and the tags.
     pub fn new(stage: &Stage) -> Self {
+        Self::with_masks(stage, |masking| masking != Masking::Revealed)
+    }
+
+    /// Like [`Self::new`], without the masks of publications, which no checkpoint of a packed stage keeps.
+    pub(crate) fn from_packed_stage(stage: &Stage) -> Self {
+        Self::with_masks(stage, |masking| masking == Masking::Fresh)
+    }
+
+    fn with_masks(stage: &Stage, has_mask: impl Fn(Masking) -> bool) -> Self {
         let field = stage.field;
         let mut demand = Demand {
             field,
@@ -97,10 +108,9 @@ impl SegmentLayout {
             } else {
                 &mut demand.element_bytes
             };
-            let mask_length = if opening.is_revealed() {
-                0
-            } else {
-                opening.get_mask_length()
+            let mask_length = match has_mask(opening.masking) {
+                true => opening.get_mask_length(),
+                false => 0,
             };
             OpeningRanges {
                 is_bits,

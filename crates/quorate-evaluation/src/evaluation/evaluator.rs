@@ -15,6 +15,7 @@ use super::check::{CheckAccumulator, CheckShare, HashShare};
 use super::checkpoint::{Checkpoint, MaskedVariable};
 use super::dealt::MaskShares;
 use super::label::{Label, Purpose, StageIdentity};
+use super::lanes::OpenedLanes;
 use super::randomness::JobRandomness;
 use super::value_check::{TAG_BYTES, ValueCheck};
 
@@ -42,6 +43,8 @@ pub struct StageEvaluator {
     backend: StageBackend,
     /// The hashes of the terms of the current round, once its shares are computed.
     round_sums: Option<[HashShare; 2]>,
+    /// Present if the sharings are packed.
+    lanes: Option<OpenedLanes>,
 }
 
 impl StageEvaluator {
@@ -64,6 +67,8 @@ impl StageEvaluator {
         });
         randomness.mask_cache.retain_labels(&labels.collect());
         let seed = randomness.get_check_seed(checkpoint.revealed.len() as u32);
+        let lanes = (randomness.packed_party)
+            .map(|party| OpenedLanes::new(&stage, randomness.lane_count, party.to_share_index()));
         let backend = StageBackend {
             check: CheckAccumulator::new(stage.field, &seed),
             stage: Arc::clone(&stage),
@@ -79,6 +84,7 @@ impl StageEvaluator {
             machine,
             backend,
             round_sums: None,
+            lanes,
         })
     }
 
@@ -114,6 +120,7 @@ impl StageEvaluator {
         ValueCheck {
             stage: Arc::clone(&self.backend.stage),
             round: self.get_round(),
+            lane_count: self.backend.randomness.lane_count,
             seed: (self.backend.randomness).get_check_seed(self.backend.get_stage_index()),
         }
     }
@@ -123,7 +130,9 @@ impl StageEvaluator {
         if !self.get_value_check().accepts_value(tagged) {
             return Err(WrongValue);
         }
-        self.apply_opened(tagged.slice(..tagged.len() - TAG_BYTES));
+        self.apply_opened(
+            tagged.slice(..tagged.len() - self.backend.randomness.lane_count * TAG_BYTES),
+        );
         Ok(())
     }
 
@@ -139,7 +148,10 @@ impl StageEvaluator {
 
     /// Records the opened value of the current round and advances to the next, without computing.
     pub fn apply_opened(&mut self, opened: Bytes) {
-        self.machine.apply_opened(opened);
+        self.machine.apply_opened(match &mut self.lanes {
+            Some(lanes) => lanes.push_round(&self.backend.stage, opened),
+            None => opened,
+        });
         self.round_sums = None;
     }
 
@@ -150,7 +162,11 @@ impl StageEvaluator {
         checkpoint
             .variables
             .retain(|id, _| self.backend.stage.retained.contains(id));
-        for (id, opening, masked) in self.machine.get_outputs() {
+        for (id, opening, mut masked) in self.machine.get_outputs() {
+            if let Some(lanes) = &self.lanes {
+                masked.data = lanes.copy_result(&self.backend.stage, opening);
+                masked.length *= self.backend.randomness.lane_count;
+            }
             let variable = MaskedVariable::new(self.backend.get_label(opening), masked);
             checkpoint.variables.insert(id, Arc::new(variable));
         }

@@ -8,11 +8,12 @@ mod checkpoint;
 mod dealt;
 mod evaluator;
 mod label;
+mod lanes;
 mod mask_cache;
 mod randomness;
 mod value_check;
 
-pub use check::{CheckError, CheckShare, verify_check};
+pub use check::{CheckError, CheckShare, verify_check, verify_packed_check};
 pub use checkpoint::Checkpoint;
 pub use dealt::{MaskShares, SegmentLayout, StateShare};
 pub use evaluator::{EvaluationError, StageEvaluator, WrongValue, compute_release};

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use quorate_circuit::machine::{BitShares, Buffer};
 use quorate_circuit::stage::RandomVector;
 use quorate_math::{Field, PrssKeys, Subset};
-use quorate_types::ids::{Attempt, PlanDigest, encode_value};
+use quorate_types::ids::{Attempt, PartyId, PlanDigest, encode_value};
 
 use super::checkpoint::Checkpoint;
 use super::dealt::{DealtShares, MaskShares, SegmentLayout};
@@ -22,6 +22,10 @@ pub struct JobRandomness {
     attempt: Attempt,
     source: Box<dyn ShareSource>,
     pub(super) properties: SourceProperties,
+    /// The number of secrets in each sharing.
+    pub(super) lane_count: usize,
+    /// This party, if the sharings are packed.
+    pub(super) packed_party: Option<PartyId>,
     /// The digest and the keys of the preparation that this plan computes or names.
     preparation: Option<(PlanDigest, PrssKeys)>,
     /// The masks of the variables that the latest stage reads or outputs. A preparation adds its
@@ -141,9 +145,33 @@ impl JobRandomness {
         Self::with_source(plan, attempt, Box::new(DealtShares { masks, segment }))
     }
 
-    /// Returns the masks of `checkpoint` that this party cannot derive again.
+    /// Wraps the shares of `party` of the packed `segment` of the only stage and attempt of `preparation`.
+    pub(crate) fn with_packed_shares(
+        preparation: PlanDigest,
+        party: PartyId,
+        lane_count: usize,
+        segment: (SegmentLayout, Arc<Segment>),
+    ) -> Self {
+        let mut randomness = Self::with_dealt_shares(
+            preparation,
+            Attempt(0),
+            MaskShares::default(),
+            Some(segment),
+        );
+        randomness.properties.bit_shares = BitShares::Packed;
+        Self {
+            lane_count,
+            packed_party: Some(party),
+            ..randomness
+        }
+    }
+
+    /// Returns the masks of `checkpoint` that this party cannot derive again. The variables of a packed stage are public.
     pub(super) fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
-        self.source.select_masks(checkpoint, self.attempt)
+        match self.packed_party {
+            Some(_) => MaskShares::default(),
+            None => self.source.select_masks(checkpoint, self.attempt),
+        }
     }
 
     fn with_source(plan: PlanDigest, attempt: Attempt, source: Box<dyn ShareSource>) -> Self {
@@ -152,6 +180,8 @@ impl JobRandomness {
             attempt,
             properties: source.get_properties(),
             source,
+            lane_count: 1,
+            packed_party: None,
             preparation: None,
             prepared_masks: OnceLock::new(),
             mask_cache: MaskCache::default(),

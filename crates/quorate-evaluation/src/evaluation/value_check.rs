@@ -12,12 +12,16 @@
 //! was hashed changes only the value. One that follows from a corrupted operand changes the value and
 //! `h(P)` alike, but the tag also changes by `q(x)` times the hash of the operand's error. Without the
 //! public constant `c`, erased memory would pass as the value zero.
+//!
+//! With packed sharings, each lane has its own tag, and `q` has their degree and is zero in every lane.
 
 use std::sync::Arc;
 
 use quorate_circuit::machine::Subject;
 use quorate_circuit::stage::{Encoding, Stage};
-use quorate_math::{LinearHash, unpack_bits, write_public_zero_share};
+use quorate_math::{
+    LinearHash, compute_lane_weights, split_lanes, unpack_bits, write_public_zero_share,
+};
 use quorate_types::ids::{Digest, PartyId, encode_value};
 
 use super::check::{HashShare, get_weight_stream};
@@ -33,17 +37,26 @@ const TILE_LENGTH: usize = 16 << 10;
 pub struct ValueCheck {
     pub(super) stage: Arc<Stage>,
     pub(super) round: usize,
+    pub(super) lane_count: usize,
     /// The seed of the weights of the stage's check.
     pub(super) seed: Vec<u8>,
 }
 
 impl ValueCheck {
-    /// Returns whether `tagged` is a value of the round, followed by its tag.
+    /// Returns whether `tagged` is a value of the round, followed by its tag, in each of its interleaved lanes.
     pub fn accepts_value(&self, tagged: &[u8]) -> bool {
+        let lane_bytes = self.stage.get_round_size_bytes(self.round) + TAG_BYTES;
+        tagged.len() == self.lane_count * lane_bytes
+            && match self.lane_count {
+                1 => self.accepts_lane(tagged),
+                lane_count => (split_lanes(self.stage.field, lane_count, tagged)
+                    .chunks(lane_bytes))
+                .all(|lane| self.accepts_lane(lane)),
+            }
+    }
+
+    fn accepts_lane(&self, tagged: &[u8]) -> bool {
         let field = self.stage.field;
-        if tagged.len() != self.stage.get_round_size_bytes(self.round) + TAG_BYTES {
-            return false;
-        }
         let (mut hash, mut remaining) = (LinearHash::new(field, &self.seed), tagged);
         let mut tile = [0; TILE_LENGTH];
         for (id, opening) in self.stage.get_round_openings(self.round) {
@@ -91,7 +104,11 @@ impl ValueCheck {
             party.to_share_index(),
             &mut weights,
         );
-        field.add_products(tag, &weights, operands);
+        // The weight of the first lane is zero in the others.
+        let factor = compute_lane_weights(field, self.lane_count, party.to_share_index())[0];
+        let mut products = HashShare::default();
+        field.add_products(&mut products, &weights, operands);
+        field.add_scaled(tag, factor, &products);
         self.add_constant(tag);
     }
 }

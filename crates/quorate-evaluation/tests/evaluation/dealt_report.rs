@@ -20,13 +20,13 @@ use crate::fixture::NoHooks;
 use crate::report_job::ReportJob;
 
 /// Each party's keys, and its shares of the masks of the checkpoint.
-struct DealtParties {
-    keys: Vec<PairwiseKeys>,
+pub struct DealtParties {
+    pub keys: Vec<PairwiseKeys>,
     masks: Vec<MaskShares>,
 }
 
 impl DealtParties {
-    fn new(parameters: SharingParameters) -> Self {
+    pub fn new(parameters: SharingParameters) -> Self {
         let (roster, identities) =
             Roster::generate_local(parameters, &mut ChaCha8Rng::seed_from_u64(1));
         Self {
@@ -57,7 +57,7 @@ impl DealtParties {
     }
 
     /// Runs `stage` with a new segment, and asserts that the state shares of its checkpoint agree.
-    fn run_stage(
+    pub fn run_stage(
         &mut self,
         cluster: &mut Cluster,
         stage: &Arc<Stage>,

@@ -10,6 +10,7 @@ mod filtered_report;
 mod fixture;
 mod integrity;
 mod lifecycle;
+mod packed_preparation;
 mod permutation;
 mod prepared_mask;
 mod prepared_report;

@@ -14,8 +14,10 @@ const SHARE_BYTES: usize = 4096 + 104;
 fn iter_cases() -> impl Iterator<Item = (Field, SharingParameters)> {
     let sizes = [(7, 1), (7, 2), (16, 3), (31, 4), (100, 8)].into_iter();
     sizes.flat_map(|(party_count, lane_count)| {
-        let cluster = SharingParameters::with_default_threshold(party_count).unwrap();
-        let parameters = cluster.with_lane_count(lane_count).unwrap();
+        let cluster = SharingParameters::with_default_threshold(party_count).expect("allowed size");
+        let parameters = cluster
+            .with_lane_count(lane_count)
+            .expect("the quorum fits");
         [Field::Binary, Field::Prime].map(|field| (field, parameters))
     })
 }

@@ -9,7 +9,7 @@
 //! one bit per level, so no carry crosses a limb. A negation is the complement of all bits, and the
 //! prime field subtracts from the same constant.
 
-use quorate_math::{Field, PRIME_MODULUS};
+use quorate_math::{Field, PRIME_MODULUS, SharingParameters};
 
 use crate::Builder;
 use crate::gadgets::add_three_planes;
@@ -22,6 +22,9 @@ const LIMB_COUNT: usize = PRIME_BIT_COUNT.div_ceil(LIMB_BIT_COUNT);
 /// The shares of one row of a bundle cost as much traffic as this many gates.
 const BUNDLE_ROW_GATE_COUNT: usize = 19;
 
+/// The same for a packed bundle, whose integers are not packed.
+const PACKED_BUNDLE_ROW_GATE_COUNT: usize = 32;
+
 /// What the further rounds of a transform count as, in gates per row.
 const TRANSFORM_LATENCY_GATE_COUNT: usize = 60;
 
@@ -31,6 +34,8 @@ pub(in crate::report) struct Extraction {
     threshold: usize,
     /// `k`.
     mask_count: usize,
+    /// The number of a dealer's rows is a multiple of this.
+    row_alignment: usize,
 }
 
 /// Integers as an array `[block][mask][row]` of one field.
@@ -48,13 +53,49 @@ impl Extraction {
     /// Returns the extraction with the least traffic. At most `1.5t + 1` parties deal, so that
     /// spare dealers remain when t parties are down.
     pub fn new(threshold: usize) -> Self {
-        let create_candidate = |mask_count| Self {
-            threshold,
-            mask_count,
-        };
+        let create_candidate = |mask_count| Self::with_mask_count(threshold, mask_count);
         ((2..=threshold / 2 + 1).map(create_candidate)).fold(create_candidate(1), |best, other| {
             std::cmp::min_by_key(best, other, Self::estimate_row_gate_count)
         })
+    }
+
+    /// Returns the extraction with the least traffic for one lane of `row_count` rows, if a whole packed quorum
+    /// deals. Its vectors of bits have whole bytes.
+    pub fn for_lane(parameters: SharingParameters, row_count: usize) -> Self {
+        let (threshold, dealer_count) = (parameters.threshold, parameters.get_quorum_size());
+        let create_candidate = |mask_count| {
+            let mut extraction = Self::with_mask_count(threshold, mask_count);
+            extraction.row_alignment = extraction.row_alignment.next_multiple_of(8);
+            extraction
+        };
+        let count_gates = |extraction: &Self| {
+            let dealer_row_gate_count =
+                extraction.count_shared_gates() + dealer_count * PACKED_BUNDLE_ROW_GATE_COUNT;
+            extraction.count_dealer_rows(row_count) * dealer_row_gate_count
+                + row_count * extraction.count_final_gates()
+        };
+        ((2..=dealer_count - threshold).map(create_candidate))
+            .fold(create_candidate(1), |best, other| {
+                std::cmp::min_by_key(best, other, count_gates)
+            })
+    }
+
+    fn with_mask_count(threshold: usize, mask_count: usize) -> Self {
+        let mut extraction = Self {
+            threshold,
+            mask_count,
+            row_alignment: 1,
+        };
+        extraction.row_alignment = extraction.get_coefficient_count();
+        extraction
+    }
+
+    /// Returns the extraction that applies this one to each of `lane_count` interleaved lanes.
+    pub fn with_interleaved_lanes(self, lane_count: usize) -> Self {
+        Self {
+            row_alignment: lane_count * self.row_alignment,
+            ..self
+        }
     }
 
     pub fn get_dealer_count(&self) -> usize {
@@ -63,7 +104,7 @@ impl Extraction {
 
     /// Returns the number of integers in one dealer's bundle, for masks of `row_count` rows in all.
     pub fn count_dealer_rows(&self, row_count: usize) -> usize {
-        (row_count.div_ceil(self.mask_count)).next_multiple_of(self.get_coefficient_count())
+        (row_count.div_ceil(self.mask_count)).next_multiple_of(self.row_alignment)
     }
 
     /// Returns the mask of `row_count` rows in the prime field, from each dealer's integers.
@@ -120,17 +161,27 @@ impl Extraction {
     }
 
     fn estimate_row_gate_count(&self) -> usize {
+        let bundle_gate_count = self.get_dealer_count() * BUNDLE_ROW_GATE_COUNT;
+        (self.count_shared_gates() + bundle_gate_count) / self.mask_count + self.count_final_gates()
+    }
+
+    /// Returns the gates of all levels but the last, per row of a dealer.
+    fn count_shared_gates(&self) -> usize {
         let (level_count, block_count) = (self.get_level_count(), self.get_block_count());
-        let count_bits = |level| PRIME_BIT_COUNT + level * LIMB_COUNT;
         let count_level_gates = |level: usize| {
             let pair_count = block_count << (level_count - 1 - level);
-            pair_count * self.mask_count.min(2 << level) * count_bits(level)
+            pair_count * self.mask_count.min(2 << level) * count_limb_bits(level)
         };
-        let last_level = level_count.saturating_sub(1);
-        let shared_count = (0..last_level).map(count_level_gates).sum::<usize>()
-            + self.get_dealer_count() * BUNDLE_ROW_GATE_COUNT;
-        shared_count / self.mask_count
-            + (block_count << level_count.min(1)) * count_bits(last_level)
+        (0..level_count.saturating_sub(1))
+            .map(count_level_gates)
+            .sum()
+    }
+
+    /// Returns the gates of the carry-save tree and those that the rounds count as, per row of the masks.
+    fn count_final_gates(&self) -> usize {
+        let level_count = self.get_level_count();
+        (self.get_block_count() << level_count.min(1))
+            * count_limb_bits(level_count.saturating_sub(1))
             + level_count.min(1) * TRANSFORM_LATENCY_GATE_COUNT
     }
 
@@ -186,6 +237,11 @@ impl Extraction {
             .map(finish_block)
             .collect()
     }
+}
+
+/// Returns the number of bits of all limbs after `level` levels of additions.
+fn count_limb_bits(level: usize) -> usize {
+    PRIME_BIT_COUNT + level * LIMB_COUNT
 }
 
 /// The shape of an array `[block][mask][row]`, and the number of additions behind its elements.
@@ -362,10 +418,7 @@ mod tests {
             (10, 6, 100),
             (33, 15, 2),
         ] {
-            let extraction = Extraction {
-                threshold,
-                mask_count,
-            };
+            let extraction = Extraction::with_mask_count(threshold, mask_count);
             let (length, dealer_count) =
                 (extraction.get_coefficient_count(), threshold + mask_count);
             let (row_count, zeros) = (mask_count * length, vec![0; 8 * dealer_count * length]);

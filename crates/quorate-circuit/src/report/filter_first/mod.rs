@@ -11,6 +11,7 @@ mod dealt;
 mod extension;
 mod extraction;
 mod integer_result;
+mod packed_mask;
 mod pivot;
 mod prepared;
 mod progress;
@@ -23,6 +24,7 @@ use quorate_math::Field;
 
 use self::dealt::{DealtStages, DealtStep};
 use self::extraction::Extraction;
+pub use self::packed_mask::PackedMask;
 use self::prepared::{PreparedGadgets, PreparedShape, PreparedStages, PreparedStep};
 pub(crate) use self::progress::Progress;
 use self::progress::{NextStep, PendingStage, SelectedRows};
