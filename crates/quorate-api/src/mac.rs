@@ -37,6 +37,8 @@ pub struct MacKeys {
     roster: LiveRoster,
     identity: Arc<Identity>,
     member: MemberId,
+    /// Replaces the roster's epoch in the derivation of the keys.
+    scope: Option<Digest>,
     /// By the other member's sealing key.
     secrets: Mutex<BTreeMap<[u8; 32], Zeroizing<[u8; 32]>>>,
 }
@@ -49,7 +51,14 @@ impl MacKeys {
             roster: roster.into(),
             identity,
             member,
+            scope: None,
         }
+    }
+
+    /// Binds the keys to `scope` instead of an epoch, for two ends whose rosters differ.
+    pub fn with_scope(mut self, scope: Digest) -> Self {
+        self.scope = Some(scope);
+        self
     }
 
     /// Returns the roster that the keys belong to.
@@ -73,7 +82,7 @@ impl MacKeys {
         let secret = secrets
             .entry(sealing_key)
             .or_insert_with(|| self.identity.derive_pairwise_secret(sealing_key));
-        let scope = (self.roster.get_epoch(), direction);
+        let scope = (self.scope.unwrap_or(self.roster.get_epoch()), direction);
         let label = Digest::from_value("quorate v4 MAC key", &scope);
         Some(MacKey(blake3::keyed_hash(secret, &label.0).into()))
     }

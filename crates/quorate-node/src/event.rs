@@ -1,7 +1,7 @@
 //! The inputs of the event loop.
 
 use quorate_api::request::Request;
-use quorate_protocol::host::{ChainUpdate, HandoverMessage};
+use quorate_protocol::host::{ChainUpdate, LinkFrame, LinkId};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyEvent;
 use quorate_transport::{InboundFrame, PartyEvent as TransportEvent};
@@ -15,8 +15,8 @@ use crate::storage::StorageEvent;
 pub(crate) enum Event {
     /// An event of the party in this epoch. A frame holds the transport's receive budget until then.
     Party(Digest, PartyEvent, Option<InboundFrame>),
-    /// A message of the handover to this epoch, from this party of the other one.
-    Handover((Digest, PartyId), HandoverMessage, InboundFrame),
+    /// A frame of a handover, from this party of the link.
+    Handover((LinkId, PartyId), LinkFrame, InboundFrame),
     Chain(ChainUpdate),
     /// The answer is `None` before a party has started.
     Inspect(oneshot::Sender<Option<Snapshot>>),

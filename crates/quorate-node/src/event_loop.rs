@@ -130,7 +130,7 @@ impl EventLoop {
         match event {
             Event::Party(epoch, event, _frame) => self.host.handle_event(now, epoch, event),
             Event::Handover(sender, message, _frame) => {
-                self.host.handle_handover_message(now, sender, message)
+                self.host.handle_link_frame(now, sender, message)
             }
             Event::Chain(update) => self.host.handle_chain_update(update),
             Event::Inspect(reply) => drop(reply.send(self.take_snapshot())),
@@ -154,7 +154,9 @@ impl EventLoop {
                         io.perform_action(action, &self.tasks);
                     }
                 }
-                HostAction::SendHandover(envelope) => self.layout.send_envelope(&envelope),
+                HostAction::SendFrame(link, receivers, frame) => {
+                    self.layout.send_frame(link, receivers, &frame)
+                }
                 HostAction::FetchChain(party) => self
                     .layout
                     .start_fetch(self.host.get_chain().get_roster().clone(), party),

@@ -6,12 +6,12 @@ use std::net::SocketAddr;
 use std::thread::JoinHandle;
 
 use quorate_component::storage::{DiskCondition, StoredState};
-use quorate_protocol::host::{Chain, Envelope, HandoverMessage, Host, Role};
+use quorate_protocol::host::{Chain, Host, LinkFrame, LinkId, Role};
 use quorate_transport::membership::{
     MemberFiles, RosterFile, promote_next_identity, read_identity_files,
 };
 use quorate_transport::{ChainServer, Listener, PartyEndpoint, fetch_chain};
-use quorate_types::ids::{Digest, PartyId, encode_value};
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
 
 use crate::NodeError;
@@ -32,8 +32,7 @@ pub(crate) struct Layout {
     storage: StorageConfig,
     listen_address: SocketAddr,
     sender: EventSender,
-    /// By successor, and by whether the local end dials.
-    links: BTreeMap<(Digest, bool), LinkEndpoint>,
+    links: BTreeMap<LinkId, LinkEndpoint>,
     /// Present from the first role on.
     listener: Option<Listener>,
     chain_server: Option<ChainServer>,
@@ -89,10 +88,9 @@ impl Layout {
         self.erase_retired_epochs(host.get_chain())
     }
 
-    pub(crate) fn send_envelope(&self, envelope: &Envelope) {
-        let is_dialing = matches!(envelope.message, HandoverMessage::Query(_));
-        if let Some(link) = self.links.get(&(envelope.successor, is_dialing)) {
-            link.send_envelope(envelope);
+    pub(crate) fn send_frame(&self, link: LinkId, receivers: PartySet, frame: &LinkFrame) {
+        if let Some(endpoint) = self.links.get(&link) {
+            endpoint.send_frame(receivers, frame);
         }
     }
 
@@ -173,9 +171,7 @@ impl Layout {
 
     fn update_links(&mut self, host: &Host) -> Result<(), NodeError> {
         let links = host.list_links().into_iter();
-        let links = BTreeMap::from_iter(
-            links.map(|link| ((link.get_successor(), link.is_dialing()), link)),
-        );
+        let links = BTreeMap::from_iter(links.map(|link| (link.id, link)));
         self.links.retain(|key, _| links.contains_key(key));
         for (key, link) in links {
             let listener = self.get_listener(&link.role)?;

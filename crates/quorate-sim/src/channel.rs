@@ -1,6 +1,7 @@
 //! Distinguishes the endpoints that share the port of a machine, as the hello of a connection does.
 
 use bytes::Bytes;
+use quorate_protocol::host::LinkId;
 use quorate_types::ids::{Digest, MemberId, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,8 @@ pub enum Channel {
     /// Its frames have no prefix.
     FirstEpoch,
     Epoch(Digest),
-    Handover(Digest),
+    /// With the ID that the receiver uses.
+    Handover(LinkId),
     /// With the version that the sender knows.
     ChainQuery(u32),
     ChainUpdate,

@@ -1,11 +1,11 @@
 //! Opens and erases the stores of a simulated process, and passes its frames to their epochs.
 
 use bytes::Bytes;
-use quorate_protocol::host::{Envelope, HandoverMessage};
+use quorate_protocol::host::{LinkFrame, LinkId};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyEvent;
 use quorate_types::delivery::Delivery;
-use quorate_types::ids::{Digest, PartyId, encode_value};
+use quorate_types::ids::{PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -15,12 +15,9 @@ use crate::process::Machine;
 use crate::simulation::Simulation;
 
 impl Machine {
-    /// Returns the other epoch of the link to `successor` whose local end `is_dialing`.
-    fn find_remote_roster(&self, successor: Digest, is_dialing: bool) -> Option<Roster> {
+    fn find_remote_roster(&self, id: LinkId) -> Option<Roster> {
         let mut links = self.host.as_ref()?.list_links().into_iter();
-        let link = links
-            .find(|link| (link.get_successor(), link.is_dialing()) == (successor, is_dialing))?;
-        Some(link.remote_roster)
+        Some(links.find(|link| link.id == id)?.remote_roster)
     }
 }
 
@@ -69,20 +66,23 @@ impl Simulation {
         );
     }
 
-    pub(crate) fn send_envelope(&mut self, id: PartyId, envelope: &Envelope) -> Option<()> {
-        let is_dialing = matches!(envelope.message, HandoverMessage::Query(_));
-        let roster =
-            self.machines[id.to_index()].find_remote_roster(envelope.successor, is_dialing)?;
-        let frame = envelope.message.to_frame();
+    pub(crate) fn send_link_frame(
+        &mut self,
+        id: PartyId,
+        (link, receivers): (LinkId, PartySet),
+        frame: &LinkFrame,
+    ) -> Option<()> {
+        let roster = self.machines[id.to_index()].find_remote_roster(link)?;
         tracing::trace!(
-            "to {:?}: {:.400}",
-            envelope.receivers,
-            format!("{:?}", envelope.message)
+            "to {:?} {receivers:?}: {:.400}",
+            link.remote,
+            format!("{frame:?}")
         );
+        let frame = frame.to_bytes();
         self.search_cleartext("handover message", &frame);
-        for receiver in find_machines(&roster, envelope.receivers).iter() {
+        for receiver in find_machines(&roster, receivers).iter() {
             let route = (Endpoint::Party(id), Endpoint::Party(receiver));
-            self.send_on_channel(route, Channel::Handover(envelope.successor), frame.clone());
+            self.send_on_channel(route, Channel::Handover(link.to_remote_id()), frame.clone());
         }
         Some(())
     }
@@ -117,15 +117,13 @@ impl Simulation {
             (Channel::ChainUpdate, ..) => {
                 host.handle_chain_update(postcard::from_bytes(&frame).ok()?)
             }
-            (Channel::Handover(successor), Endpoint::Party(sender), _) => {
-                let message = HandoverMessage::from_frame(&frame)?;
-                let roster = machine
-                    .find_remote_roster(successor, matches!(message, HandoverMessage::Answer(_)))?;
-                machine.host.as_mut()?.handle_handover_message(
-                    now,
-                    (successor, find_party(&roster, sender)?),
-                    message,
-                );
+            (Channel::Handover(link), Endpoint::Party(sender), _) => {
+                let sender = find_party(&machine.find_remote_roster(link)?, sender)?;
+                let frame = LinkFrame::from_bytes(&frame)?;
+                machine
+                    .host
+                    .as_mut()?
+                    .handle_link_frame(now, (link, sender), frame);
             }
             (.., Some(role)) => host.handle_event(
                 now,

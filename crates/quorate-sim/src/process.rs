@@ -213,7 +213,9 @@ impl Simulation {
         {
             match action {
                 HostAction::Party(epoch, action) => self.perform_action(id, epoch, action),
-                HostAction::SendHandover(envelope) => _ = self.send_envelope(id, &envelope),
+                HostAction::SendFrame(link, receivers, frame) => {
+                    _ = self.send_link_frame(id, (link, receivers), &frame)
+                }
                 HostAction::FetchChain(party) => {
                     let roster = host.get_chain().get_roster();
                     let channel = Channel::ChainQuery(roster.get_version());

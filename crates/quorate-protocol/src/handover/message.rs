@@ -5,7 +5,7 @@ use quorate_agreement::register::{LogPage, LogPosition};
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use super::inputs::Approvals;
 use crate::resharing::{DealerAnswer, DealerQuery};
 
 /// A message for parties of the other epoch.
-pub struct Envelope {
+pub(crate) struct Envelope {
     /// The later of the two epochs.
     pub successor: Digest,
     /// Their indices in their own epoch.
@@ -71,6 +71,8 @@ pub(crate) type SignedFailure = (JobFailure, Signature);
 pub struct Progress {
     /// Whether it could start without much delay after a seal.
     pub(crate) is_ready: bool,
+    /// The other new parties with which it has a two-way link.
+    pub(crate) linked_peers: PartySet,
     /// The durable nonce of its store, until that has started.
     pub(crate) nonce: Option<Digest>,
     /// Whether it holds the replacement of everything that the old epoch stores.
@@ -103,22 +105,6 @@ pub(crate) struct EpochRetired(pub Digest);
 
 impl Signable for EpochRetired {
     const CONTEXT: &'static str = "quorate v4 epoch retired";
-}
-
-impl HandoverMessage {
-    /// Returns the postcard encoding, followed by its CRC-32.
-    pub fn to_frame(&self) -> Bytes {
-        let mut frame = encode_value(self);
-        frame.extend(crc32fast::hash(&frame).to_le_bytes());
-        frame.into()
-    }
-
-    /// Inverts [`Self::to_frame`]. Returns `None` for a malformed or corrupted frame.
-    pub fn from_frame(frame: &[u8]) -> Option<Self> {
-        let (encoding, checksum) = frame.split_last_chunk()?;
-        let is_intact = crc32fast::hash(encoding).to_le_bytes() == *checksum;
-        is_intact.then(|| postcard::from_bytes(encoding).ok())?
-    }
 }
 
 /// The messages for other epochs that have not been polled yet.

@@ -14,6 +14,6 @@ mod results;
 mod source;
 mod target;
 
-pub use self::message::{Envelope, HandoverMessage};
+pub(crate) use self::message::{Envelope, HandoverMessage};
 pub(crate) use self::source::HandoverSource;
 pub(crate) use self::target::HandoverTarget;

@@ -52,6 +52,8 @@ impl Predecessor {
 
     /// Sends `progress` to all old parties, if it has changed or is due.
     pub(crate) fn announce_progress(&mut self, now: Timestamp, progress: Progress) {
+        // The links change once per peer, which does not justify a message to every old party.
+        self.last_progress.linked_peers = progress.linked_peers;
         if self.is_progress_due(now) || progress != self.last_progress {
             (self.last_progress, self.next_progress_at) = (progress, now + PULL_INTERVAL);
             self.send_query(self.roster.get_parties().iter(), Query::Progress(progress));

@@ -9,7 +9,7 @@ use quorate_api::statement::sign_statement;
 use quorate_component::peers::timeouts::ANNOUNCEMENT_LIFETIME;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::{Identity, Signature};
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -207,7 +207,7 @@ impl HandoverSource {
                 let ready_successor = successors.iter().find(|roster| {
                     is_log_copied
                         && is_predecessor_retired
-                        && self.has_quorum(roster, |_, progress| progress.is_ready)
+                        && self.has_connected_quorum(roster)
                         && directory.has_input_consent(roster)
                 });
                 directory.permit_successor(ready_successor);
@@ -225,6 +225,26 @@ impl HandoverSource {
             .iter_progress(successor)
             .filter(|&(party, progress)| is_counted(party, progress));
         parties.count() >= successor.get_parameters().get_quorum_size()
+    }
+
+    /// Returns whether 2t+1 ready parties of `successor` reach each other. They dial the old parties, so a wrong
+    /// address or a closed port of theirs shows only here.
+    fn has_connected_quorum(&self, successor: &Roster) -> bool {
+        let mut components = Vec::<PartySet>::new();
+        for (party, progress) in self
+            .iter_progress(successor)
+            .filter(|(_, progress)| progress.is_ready)
+        {
+            let linked =
+                components.extract_if(.., |parties| !(*parties & progress.linked_peers).is_empty());
+            let merged = linked.fold(PartySet::from_iter([party]), |merged, parties| {
+                merged | parties
+            });
+            components.push(merged);
+        }
+        components
+            .iter()
+            .any(|parties| parties.len() >= successor.get_parameters().get_quorum_size())
     }
 
     fn iter_progress(&self, successor: &Roster) -> impl Iterator<Item = (PartyId, Progress)> {

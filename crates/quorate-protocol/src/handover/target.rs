@@ -122,6 +122,7 @@ impl HandoverTarget {
             (resources.inputs.get_reshared()).is_some_and(ResharedInputs::has_unapproved_input);
         let progress = Progress {
             is_ready: true,
+            linked_peers: context.responsive_peers,
             nonce: None,
             is_complete: self.jobs_ended_at.is_some_and(is_held) && !awaits_approval,
         };

@@ -189,6 +189,7 @@ impl Activation {
         &mut self,
         now: Timestamp,
         is_predecessor_retired: bool,
+        linked_peers: PartySet,
     ) -> Option<StoredState> {
         let state = self.stored.as_ref().and_then(StoreState::read_record);
         let has_accepted_loss =
@@ -224,6 +225,7 @@ impl Activation {
                 .advance_copy(now, &mut self.predecessor, report.as_ref());
             let progress = Progress {
                 is_ready: self.reader.has_reached_end,
+                linked_peers,
                 nonce,
                 is_complete: false,
             };

@@ -1,12 +1,15 @@
 //! The parties of one organization in all live roster epochs, as one state machine.
 //!
-//! The caller keeps one store and one endpoint per [`Role`], and one connection per [`HandoverLink`] and party of
-//! the other epoch. After [`HostAction::UpdateLayout`] it opens, closes and erases those to match.
+//! The caller keeps one store and one endpoint per [`Role`], and one connection per [`HandoverLink`] and remote
+//! party. After [`HostAction::UpdateLayout`] it opens, closes and erases those to match.
 
 mod activation;
 mod chain;
+mod links;
+mod mesh;
+mod routes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use quorate_api::request::{RequestBody, Response, ResponseBody};
@@ -15,25 +18,27 @@ use quorate_component::storage::StoredState;
 use quorate_engine::engine::EngineConfig;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{Digest, DisplayNames, PartyId};
+use quorate_types::ids::{Digest, DisplayNames, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use rand::Rng;
 
 use self::activation::{Activation, build_recovery_end};
 pub use self::chain::{Chain, ChainUpdate};
+pub use self::links::HandoverLink;
+use self::mesh::Mesh;
+pub use self::mesh::{LinkFrame, LinkId};
+pub use self::routes::Side;
 use crate::action::Action;
 use crate::directory::DirectoryConfig;
-pub use crate::handover::{Envelope, HandoverMessage};
 use crate::party::{Party, PartyConfig, PartyEvent};
 
 /// An effect for the caller to perform.
-#[expect(clippy::large_enum_variant, reason = "the other variants are rare")]
 pub enum HostAction {
     /// An action on the store or the endpoint of this epoch.
     Party(Digest, Action),
-    /// Queues a message on a [`HandoverLink`].
-    SendHandover(Envelope),
+    /// Queues a frame for these parties of a [`HandoverLink`].
+    SendFrame(LinkId, PartySet, LinkFrame),
     /// Asks this party of the chain's roster for a [`ChainUpdate`], for [`Host::handle_chain_update`].
     FetchChain(PartyId),
     /// The chain has changed, and with it perhaps the roles and the links.
@@ -49,29 +54,6 @@ pub struct Role {
     pub party: PartyId,
     /// Its keys.
     pub identity: Arc<Identity>,
-}
-
-/// The connections of one party to those of the previous or of the next epoch. The new parties dial.
-pub struct HandoverLink {
-    /// The local end.
-    pub role: Role,
-    /// The other epoch.
-    pub remote_roster: Roster,
-}
-
-impl HandoverLink {
-    /// Returns whether the local end is the new party.
-    pub fn is_dialing(&self) -> bool {
-        self.role.roster.get_version() > self.remote_roster.get_version()
-    }
-
-    /// Returns the later epoch.
-    pub fn get_successor(&self) -> Digest {
-        match self.is_dialing() {
-            true => self.role.roster.get_epoch(),
-            false => self.remote_roster.get_epoch(),
-        }
-    }
 }
 
 struct HostedEpoch {
@@ -91,6 +73,8 @@ pub struct Host {
     chain: Chain,
     /// The live epochs and the candidates in which this organization has a party, in the order of their versions.
     epochs: Vec<HostedEpoch>,
+    /// By successor, and by the side of the local party.
+    meshes: BTreeMap<(Digest, Side), Mesh>,
     actions: VecDeque<HostAction>,
     has_run_party: bool,
     next_fetch_at: Timestamp,
@@ -112,6 +96,7 @@ impl Host {
             create_entropy: Box::new(create_entropy),
             chain,
             epochs: Vec::new(),
+            meshes: BTreeMap::new(),
             actions: VecDeque::new(),
             has_run_party: false,
             next_fetch_at: Timestamp::default(),
@@ -130,34 +115,6 @@ impl Host {
     pub fn iter_roles(&self) -> impl Iterator<Item = &Role> {
         (self.epochs.iter().map(|hosted| &hosted.role))
             .filter(|role| role.roster.get_version() <= self.chain.get_roster().get_version())
-    }
-
-    /// Returns the connections between epochs that this process needs.
-    pub fn list_links(&self) -> Vec<HandoverLink> {
-        let head = self.chain.get_roster();
-        let pairs = (self
-            .chain
-            .iter_live_epochs()
-            .skip(1)
-            .map(|old| [old, head.clone()]))
-        .chain(
-            self.chain
-                .list_candidates()
-                .iter()
-                .map(|new| [head.clone(), new.clone()]),
-        );
-        let find_link = |local: &Roster, remote: &Roster| {
-            Some(HandoverLink {
-                role: self.epochs[self.find_epoch(local.get_epoch())?]
-                    .role
-                    .clone(),
-                remote_roster: remote.clone(),
-            })
-        };
-        pairs
-            .flat_map(|[old, new]| [find_link(&old, &new), find_link(&new, &old)])
-            .flatten()
-            .collect()
     }
 
     /// Returns whether the last epoch in which this process has run a party has retired.
@@ -230,17 +187,6 @@ impl Host {
         self.advance_epochs(now);
     }
 
-    /// Applies a message from the party `sender` of the other epoch, on a link to the epoch `successor`.
-    pub fn handle_handover_message(
-        &mut self,
-        now: Timestamp,
-        (successor, sender): (Digest, PartyId),
-        message: HandoverMessage,
-    ) {
-        self.deliver_message(now, (successor, sender), message);
-        self.advance_epochs(now);
-    }
-
     /// Applies the answer to a [`HostAction::FetchChain`].
     pub fn handle_chain_update(&mut self, update: ChainUpdate) {
         if self.chain.apply_update(update) {
@@ -279,6 +225,9 @@ impl Host {
             self.actions
                 .push_back(HostAction::FetchChain(PartyId(index as u8)));
         }
+        self.meshes
+            .values_mut()
+            .for_each(|mesh| mesh.handle_tick(now));
         self.advance_epochs(now);
     }
 
@@ -349,6 +298,7 @@ impl Host {
                 party,
             });
         }
+        self.update_meshes();
         self.actions.push_back(HostAction::UpdateLayout);
     }
 
@@ -389,39 +339,12 @@ impl Host {
                     .as_mut()
                     .and_then(|activation| activation.predecessor.outbox.0.pop_front()),
             };
-            match envelope {
-                Some(envelope) => {
-                    self.route_envelope(now, index, envelope);
-                    index = 0;
-                }
-                None => index += 1,
-            }
+            let has_sent = envelope.map(|envelope| self.route_envelope(envelope));
+            index = match has_sent.or_else(|| self.route_frame(now)) {
+                Some(()) => 0,
+                None => index + 1,
+            };
         }
-    }
-
-    /// Sends an envelope of the epoch at `index`. A party in this process gets its copy directly.
-    fn route_envelope(&mut self, now: Timestamp, index: usize, mut envelope: Envelope) {
-        let sender = (envelope.successor, self.epochs[index].role.party);
-        if let Some(receiver_index) = self.find_receiver(envelope.successor, &envelope.message)
-            && let receiver = self.epochs[receiver_index].role.party
-            && envelope.receivers.contains(receiver)
-        {
-            envelope.receivers = envelope.receivers.without_party(receiver);
-            self.deliver_message(now, sender, envelope.message.clone());
-        }
-        if !envelope.receivers.is_empty() {
-            self.actions.push_back(HostAction::SendHandover(envelope));
-        }
-    }
-
-    /// Returns the index of the epoch that `message` is for, in the handover to `successor`.
-    fn find_receiver(&self, successor: Digest, message: &HandoverMessage) -> Option<usize> {
-        let head_epoch = self.chain.get_roster().get_epoch();
-        self.find_epoch(match message {
-            HandoverMessage::Answer(_) => successor,
-            HandoverMessage::Query(_) if successor != head_epoch => head_epoch,
-            HandoverMessage::Query(_) => self.chain.iter_live_epochs().nth(1)?.get_epoch(),
-        })
     }
 
     fn advance_activation(&mut self, now: Timestamp, index: usize) -> Option<()> {
@@ -429,7 +352,15 @@ impl Host {
         let is_predecessor_retired = self.is_predecessor_retired(&self.epochs[index].role);
         let hosted = &mut self.epochs[index];
         let activation = hosted.activation.as_mut()?;
-        let stored = activation.advance_state(now, is_predecessor_retired);
+        let linked_peers = self
+            .meshes
+            .get(&(hosted.epoch, Side::New))
+            .map(Mesh::list_linked_peers);
+        let stored = activation.advance_state(
+            now,
+            is_predecessor_retired,
+            linked_peers.unwrap_or_default(),
+        );
         (self.actions).extend(
             activation
                 .actions
@@ -437,26 +368,6 @@ impl Host {
                 .map(|action| HostAction::Party(hosted.epoch, action)),
         );
         self.start_party(now, index, stored?);
-        Some(())
-    }
-
-    fn deliver_message(
-        &mut self,
-        now: Timestamp,
-        (successor, sender): (Digest, PartyId),
-        message: HandoverMessage,
-    ) -> Option<()> {
-        let index = self.find_receiver(successor, &message)?;
-        let hosted = &mut self.epochs[index];
-        match (&mut hosted.party, message) {
-            (Some(party), message) => (hosted.names)
-                .run_in_scope(|| party.handle_handover_message(now, (successor, sender), message)),
-            (None, HandoverMessage::Answer(answer)) => hosted
-                .activation
-                .as_mut()?
-                .handle_answer(now, sender, answer),
-            (None, HandoverMessage::Query(_)) => {}
-        }
         Some(())
     }
 }

@@ -219,20 +219,17 @@ fn a_sealed_party_that_has_restarted_does_not_deny_a_job_of_the_next_epoch() -> 
 
 #[test]
 #[ignore = "second tier"]
-fn random_changes_keep_every_promise_unless_a_link_stays_cut() -> TestResult {
+fn random_changes_keep_every_promise() -> TestResult {
     (FIRST_EPOCH_SEED..FIRST_EPOCH_SEED + 10).try_for_each(|seed| {
-        let mut scenario = Scenario::from_seed(seed);
-        (scenario.faults).retain(|fault| fault.kind != FaultKind::LinkCut || fault.end.is_some());
-        (scenario.run_simulation().map(drop)).inspect_err(|_| eprintln!("seed {seed} failed"))
+        let outcome = Scenario::from_seed(seed).run_simulation().map(drop);
+        outcome.inspect_err(|_| eprintln!("seed {seed} failed"))
     })
 }
 
-/// A known issue: no party relays the messages between two epochs.
 #[test]
-#[should_panic(expected = "the old epoch retires")]
-fn a_cut_link_within_a_bare_quorum_only_delays_a_change() {
-    let simulation = &mut start_parties(3, 6).unwrap();
+fn a_cut_link_within_a_bare_quorum_only_delays_a_change() -> TestResult {
+    let simulation = &mut start_parties(3, 6)?;
     simulation.start_fault(FaultKind::LinkCut, select_parties([0, 1]));
     simulation.start_party_changes(&[rekey_parties([2])]);
-    wait_for_retirement(simulation, 1, PartySet::default()).unwrap();
+    wait_for_retirement(simulation, 1, PartySet::default())
 }
