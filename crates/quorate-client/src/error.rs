@@ -12,6 +12,9 @@ use quorate_transport::TransportError;
 use quorate_transport::membership::ConfigError;
 use quorate_types::roster::RosterError;
 
+const DISCONNECTED_ADVICE: &str = "; no party in the roster file is reachable. If they have all been replaced, \
+    overwrite that file with the output of `quorate roster export` from any other member";
+
 /// Why an operation did not succeed.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -85,8 +88,9 @@ pub enum ClientError {
     LocalTimeout(&'static str),
     /// Too few parties answered before the deadline. The outcome is unknown.
     #[error(
-        "timeout while {activity}: {answer_count} parties answered{}",
-        .refusal.as_ref().map(|refusal| format!(", and others refused: {refusal}")).unwrap_or_default()
+        "timeout while {activity}: {answer_count} parties answered{}{}",
+        .refusal.as_ref().map(|refusal| format!(", and others refused: {refusal}")).unwrap_or_default(),
+        if *.is_disconnected { DISCONNECTED_ADVICE } else { "" }
     )]
     Timeout {
         /// The step that did not complete.
@@ -95,6 +99,8 @@ pub enum ClientError {
         answer_count: usize,
         /// The most frequent refusal.
         refusal: Option<Refusal>,
+        /// Whether no party has answered or is connected.
+        is_disconnected: bool,
     },
 }
 

@@ -44,7 +44,9 @@ pub(crate) fn connect_client(path: &Path, dialing: Dialing) -> Result<NetworkCli
     let mut policy = files.generalize_policy(config.policy);
     policy.recipients = (config.consent).select_recipients(&membership.roster, policy.recipients);
     let environment = NetworkEnvironment::start_dialing(&membership, dialing, files.into())?;
-    let client = NetworkClient::new(environment, membership.roster, membership.identity, policy)?;
+    let mut client =
+        NetworkClient::new(environment, membership.roster, membership.identity, policy)?;
+    tokio::spawn(client.start_following());
     Ok(match find_cache_directory() {
         Some(directory) => client.with_cache_directory(&directory),
         None => client,

@@ -21,6 +21,8 @@ use crate::metrics::Snapshot;
 /// The event loop yields to the connections on its thread after running for this long.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(2);
 const LINK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// A removed party serves the chain for this long, so that the clients whose connections it has closed can follow.
+const REMOVAL_EXIT_DELAY: Duration = Duration::from_secs(3);
 
 /// The host and everything that performs its actions.
 pub(crate) struct EventLoop {
@@ -39,30 +41,32 @@ impl EventLoop {
     pub(crate) async fn run_until_shutdown(&mut self) -> ControlFlow<()> {
         self.handle_tick();
         let mut ticker = create_ticker(TICK_INTERVAL);
-        let mut next_measurement_at = Instant::now();
+        let (mut next_measurement_at, mut member_at) = (Instant::now(), Instant::now());
         loop {
             tokio::select! {
-                biased;
-                _ = ticker.tick() => {
-                    // The timers must not count a peer as silent whose message is in the queue.
-                    self.handle_queued_events().await?;
-                    if Instant::now() >= next_measurement_at {
-                        next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
-                        self.measure_resources();
-                        if !self.is_layout_current {
-                            self.update_layout();
-                        } else if self.host.is_removed() {
-                            tracing::info!("the party has been removed");
-                            return ControlFlow::Break(());
+                            biased;
+                            _ = ticker.tick() => {
+                                // The timers must not count a peer as silent whose message is in the queue.
+                                self.handle_queued_events().await?;
+                                if Instant::now() >= next_measurement_at {
+                                    next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
+                                    self.measure_resources();
+                                    if !self.is_layout_current {
+                                        self.update_layout();
+                                    } else if !self.host.is_removed() {
+            member_at = Instant::now();
+            } else if member_at.elapsed() >= REMOVAL_EXIT_DELAY {
+                                        tracing::info!("the party has been removed");
+                                        return ControlFlow::Break(());
+                                    }
+                                }
+                                self.handle_tick();
+                            }
+                            Some(event) = self.receiver.recv() => {
+                                self.handle_event(event)?;
+                                self.handle_queued_events().await?;
+                            }
                         }
-                    }
-                    self.handle_tick();
-                }
-                Some(event) = self.receiver.recv() => {
-                    self.handle_event(event)?;
-                    self.handle_queued_events().await?;
-                }
-            }
         }
     }
 

@@ -83,9 +83,9 @@ impl Layout {
                 host.handle_opened_store(clock.read_time(), role.roster.get_epoch(), stored);
             }
         }
-        self.update_links(host)?;
+        let link_outcome = self.update_links(host);
         self.publish_chain(host.get_chain().clone())?;
-        self.erase_retired_epochs(host.get_chain())
+        link_outcome.and(self.erase_retired_epochs(host.get_chain()))
     }
 
     pub(crate) fn send_frame(&self, link: LinkId, receivers: PartySet, frame: &LinkFrame) {
@@ -96,9 +96,13 @@ impl Layout {
 
     /// Asks `party` for what follows `roster`, in the background.
     pub(crate) fn start_fetch(&self, roster: Roster, party: PartyId) {
+        let identities = &self.files.identities;
+        let identity = identities
+            .iter()
+            .find(|identity| roster.find_by_keys(&identity.get_public_keys()).is_some());
         let config = self
             .files
-            .build_transport(&roster, &self.files.identities[0]);
+            .build_transport(&roster, identity.unwrap_or(&identities[0]));
         let sender = self.sender.clone();
         tokio::spawn(async move {
             let answer = fetch_chain(config, party, &roster).await;
@@ -173,7 +177,16 @@ impl Layout {
         let links = host.list_links().into_iter();
         let links = BTreeMap::from_iter(links.map(|link| (link.id, link)));
         self.links.retain(|key, _| links.contains_key(key));
+        let mut outcome = Ok(());
         for (key, link) in links {
+            // A proposed party that could not create its store must not count as ready.
+            if !self.links.contains_key(&key)
+                && !self.epochs.contains_key(&link.role.roster.get_epoch())
+                && let Err(error) = self.storage.probe_epoch_directories()
+            {
+                outcome = Err(error.into());
+                continue;
+            }
             let listener = self.get_listener(&link.role)?;
             if let Entry::Vacant(entry) = self.links.entry(key) {
                 let open_link = || {
@@ -186,7 +199,7 @@ impl Layout {
                 );
             }
         }
-        Ok(())
+        outcome
     }
 
     fn publish_chain(&mut self, chain: Chain) -> Result<(), NodeError> {
@@ -199,7 +212,9 @@ impl Layout {
                 listener,
                 key,
                 (chain.get_roster(), chain.list_candidates()),
-                move |known_version| encode_value(&served_chain.build_update(known_version)),
+                move |keys, known_version| {
+                    encode_value(&served_chain.restrict_to(keys).build_update(known_version))
+                },
             )?);
         }
         Ok(())

@@ -462,8 +462,9 @@ impl Party {
     fn send_heartbeat(&mut self, now: Timestamp, peer: PartyId) {
         self.router.set_session(self.forwarding.get_session());
         let registers = self.components.resources.directory.get_registers();
-        self.router
-            .set_unsealed(registers.is_synced() && !registers.is_sealed());
+        let is_current = registers.is_synced() && !registers.is_sealed();
+        let roster_version = is_current.then(|| self.get_roster().get_version());
+        self.router.set_roster_version(roster_version);
         let reports = self.router.build_heartbeat(now, peer);
         if self.router.needs_forwarded_clock(now, peer) {
             let message = Message::Heartbeat(reports[..1].to_vec());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
+use quorate_types::identity::PublicKeys;
 use quorate_types::ids::{Digest, MemberId, PartyId};
 use quorate_types::roster::Roster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -32,16 +33,16 @@ pub struct ChainServer {
 
 struct ServerState {
     connector: Connector,
-    build_answer: Box<dyn Fn(u32) -> Vec<u8> + Send + Sync>,
+    build_answer: Box<dyn Fn(MemberId, u32) -> Vec<u8> + Send + Sync>,
 }
 
 impl ChainServer {
-    /// Admits every key of any version of `roster` or of `candidates`. `build_answer` gets the dialer's version.
+    /// Admits every key of any version of `roster` or of `candidates`. `build_answer` gets the dialer's keys and version.
     pub fn start_serving(
         listener: &Listener,
         signing_key: SigningKey,
         (roster, candidates): (&Roster, &[Roster]),
-        build_answer: impl Fn(u32) -> Vec<u8> + Send + Sync + 'static,
+        build_answer: impl Fn(&PublicKeys, u32) -> Vec<u8> + Send + Sync + 'static,
     ) -> Result<Self, crate::TransportError> {
         let changes = (roster.iter_links(0).map(|link| &link.change))
             .chain(candidates.iter().filter_map(Roster::get_change));
@@ -58,13 +59,13 @@ impl ChainServer {
             .get_ancestor(0)
             .into_iter()
             .flat_map(|first| first.list_members());
-        let keys = first_members.map(|member| member.keys).chain(later_keys);
+        let keys = Vec::from_iter(first_members.map(|member| member.keys).chain(later_keys));
         let config = TransportConfig {
             signing_key,
             // A member can have several keys, and the answer is the same for all.
             member_keys: (0..=u16::MAX)
                 .map(MemberId)
-                .zip(keys.map(|keys| keys.signing_key))
+                .zip(keys.iter().map(|keys| keys.signing_key))
                 .collect(),
             party_members: Vec::new(),
             party_addresses: Vec::new(),
@@ -72,7 +73,9 @@ impl ChainServer {
             links_file: None,
         };
         let (connector, shutdown) = Connector::new(config, listener.get_sockets())?;
-        let build_answer = Box::new(build_answer);
+        let build_answer = Box::new(move |index: MemberId, version| {
+            build_answer(&keys[usize::from(index.0)], version)
+        });
         let state = Arc::new(ServerState {
             connector,
             build_answer,
@@ -92,13 +95,15 @@ impl Service for ServerState {
 
     fn start_connection(
         self: Arc<Self>,
-        AcceptedConnection { mut stream, .. }: AcceptedConnection,
+        AcceptedConnection {
+            mut stream, member, ..
+        }: AcceptedConnection,
     ) {
         let state = self.clone();
         self.connector.spawn_task(async move {
             let exchange = apply_handshake_timeout(async {
                 let known_version = stream.read_u32_le().await?;
-                let answer = (state.build_answer)(known_version);
+                let answer = (state.build_answer)(member, known_version);
                 stream.write_u64_le(answer.len() as u64).await?;
                 stream.write_all(&answer).await?;
                 stream.flush().await?;

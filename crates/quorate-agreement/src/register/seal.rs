@@ -59,9 +59,9 @@ impl Registers {
         self.seal.rules.as_ref().is_some_and(is_accepted)
     }
 
-    /// From now on, supports only the removals that a peer holds already, so that the logs become equal.
-    pub fn pause_removals(&mut self) {
-        self.seal.are_removals_paused = true;
+    /// While `is_paused`, supports only the removals that a peer holds already, so that the logs become equal.
+    pub fn set_removals_paused(&mut self, is_paused: bool) {
+        self.seal.are_removals_paused = is_paused;
     }
 
     /// Returns whether this party reports. The logs of any 2t+1 reporting parties together have every

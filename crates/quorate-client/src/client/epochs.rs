@@ -50,6 +50,7 @@ impl<E> Clone for Client<E> {
             identity: identity.clone(),
             mac_keys: mac_keys.clone(),
             successor: successor.clone(),
+            follower: self.follower.clone(),
             chain: self.chain.clone(),
             member: self.member,
             policy: self.policy.clone(),
@@ -73,6 +74,22 @@ impl<E> Client<E> {
 }
 
 impl<E: Environment> Client<E> {
+    /// Returns a task that follows the changes of the parties while no operation runs, since the known parties may
+    /// all be gone before the next one. It ends once this client and its later clones are dropped.
+    pub(crate) fn start_following(&mut self) -> impl Future<Output = ()> + use<E> {
+        let (client, (sender, receiver)) = (self.clone(), tokio::sync::watch::channel(()));
+        self.follower = Some(receiver);
+        async move {
+            let wait_for_drop = |_| async {
+                sender.closed().await;
+                Ok(())
+            };
+            if let Err(error) = client.follow_epochs(wait_for_drop).await {
+                tracing::debug!(%error, "the idle client no longer follows the roster");
+            }
+        }
+    }
+
     /// Runs `operation` with the latest connections, and starts it again whenever those are replaced.
     pub(crate) async fn follow_epochs<T, F: Future<Output = Result<T, ClientError>>>(
         &self,

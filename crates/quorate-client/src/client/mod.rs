@@ -43,6 +43,8 @@ use crate::state::job::Job;
 pub struct Client<E> {
     pub(crate) environment: Arc<E>,
     successor: epochs::Successor<E>,
+    /// The task of [`Self::start_following`] ends with the last clone that has this.
+    follower: Option<watch::Receiver<()>>,
     pub(crate) roster: LiveRoster,
     /// The last certified version, which may belong to a later epoch than `roster`.
     chain: watch::Sender<Roster>,
@@ -79,6 +81,7 @@ impl<E: Environment> Client<E> {
             mac_keys: Arc::new(MacKeys::new(roster.clone(), identity.clone(), member)),
             environment: environment.into(),
             successor: Arc::default(),
+            follower: None,
             roster,
             identity,
             policy: Arc::new(policy),

@@ -151,6 +151,7 @@ pub(crate) fn weaken_refusal(activity: &'static str, error: ClientError) -> Clie
             | Refusal::Storage(_)
             | Refusal::TooManyJobs),
         ) => ClientError::Timeout {
+            is_disconnected: false,
             activity,
             answer_count: 0,
             refusal: Some(refusal),

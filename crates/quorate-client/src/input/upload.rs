@@ -260,6 +260,7 @@ impl<'a, E: Environment> Upload<'a, E> {
 
     fn build_timeout_error(&self, refusal: Option<Refusal>) -> ClientError {
         ClientError::Timeout {
+            is_disconnected: false,
             activity: "storing the input",
             answer_count: self.receipts.len(),
             refusal,

@@ -300,6 +300,8 @@ impl<'a, E: Environment> Exchange<'a, E> {
             activity: self.activity,
             answer_count: self.answered_parties.len(),
             refusal: find_common_refusal(&self.refusals),
+            is_disconnected: self.answered_parties.is_empty()
+                && self.client.environment.get_connected_parties().is_empty(),
         }
     }
 

@@ -38,8 +38,8 @@ pub struct LinkReport {
     wall_time: Option<Timestamp>,
     /// In the sender's own report, a time that the receiver's monotonic clock has passed by then.
     receiver_time: Option<Timestamp>,
-    /// Whether `party` has synced, and has not accepted the seal of its roster epoch.
-    is_unsealed: bool,
+    /// The roster version of `party`, if it has synced and has not accepted the seal of its epoch.
+    roster_version: Option<u32>,
     heard_parties: PartySet,
     /// The parties that `party` finds unresponsive or slow, which may include itself.
     suspects: PartySet,
@@ -60,8 +60,8 @@ struct Peer {
     clock_offset: Option<ClockOffset>,
     /// When the last of those arrived.
     clock_read_at: Timestamp,
-    /// A local time after which the peer has reported that it is unsealed.
-    unsealed_at: Option<Timestamp>,
+    /// A local time after which the peer has reported that it is unsealed, and knows no later roster than this party.
+    roster_confirmed_at: Option<Timestamp>,
     /// Since when every path to the peer has led through other parties.
     indirect_since: Option<Timestamp>,
     round_trip_ms: Option<u16>,
@@ -85,7 +85,7 @@ pub struct Router {
     view: PeerView<'static>,
     round_trip_times: Vec<Option<Duration>>,
     heartbeat_interval: Duration,
-    is_unsealed: bool,
+    roster_version: Option<u32>,
     next_heartbeat_at: Timestamp,
     /// A change of the suspects advances at most one heartbeat per interval.
     next_early_heartbeat_at: Timestamp,
@@ -119,14 +119,14 @@ pub struct PeerView<'a> {
     pub round_trip_times: &'a [Option<Duration>],
     /// How far this host's clock is ahead of the peers', or 0 if it agrees with them.
     pub clock_error_seconds: i64,
-    /// A time after which n-2t parties, this one included, were synced and unsealed.
-    pub unsealed_at: Option<Timestamp>,
+    /// A time after which n-2t parties, this one included, were synced and unsealed, and knew no later roster.
+    pub roster_confirmed_at: Option<Timestamp>,
 }
 
 impl PeerView<'_> {
-    /// Returns whether no seal of the roster epoch was decided more than [`REGISTER_LAG_TIMEOUT`] before `now`.
-    pub fn is_epoch_confirmed(&self, now: Timestamp) -> bool {
-        self.unsealed_at
+    /// Returns whether no seal was decided, and no later roster was certified, more than [`REGISTER_LAG_TIMEOUT`] before `now`.
+    pub fn is_roster_confirmed(&self, now: Timestamp) -> bool {
+        self.roster_confirmed_at
             .is_some_and(|time| now - time <= REGISTER_LAG_TIMEOUT)
     }
 
@@ -171,7 +171,7 @@ impl Router {
             suspects: PartySet::default(),
             view: PeerView::default(),
             round_trip_times: Vec::new(),
-            is_unsealed: false,
+            roster_version: None,
             heartbeat_interval: MIN_HEARTBEAT_INTERVAL
                 .max(HEARTBEAT_INTERVAL_PER_PARTY * party_count as u32),
             next_heartbeat_at: now,
@@ -222,9 +222,9 @@ impl Router {
         self.session = session;
     }
 
-    /// Sets whether the heartbeats report this party as synced and unsealed.
-    pub fn set_unsealed(&mut self, is_unsealed: bool) {
-        self.is_unsealed = is_unsealed;
+    /// Sets the roster version that the heartbeats report. A party that is sealed or not synced has none.
+    pub fn set_roster_version(&mut self, roster_version: Option<u32>) {
+        self.roster_version = roster_version;
     }
 
     /// Returns the session in the latest report of `peer`.
@@ -361,9 +361,9 @@ impl Router {
             .map(|time| now - time);
         let peer = &mut self.peers[sender.to_index()];
         peer.clock_read_at = now;
-        peer.unsealed_at = max_transit_time
-            .and(report.receiver_time)
-            .filter(|_| report.is_unsealed);
+        peer.roster_confirmed_at = max_transit_time.and(report.receiver_time).filter(|_| {
+            report.roster_version.is_some() && report.roster_version <= self.roster_version
+        });
         peer.clock_offset = report.wall_time.and_then(|time| {
             ClockOffset::new(now, time).estimate_peer_offset(
                 max_transit_time,
@@ -402,7 +402,7 @@ impl Router {
             receiver_time: (self.peers[receiver.to_index()].report)
                 .filter(|&(_, received_at)| self.is_recent(now, receiver, received_at))
                 .map(|(report, received_at)| report.time + (now - received_at)),
-            is_unsealed: self.is_unsealed,
+            roster_version: self.roster_version,
             heard_parties,
             suspects: self.suspects,
             round_trip_ms: None,
@@ -438,10 +438,13 @@ impl Router {
 
     /// Recomputes the shortest paths from this party.
     pub fn update_routes(&mut self, now: Timestamp) -> RouteChanges {
-        let unsealed_times = (self.peers.iter().filter_map(|peer| peer.unsealed_at))
-            .chain(self.is_unsealed.then_some(now));
+        let confirmation_times = (self
+            .peers
+            .iter()
+            .filter_map(|peer| peer.roster_confirmed_at))
+        .chain(self.roster_version.map(|_| now));
         // Every quorum has one of n-2t parties.
-        self.view.unsealed_at = (unsealed_times.sorted())
+        self.view.roster_confirmed_at = (confirmation_times.sorted())
             .nth_back(self.parameters.party_count - self.parameters.get_quorum_size());
         let mut unreached: Vec<_> = PartySet::with_all(self.peers.len())
             .iter()

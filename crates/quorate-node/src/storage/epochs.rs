@@ -37,6 +37,22 @@ impl StorageConfig {
         }
     }
 
+    /// Writes and deletes a file in each directory in which a later epoch creates entries.
+    pub(crate) fn probe_epoch_directories(&self) -> Result<(), StorageError> {
+        let data_path = self
+            .data_directory
+            .join(EPOCHS_DIRECTORY_NAME)
+            .join("probe");
+        for path in [data_path, self.state_file.with_added_extension("probe")] {
+            std::path::absolute(&path)
+                .and_then(|path| files::create_directory(path.parent().unwrap_or(&path)))
+                .and_then(|()| files::replace_file(&path, &[&[0]]))
+                .and_then(|_| fs::remove_file(&path))
+                .with_path(&path)?;
+        }
+        Ok(())
+    }
+
     /// Durably deletes the closed store for the epoch of `roster`, if it exists.
     pub(crate) fn erase_epoch(&self, roster: &Roster) -> Result<(), StorageError> {
         let store = self.select_epoch(roster);

@@ -9,7 +9,7 @@ use quorate_types::time::Timestamp;
 use super::message::{Answer, Query};
 use super::predecessor::Predecessor;
 use crate::context::Context;
-use crate::runs::{Resources, Runs};
+use crate::runs::{Resources, RunProgress, Runs};
 use crate::service::read_status;
 
 pub(super) fn answer_query(
@@ -19,11 +19,9 @@ pub(super) fn answer_query(
     sent_at: Timestamp,
 ) -> Option<Answer> {
     match read_status(context, resources, runs, &id).ok()?? {
-        ResponseBody::Status(view) => Some(Answer::Layers(
-            id,
-            sent_at,
-            (view.layer, view.committed_layer),
-        )),
+        ResponseBody::Status(view) => {
+            Some(Answer::Layers(id, sent_at, RunProgress::from_view(&view)))
+        }
         _ => None,
     }
 }
@@ -50,13 +48,10 @@ pub(super) fn send_queries(now: Timestamp, runs: &mut Runs, predecessor: &mut Pr
 pub(super) fn record_answer(
     (runs, predecessor): (&mut Runs, &Predecessor),
     party: PartyId,
-    (id, sent_at, (layer, committed_layer)): (JobId, Timestamp, (u32, u32)),
+    (id, sent_at, run): (JobId, Timestamp, RunProgress),
 ) -> Option<JobId> {
     let progress = runs.inherited_progress.get_mut(&id)?;
-    progress.layers = (
-        progress.layers.0.max(layer),
-        progress.layers.1.max(committed_layer),
-    );
+    progress.run.merge_progress(run);
     let (_, parties) = progress
         .query
         .as_mut()

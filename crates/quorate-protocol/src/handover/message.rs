@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::inputs::Approvals;
 use crate::resharing::{DealerAnswer, DealerQuery};
+use crate::runs::RunProgress;
 
 /// A message for parties of the other epoch.
 pub(crate) struct Envelope {
@@ -58,8 +59,8 @@ pub enum Answer {
     /// The blob is lost, or is no public blob of the old epoch.
     Denial(Digest),
     Outcomes(Vec<(JobId, Option<SignedFailure>)>),
-    /// The fields of the query, and the job's layer and committed layer.
-    Layers(JobId, Timestamp, (u32, u32)),
+    /// The fields of the query, and the job's progress.
+    Layers(JobId, Timestamp, RunProgress),
     Dealer(DealerAnswer),
 }
 

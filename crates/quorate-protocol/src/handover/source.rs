@@ -207,7 +207,7 @@ impl HandoverSource {
                 let ready_successor = successors.iter().find(|roster| {
                     is_log_copied
                         && is_predecessor_retired
-                        && self.has_connected_quorum(roster)
+                        && self.has_connected_quorum(roster, |_| true)
                         && directory.has_input_consent(roster)
                 });
                 directory.permit_successor(ready_successor);
@@ -216,24 +216,24 @@ impl HandoverSource {
         self.send_statuses(directory);
     }
 
-    fn has_quorum(
-        &self,
-        successor: &Roster,
-        is_counted: impl Fn(PartyId, Progress) -> bool,
-    ) -> bool {
+    fn has_quorum(&self, successor: &Roster, is_counted: impl Fn(Progress) -> bool) -> bool {
         let parties = self
             .iter_progress(successor)
-            .filter(|&(party, progress)| is_counted(party, progress));
+            .filter(|&(_, progress)| is_counted(progress));
         parties.count() >= successor.get_parameters().get_quorum_size()
     }
 
     /// Returns whether 2t+1 ready parties of `successor` reach each other. They dial the old parties, so a wrong
     /// address or a closed port of theirs shows only here.
-    fn has_connected_quorum(&self, successor: &Roster) -> bool {
+    fn has_connected_quorum(
+        &self,
+        successor: &Roster,
+        is_counted: impl Fn(PartyId) -> bool,
+    ) -> bool {
         let mut components = Vec::<PartySet>::new();
         for (party, progress) in self
             .iter_progress(successor)
-            .filter(|(_, progress)| progress.is_ready)
+            .filter(|(party, progress)| progress.is_ready && is_counted(*party))
         {
             let linked =
                 components.extract_if(.., |parties| !(*parties & progress.linked_peers).is_empty());
@@ -260,15 +260,14 @@ impl HandoverSource {
 
     /// Proposes the nonces, and the seal once a quorum of `successor` waits for nothing else.
     fn propose_values(&self, registers: &mut Registers, successor: &Roster) {
-        registers.pause_removals();
+        let is_imminent = self.has_quorum(successor, |progress| progress.is_ready);
+        registers.set_removals_paused(is_imminent || registers.is_sealed());
         for (party, progress) in self.iter_progress(successor) {
             if progress.nonce.is_some() {
                 propose_value(registers, build_nonce_key(party), &progress.nonce);
             }
         }
-        if self.has_quorum(successor, |party, progress| {
-            progress.is_ready && read_nonce(registers, party).is_some()
-        }) {
+        if self.has_connected_quorum(successor, |party| read_nonce(registers, party).is_some()) {
             propose_value(
                 registers,
                 build_seal_rules().seal_key,
@@ -288,8 +287,7 @@ impl HandoverSource {
     }
 
     fn sign_retirement(&mut self, directory: &mut Directory, successor: &Roster) {
-        if self.retirement.is_some()
-            || !self.has_quorum(successor, |_, progress| progress.is_complete)
+        if self.retirement.is_some() || !self.has_quorum(successor, |progress| progress.is_complete)
         {
             return;
         }

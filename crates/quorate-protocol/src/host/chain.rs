@@ -1,6 +1,7 @@
 //! What a process knows about the roster epochs, and how it learns more from any party.
 
 use quorate_api::statement::Signatures;
+use quorate_types::identity::PublicKeys;
 use quorate_types::roster::{Roster, RosterChange, RosterLink};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +77,43 @@ impl Chain {
                 .filter_map(Roster::get_change)
                 .cloned()
                 .collect(),
+        }
+    }
+
+    /// Returns the part of the chain that the owner of `keys` may fetch. A removed or replaced key gets only the proof
+    /// of that, and the key of a party also the proof that its epoch has retired.
+    pub fn restrict_to(&self, keys: &PublicKeys) -> Self {
+        let last_valid = std::iter::successors(Some(self.roster.clone()), Roster::get_parent)
+            .find(|roster| roster.find_by_keys(keys).is_some());
+        let Some(last_valid) = last_valid.filter(|roster| *roster != self.roster) else {
+            return self.clone();
+        };
+        let has_party = |roster: &Roster| {
+            roster
+                .find_by_keys(keys)
+                .and_then(|member| roster.get_party(member))
+                .is_some()
+        };
+        // A change of the parties proves the retirement of the epoch before the one that it ends.
+        let (proof_version, retirement) = match self
+            .roster
+            .iter_epochs()
+            .position(|roster| has_party(&roster))
+        {
+            Some(1) => (self.roster.get_epoch_version(), self.retirement.clone()),
+            Some(age @ 2..) => (
+                self.roster
+                    .iter_epochs()
+                    .nth(age - 2)
+                    .map_or(0, |roster| roster.get_epoch_version()),
+                None,
+            ),
+            _ => (0, None),
+        };
+        let version = proof_version.max(last_valid.get_version() + 1);
+        Self {
+            retirement,
+            ..Self::new(self.roster.get_ancestor(version).unwrap_or(last_valid))
         }
     }
 

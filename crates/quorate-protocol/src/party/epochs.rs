@@ -24,10 +24,10 @@ impl Components {
             self.retirement = Some(certificate);
         }
         if self.source.has_reported() && !std::mem::replace(&mut self.runs.has_moved, true) {
-            self.service
-                .redirect_requests(context, &self.resources.directory);
+            self.service.redirect_requests(context);
             self.execute_command(context, Command::AdvanceAllJobs);
         }
+        (self.service).serve_deferred_requests(context, &mut self.resources, &mut self.runs);
         self.process_events(context);
     }
 

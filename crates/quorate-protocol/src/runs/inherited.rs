@@ -4,16 +4,60 @@ use quorate_api::job_id::JobId;
 use quorate_api::request::{JobState, JobView, StoredProgress};
 use quorate_types::ids::PartySet;
 use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
 
 use super::lost_programs::find_decided_failure;
 use super::{Resources, Runs};
 use crate::context::Context;
 
+/// The fields of an old party's [`JobView`] that no later status may fall behind.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RunProgress {
+    layer: u32,
+    committed_layer: u32,
+    stored_progress: Option<StoredProgress>,
+    is_finished: bool,
+    finished_at: Option<Timestamp>,
+}
+
+impl RunProgress {
+    pub(crate) fn from_view(view: &JobView) -> Self {
+        Self {
+            layer: view.layer,
+            committed_layer: view.committed_layer,
+            stored_progress: Some(view.stored_progress)
+                .filter(|&progress| progress != StoredProgress::Unknown),
+            is_finished: view.state == JobState::Finished,
+            finished_at: view.finished_at,
+        }
+    }
+
+    pub(crate) fn merge_progress(&mut self, other: Self) {
+        self.layer = self.layer.max(other.layer);
+        self.committed_layer = self.committed_layer.max(other.committed_layer);
+        self.stored_progress = self.stored_progress.max(other.stored_progress);
+        self.is_finished |= other.is_finished;
+        self.finished_at = self.finished_at.into_iter().chain(other.finished_at).min();
+    }
+
+    /// A finished job is reported as such before its result has moved.
+    fn update_view(self, view: &mut JobView) {
+        (view.layer, view.committed_layer) = (self.layer, self.committed_layer);
+        let committed = StoredProgress::Layer(self.committed_layer);
+        view.stored_progress = self
+            .stored_progress
+            .map_or(committed, |stored| stored.max(committed));
+        if self.is_finished {
+            (view.state, view.finished_at) = (JobState::Finished, self.finished_at);
+        }
+    }
+}
+
 /// How far the previous epoch has computed an inherited job whose status a client has requested.
 #[derive(Default)]
 pub(crate) struct InheritedProgress {
-    /// The greatest layer and committed layer that an old party has reported.
-    pub layers: (u32, u32),
+    /// The greatest progress that the old parties have reported.
+    pub run: RunProgress,
     /// The time of the client's last request.
     pub requested_at: Timestamp,
     /// The time of the last query to the old parties, and those that have answered it.
@@ -44,8 +88,7 @@ impl Runs {
         }
         let progress = self.inherited_progress.entry(view.id.clone()).or_default();
         progress.requested_at = progress.requested_at.max(requested_at);
-        (view.layer, view.committed_layer) = progress.layers;
-        view.stored_progress = StoredProgress::Layer(view.committed_layer);
+        progress.run.update_view(view);
         progress.confirmed_at >= requested_at
     }
 

@@ -29,6 +29,7 @@ use quorate_types::ids::{BankId, PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use self::backlog::Backlog;
+pub(crate) use self::inherited::RunProgress;
 pub(crate) use self::outcomes::{FailureQuery, FailureVote, Outcomes};
 pub(crate) use self::randomness::Randomness;
 use self::register_lag::RegisterLag;

@@ -5,7 +5,6 @@ mod corrections;
 mod held_content;
 mod held_inputs;
 mod input_commit;
-mod moved;
 mod pending;
 mod proposals;
 mod reads;
@@ -183,10 +182,8 @@ impl Service {
             .and_then(|request| Some(request?.received_at));
         let member = requester.origin.client.member;
         let job = match &body {
-            _ if runs.has_moved && moved::is_moved(&resources.directory, requester, &body) => {
-                return requester.send_response(context, ResponseBody::Moved);
-            }
             RequestBody::Withdraw => return,
+            _ if runs.has_moved => return requester.send_response(context, ResponseBody::Moved),
             _ if resources
                 .directory
                 .get_roster()
@@ -299,6 +296,30 @@ impl Service {
             if is_affected && let Some(request) = self.requests.remove_request(requester) {
                 self.serve_request(context, resources, runs, requester, request);
             }
+        }
+    }
+
+    /// Evaluates the requests for results that have waited for a confirmation of the roster.
+    pub(crate) fn serve_deferred_requests(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        runs: &mut Runs,
+    ) {
+        for id in self.releases.take_deferred_jobs(context) {
+            self.serve_job_requests(context, resources, runs, &id);
+        }
+    }
+
+    /// Answers all pending requests with `Moved`. Only the next epoch knows which keys are still valid.
+    pub(crate) fn redirect_requests(&mut self, context: &mut Context) {
+        for requester in Vec::from_iter(
+            self.requests
+                .iter_requests()
+                .map(|(requester, _)| requester),
+        ) {
+            self.requests.remove_request(requester);
+            requester.send_response(context, ResponseBody::Moved);
         }
     }
 

@@ -129,7 +129,7 @@ pub(super) fn read_slot(
             .is_some();
         SlotStatus {
             has_undecided_input,
-            may_be_sealed: !context.peer_view.is_epoch_confirmed(context.now),
+            may_be_sealed: !context.peer_view.is_roster_confirmed(context.now),
             ..status
         }
     });

@@ -39,6 +39,8 @@ pub(super) struct Releases {
     requested_views: BTreeSet<(JobId, usize)>,
     /// The shares from the result store that requests have just found in memory.
     loaded_shares: Vec<(JobId, ViewShare)>,
+    /// The jobs whose requests wait until the peers confirm the roster, in which a recipient's key may be outdated.
+    deferred_jobs: BTreeSet<JobId>,
 }
 
 impl Releases {
@@ -48,11 +50,20 @@ impl Releases {
             random,
             requested_views: BTreeSet::new(),
             loaded_shares: Vec::new(),
+            deferred_jobs: BTreeSet::new(),
         }
     }
 
     pub(crate) fn remove_job(&mut self, id: &JobId) {
         self.requested_views.retain(|(other, _)| other != id);
+    }
+
+    /// Returns the jobs whose requests have to be served again, once the roster is confirmed.
+    pub(crate) fn take_deferred_jobs(&mut self, context: &Context) -> BTreeSet<JobId> {
+        match context.peer_view.is_roster_confirmed(context.now) {
+            true => std::mem::take(&mut self.deferred_jobs),
+            false => BTreeSet::new(),
+        }
     }
 
     /// Asks the engine or the store for the member's view. The request stays pending after its share is sent,
@@ -145,6 +156,10 @@ impl Releases {
         let Some(decided) = job.get_plan().filter(|decided| decided.digest == plan) else {
             return;
         };
+        if !context.peer_view.is_roster_confirmed(context.now) {
+            self.deferred_jobs.insert(id.clone());
+            return;
+        }
         let sealing_context =
             ResultShare::compute_sealing_context(plan, (snapshot, format), view, context.party);
         for requester in requests.find_requesters(id) {

@@ -108,7 +108,7 @@ fn peer_that_is_briefly_unheard_keeps_its_direct_route() {
         receiver_time: None,
         party: PartyId(3),
         time: now,
-        is_unsealed: true,
+        roster_version: Some(0),
         heard_parties: PartySet::from_iter([PartyId(1)]),
         suspects: PartySet::default(),
         round_trip_ms: None,
@@ -138,7 +138,7 @@ fn reports_from_the_time_of_an_own_freeze_keep_the_routes() {
         let peers = PartySet::with_all(4).without_party(PartyId(0));
         for party in peers.iter() {
             let report = LinkReport {
-                is_unsealed: false,
+                roster_version: None,
                 session: Session::default(),
                 wall_time: None,
                 receiver_time: None,

@@ -101,12 +101,14 @@ impl Members {
 
     fn find_successors(&self, registers: &Registers) -> Vec<Roster> {
         let starts_epoch = |roster: &Roster| roster.get_epoch() != self.roster.get_epoch();
+        if starts_epoch(&self.chain) {
+            return vec![self.chain.clone()];
+        }
         (self.iter_proposals())
             .filter(|proposal| {
                 starts_epoch(&proposal.1) && self.build_decision(registers, proposal).is_some()
             })
             .map(|(_, roster)| roster.clone())
-            .chain(Some(self.chain.clone()).filter(starts_epoch))
             .unique_by(Roster::get_fingerprint)
             .collect()
     }
@@ -153,8 +155,18 @@ impl Members {
         while let Some(roster) = self.read_next_version(registers) {
             let (version, fingerprint) = (roster.get_version(), roster.get_fingerprint());
             tracing::info!(version, %fingerprint, "the roster has changed");
+            if roster.get_epoch() != self.chain.get_epoch() {
+                self.read_proposals(registers);
+            }
+            // A change of the parties stays pending for clients until the seal.
+            self.proposals.retain(|_, proposal| {
+                roster.get_epoch() != self.chain.get_epoch()
+                    && proposal
+                        .content
+                        .as_ref()
+                        .is_some_and(|(_, proposed)| proposed.get_fingerprint() == fingerprint)
+            });
             self.chain = roster;
-            self.proposals.clear();
         }
         self.read_signatures(registers);
         self.read_proposals(registers);

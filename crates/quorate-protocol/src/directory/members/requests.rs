@@ -76,6 +76,10 @@ impl Members {
         match read_decision::<Signed<RosterProposal>>(registers, &key) {
             Some(decided) if decided == *signed => return Ok(ResponseBody::Done),
             None if self.get_next_version() == Some(parent.get_version() + 1) => {}
+            // The client cannot read the version that supersedes its proposal before the seal.
+            None if parent.get_version() == self.roster.get_version() => {
+                return Ok(ResponseBody::Busy);
+            }
             _ => return Ok(ResponseBody::Superseded),
         }
         self.apply_proposal(signed)?;
@@ -108,14 +112,23 @@ impl Members {
         Ok(ResponseBody::Busy)
     }
 
-    /// Returns what the client of `member` lacks beyond `known_version`.
+    /// Returns what the client of `member` lacks beyond `known_version`. A decided change of the parties counts as
+    /// a proposal until the seal, so clients stay with this epoch for as long as the new parties are absent.
     pub(crate) fn build_view(
         &self,
         registers: &Registers,
         member: MemberId,
         known_version: u32,
     ) -> RosterView {
-        let proposals = self.iter_proposals().map(|proposal| ProposalView {
+        let is_sealed = registers.is_sealed();
+        let chain = match self.chain.get_parent() {
+            Some(parent) if self.get_next_version().is_none() && !is_sealed => parent,
+            _ => self.chain.clone(),
+        };
+        let proposals = self
+            .iter_proposals()
+            .filter(|(_, roster)| roster.get_version() > chain.get_version());
+        let proposals = proposals.map(|proposal| ProposalView {
             proposal: proposal.0.clone(),
             approvers: (read_approvals(registers, proposal.1.get_fingerprint()).iter())
                 .map(|approval| approval.signer)
@@ -123,10 +136,10 @@ impl Members {
             is_exempt: self.is_exempt(registers, proposal),
         });
         RosterView {
-            version: self.chain.get_version(),
+            version: chain.get_version(),
             is_synced: registers.is_synced(),
-            links: self
-                .get_chain()
+            links: chain
+                .get_certified_ancestor()
                 .iter_links(known_version)
                 .cloned()
                 .collect(),
@@ -134,7 +147,9 @@ impl Members {
             last_positions: (self.proposals.iter())
                 .map(|(&proposer, last)| (proposer, last.position))
                 .collect(),
-            approved_version: self.get_approved_version(registers, member),
+            approved_version: self
+                .get_approved_version(registers, member)
+                .min(chain.get_version()),
         }
     }
 }

@@ -364,9 +364,7 @@ async fn an_approval_restores_no_recipient_that_the_bank_has_deleted_from_its_po
     }
 }
 
-/// A known issue: a result needs only t+1 parties, and a change only 2t+1.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the replaced key has received a share")]
 async fn parties_that_are_cut_off_from_a_change_serve_no_replaced_key() {
     let parameters = SharingParameters::new(8, 2).unwrap();
     let (roster, identities) =
@@ -377,13 +375,14 @@ async fn parties_that_are_cut_off_from_a_change_serve_no_replaced_key() {
     let is_cut = |sender, receiver, _: &_| (sender < 3) != (receiver < 3);
     let request_share = async {
         change_roster(cluster, build_rekeying("risk-desk", 1)).await;
-        cluster
-            .send_request(cluster.banks.len(), RequestBody::GetResult(series.get_id()))
-            .await
+        tokio::time::sleep(quorate_component::peers::timeouts::REGISTER_LAG_TIMEOUT).await;
+        let request =
+            cluster.send_request(cluster.banks.len(), RequestBody::GetResult(series.get_id()));
+        tokio::time::timeout(PERIOD / 2, request).await
     };
     let response = cluster.run_with_drops(is_cut, request_share).await;
     assert!(
-        !matches!(response, ResponseBody::ResultShare(_)),
+        !matches!(response, Ok(ResponseBody::ResultShare(_))),
         "the replaced key has received a share"
     );
 }
