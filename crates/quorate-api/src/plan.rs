@@ -292,12 +292,19 @@ impl Plan {
         }
         let specification = self.job.get_specification();
         let is_restatement = specification.get_restatement().is_some();
+        // A later change of the threshold must not change the outcome.
+        let closing_roster = self.closing.find_roster(roster);
+        let threshold = closing_roster
+            .as_ref()
+            .unwrap_or(roster)
+            .get_parameters()
+            .threshold;
         let missing_submitters = self.find_missing_submitters();
         let (fresh_count, required_count) = match is_restatement {
             true => (usize::from(missing_submitters.is_empty()), 1),
             false => (
                 self.find_banks(&[Participation::Fresh]).len(),
-                specification.get_min_fresh_count(roster.get_parameters().threshold),
+                specification.get_min_fresh_count(threshold),
             ),
         };
         if fresh_count < required_count {

@@ -243,7 +243,7 @@ impl Specification {
                 find_validation_error(data).unwrap_or_else(|| error.to_string()),
             )
         })?;
-        program.adapt_algorithm(cluster);
+        reports::adapt_program(&mut program, roster.get_parameters(), cluster);
         program
             .validate_parameters()
             .and_then(|()| program.validate_bank_count(roster.get_bank_count()))

@@ -14,6 +14,8 @@ pub struct ClusterConfig {
     pub parameters: SharingParameters,
     /// The number of banks. Those after the last party run none.
     pub bank_count: usize,
+    /// Whether every member has a machine, so that those banks can start a party. It has the ID of its member.
+    pub has_spare_machines: bool,
     /// The engine settings of every party.
     pub engine: EngineConfig,
     /// The directory settings of every party.
@@ -48,6 +50,7 @@ impl ClusterConfig {
         Self {
             parameters,
             bank_count: parameters.party_count,
+            has_spare_machines: false,
             engine: EngineConfig::default(),
             directory: DirectoryConfig {
                 retention: Duration::from_secs(7 * 24 * 3600),

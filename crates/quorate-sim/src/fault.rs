@@ -1,7 +1,7 @@
 //! The faults that a simulation can start and end.
 
 use quorate_protocol::host::Chain;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{MemberId, PartyId, PartySet};
 use quorate_types::roster::Roster;
 
 use crate::disk::DiskImage;
@@ -93,11 +93,7 @@ impl Simulation {
     }
 
     fn apply_fault(&mut self, Fault { kind, parties }: Fault, is_active: bool) {
-        let is_affected = |member| {
-            self.roster
-                .get_party(member)
-                .is_some_and(|party| parties.contains(party))
-        };
+        let is_affected = |member: MemberId| parties.iter().any(|id| u16::from(id.0) == member.0);
         let members = || self.roster.iter_members().map(|(id, _)| id);
         let select_pairs = |is_selected: fn(bool, bool) -> bool| -> Vec<_> {
             let pairs =

@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_types::delivery::Delivery;
 use quorate_types::ids::{ClientId, MemberId, PartyId};
-use quorate_types::roster::Roster;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -34,9 +33,9 @@ pub enum Endpoint {
 }
 
 impl Endpoint {
-    fn get_member(self, roster: &Roster) -> MemberId {
+    fn get_member(self) -> MemberId {
         match self {
-            Self::Party(party) => roster.expect_party_member(party),
+            Self::Party(party) => MemberId(party.0.into()),
             Self::Client(client) => client.member,
         }
     }
@@ -83,7 +82,6 @@ pub enum Signal {
 }
 
 pub struct Network {
-    roster: Roster,
     random: ChaCha8Rng,
     latencies: BTreeMap<(MemberId, MemberId), Duration>,
     max_jitter: Duration,
@@ -103,7 +101,7 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(config: &ClusterConfig, roster: Roster, mut random: ChaCha8Rng) -> Self {
+    pub fn new(config: &ClusterConfig, mut random: ChaCha8Rng) -> Self {
         let mut latencies = BTreeMap::new();
         for first in (0..=config.bank_count as u16).map(MemberId) {
             for second in (0..first.0).map(MemberId) {
@@ -112,7 +110,6 @@ impl Network {
             }
         }
         Self {
-            roster,
             random,
             latencies,
             max_jitter: config.max_jitter,
@@ -312,14 +309,9 @@ impl Network {
         link.is_transmitting = chunk.is_some();
         if let Some((size_bytes, frame)) = chunk {
             let mut sent_at = queue.get_time() + self.compute_transmission_time(route, size_bytes);
-            let uplink = (self.is_impaired(Impairment::SlowUplink, route)).then(|| {
-                self.uplink_idle_at
-                    .entry(route.0.get_member(&self.roster))
-                    .or_default()
-            });
-            let downlink = self
-                .downlink_idle_at
-                .get_mut(&route.1.get_member(&self.roster));
+            let uplink = (self.is_impaired(Impairment::SlowUplink, route))
+                .then(|| self.uplink_idle_at.entry(route.0.get_member()).or_default());
+            let downlink = self.downlink_idle_at.get_mut(&route.1.get_member());
             for idle_at in uplink.into_iter().chain(downlink) {
                 sent_at = sent_at.max(*idle_at)
                     + Duration::from_micros(size_bytes as u64 * 8 / SLOW_LINK_MBIT);
@@ -383,18 +375,12 @@ impl Network {
     }
 
     fn is_impaired(&self, impairment: Impairment, (sender, receiver): Route) -> bool {
-        self.impairments.contains_key(&(
-            impairment,
-            sender.get_member(&self.roster),
-            receiver.get_member(&self.roster),
-        ))
+        self.impairments
+            .contains_key(&(impairment, sender.get_member(), receiver.get_member()))
     }
 
     pub fn get_latency(&self, route: Route) -> Duration {
-        let members = (
-            route.0.get_member(&self.roster),
-            route.1.get_member(&self.roster),
-        );
+        let members = (route.0.get_member(), route.1.get_member());
         let latency = self
             .latencies
             .get(&members)

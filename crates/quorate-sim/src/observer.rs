@@ -254,7 +254,7 @@ impl Simulation {
                         .map(|blob| BlobName::Content(blob.digest))
                 };
                 let parameters = roster.get_parameters();
-                let machines = (self.roster.get_parties().iter().zip(&self.machines))
+                let machines = (self.list_machines().iter().zip(&self.machines))
                     .filter_map(|(id, machine)| Some((find_party(roster, id)?, machine)));
                 let holders = machines.filter(|(party, machine)| {
                     let parts = (parameters.is_dealt)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_types::identity::Identity;
-use quorate_types::ids::{BankId, BankSet, Digest, PartyId, PartySet};
+use quorate_types::ids::{BankId, BankSet, Digest, MemberId, PartyId, PartySet};
 use quorate_types::roster::{Roster, RosterChange};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -40,8 +40,16 @@ impl PartyChange {
     /// Returns the change of the roster, and the new keys of each machine.
     fn generate_keys(
         &self,
+        roster: &Roster,
         random: &mut ChaCha8Rng,
     ) -> (RosterChange, Vec<(PartyId, Arc<Identity>)>) {
+        let get_name = |id: PartyId| {
+            roster
+                .get_member(MemberId(id.0.into()))
+                .expect("the machine has a member")
+                .name
+                .clone()
+        };
         let identities = Vec::from_iter(
             self.rekeyed
                 .iter()
@@ -49,14 +57,14 @@ impl PartyChange {
         );
         let change = RosterChange {
             threshold: self.threshold,
-            removed_parties: self.removed.iter().map(|id| id.to_string()).collect(),
+            removed_parties: self.removed.iter().map(get_name).collect(),
             added_parties: self
                 .added
                 .iter()
-                .map(|id| (id.to_string(), format!("{id}:7400")))
+                .map(|id| (get_name(id), format!("{id}:7400")))
                 .collect(),
             replaced_keys: (identities.iter())
-                .map(|(id, identity)| (id.to_string(), identity.get_public_keys()))
+                .map(|(id, identity)| (get_name(*id), identity.get_public_keys()))
                 .collect(),
             ..RosterChange::default()
         };
@@ -89,7 +97,7 @@ pub(crate) fn draw_party_changes(
             delay: Duration::from_millis(random.random_range(0..3000)),
             silent_banks: BankSet::default(),
         };
-        if let Ok(successor) = roster.apply_change(change.generate_keys(random).0)
+        if let Ok(successor) = roster.apply_change(change.generate_keys(roster, random).0)
             && successor.get_epoch() != roster.get_epoch()
         {
             rosters.push(successor);
@@ -156,7 +164,7 @@ impl Simulation {
     pub fn start_party_changes(&mut self, changes: &[PartyChange]) {
         let mut steps = Vec::new();
         for change in changes {
-            let (roster_change, identities) = change.generate_keys(&mut self.random);
+            let (roster_change, identities) = change.generate_keys(&self.roster, &mut self.random);
             for (id, identity) in identities {
                 self.clients.add_identity(identity.clone());
                 self.machines[id.to_index()].identities.push(identity);
@@ -165,6 +173,17 @@ impl Simulation {
         }
         if !steps.is_empty() {
             (self.clients).spawn_task(self.get_workload().change_parties(steps));
+        }
+    }
+
+    /// Lets one bank each propose `changes` at once, which must need no new keys. All banks approve all of them.
+    pub fn start_competing_changes(&mut self, changes: &[PartyChange]) {
+        for (change, proposer) in changes.iter().zip((0..).map(MemberId)) {
+            let (change, _) = change.generate_keys(&self.roster, &mut self.random);
+            self.clients.spawn_task(
+                self.get_workload()
+                    .propose_competing_change(proposer, change),
+            );
         }
     }
 
@@ -194,7 +213,7 @@ impl Simulation {
                 .filter_map(|version| self.machines[id.to_index()].disk.image.get_store(version))
                 .any(|store| !(store.records.is_empty() && store.blobs.is_empty()))
         };
-        self.roster.get_parties().iter().filter(has_data).collect()
+        self.list_machines().iter().filter(has_data).collect()
     }
 }
 
@@ -208,6 +227,20 @@ impl Workload {
                 .await
                 .expect("the bank approves");
         });
+    }
+
+    async fn propose_competing_change(self, proposer: MemberId, change: RosterChange) {
+        let proposer = self.start_client(proposer);
+        let roster = proposer.propose_roster_change(&change, NO_DEADLINE).await;
+        let fingerprint = roster.expect("the change is valid").get_fingerprint();
+        for member in self.roster.get_roles().banks {
+            let client = self.start_client(member);
+            self.runtime.spawn_task(async move {
+                let deadline = client.compute_deadline(APPROVAL_TIMEOUT);
+                // The approval of a change that has lapsed is refused.
+                _ = client.approve_roster_change(fingerprint, deadline).await;
+            });
+        }
     }
 
     async fn change_parties(self, steps: Vec<(PartyChange, RosterChange)>) {

@@ -90,14 +90,14 @@ impl Simulation {
                 identities[party.to_index()].clone(),
             )
         };
+        let machines = match config.has_spare_machines {
+            true => PartySet::with_all(identities.len()),
+            false => roster.get_parties(),
+        };
         let is_reusing_seed = config.planted_bug == Some(PlantedBug::RepeatedSeed);
         let mut simulation = Self {
-            machines: roster.get_parties().iter().map(build_machine).collect(),
-            network: Network::new(
-                &config,
-                Roster::clone(&roster),
-                ChaCha8Rng::from_rng(&mut random),
-            ),
+            machines: machines.iter().map(build_machine).collect(),
+            network: Network::new(&config, ChaCha8Rng::from_rng(&mut random)),
             clients: ClientRuntime::new(
                 ChaCha8Rng::from_rng(&mut random),
                 is_reusing_seed,
@@ -117,10 +117,14 @@ impl Simulation {
         };
         simulation.observer.searcher = (simulation.config.has_cleartext_search)
             .then(|| CleartextSearcher::new(simulation.config.bank_count));
-        for party in simulation.roster.get_parties().iter() {
+        for party in machines.iter() {
             simulation.start_process(party);
         }
         simulation
+    }
+
+    pub(crate) fn list_machines(&self) -> PartySet {
+        PartySet::with_all(self.machines.len())
     }
 
     /// Returns the time since the start.

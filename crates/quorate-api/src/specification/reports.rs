@@ -1,7 +1,8 @@
 //! What parties and clients derive from one report of a set.
 
 use quorate_circuit::Program;
-use quorate_circuit::report::{ReportMapping, SetReport};
+use quorate_circuit::report::{ReportMapping, SetReport, TopKAlgorithm};
+use quorate_math::SharingParameters;
 
 use super::{Specification, SpecificationError, is_view_allowed};
 use crate::content_id::ContentId;
@@ -14,6 +15,24 @@ pub fn get_table_id(report: &SetReport) -> ContentId {
         digest: Digest(report.table_digest),
         size_bytes: report.table_size_bytes,
     }
+}
+
+/// Adapts the algorithm of `program`, which its creator has selected for `first_cluster`, to `cluster`.
+pub(super) fn adapt_program(
+    program: &mut Program,
+    first_cluster: SharingParameters,
+    cluster: SharingParameters,
+) {
+    // With dealt randomness, the cost and the storage of each algorithm depend on n and t.
+    if let Program::Report(report) = program
+        && first_cluster != cluster
+        && (first_cluster.is_dealt || cluster.is_dealt)
+        && report.validate_limits().is_ok()
+    {
+        report.unavailable_algorithm_number = Some(report.get_stored_algorithm_number());
+        (report.algorithm, report.shuffle_stage_count) = (TopKAlgorithm::Shuffle, None);
+    }
+    program.adapt_algorithm(cluster);
 }
 
 /// Returns the validated program of `report`, and the rest of its `table`, which parties do not read.
@@ -57,5 +76,34 @@ impl Specification {
         };
         (report.recipients.iter().all(is_entitled).then_some(()))
             .ok_or(SpecificationError::Recipients)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::report::ReportParameters;
+
+    use super::*;
+
+    #[test]
+    fn an_inherited_report_gets_the_algorithm_of_a_new_one() {
+        let clusters =
+            [13, 14, 100].map(|count| SharingParameters::with_default_threshold(count).unwrap());
+        for (row_count, top_count) in [(40_000, 200), (100_000, 5_000)] {
+            let reports = clusters.map(|cluster| {
+                let mut report = ReportParameters::new(row_count, top_count);
+                report.select_algorithm(cluster, cluster.party_count);
+                report
+            });
+            for (first, last) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+                let mut program = Program::Report(reports[first].clone());
+                adapt_program(&mut program, clusters[first], clusters[last]);
+                let get_choice =
+                    |report: &ReportParameters| (report.algorithm, report.shuffle_stage_count);
+                assert!(
+                    matches!(&program, Program::Report(report) if get_choice(report) == get_choice(&reports[last]))
+                );
+            }
+        }
     }
 }

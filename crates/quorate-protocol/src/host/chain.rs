@@ -162,3 +162,42 @@ impl Chain {
         has_changed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_math::SharingParameters;
+    use quorate_types::identity::Identity;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_replaced_key_gets_only_the_versions_that_prove_its_replacement_and_retirement() {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut roster, identities) =
+            Roster::generate_local(SharingParameters::new(4, 1).unwrap(), random);
+        for name in [
+            "risk-desk",
+            "bank-01",
+            "risk-desk",
+            "bank-02",
+            "bank-03",
+            "risk-desk",
+        ] {
+            let keys = Identity::generate_keys(random).get_public_keys();
+            let change = RosterChange {
+                replaced_keys: [(name.to_owned(), keys)].into(),
+                ..RosterChange::default()
+            };
+            roster = roster.apply_change(change).unwrap();
+        }
+        let chain = Chain::new(roster);
+        let versions = (identities.iter()).map(|identity| {
+            chain
+                .restrict_to(&identity.get_public_keys())
+                .roster
+                .get_version()
+        });
+        assert_eq!(Vec::from_iter(versions), [4, 5, 5, 6, 1]);
+    }
+}
