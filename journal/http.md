@@ -59,3 +59,17 @@ server downloads the counterparty list while it parses the upload, and does not 
 before an exit. These two causes were not measured separately.
 
 The client later got a [cache of one list](command-times.md).
+
+## Named tokens
+
+One token could read every report and end a series for good.
+
+| option | verdict |
+| --- | --- |
+| Hashes in a file that every request reads | Chosen. A revocation needs no signal, and the command works while no server runs. |
+| Signed tokens that carry their role | Revoking one needs the same file. |
+| Roles ordered by rank | A feed that submits would read every result, so a submitter is no viewer. |
+| A permission declared at each handler | A forgotten declaration would be open. One table that defaults to the administrator fails closed. |
+
+A check at the start of a request was not enough, since a stream of results runs for days. The token is checked again before each result.
+The access line is written before the handler, because a handler is dropped with its connection while its change can still take effect.

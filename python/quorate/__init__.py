@@ -39,6 +39,7 @@ from quorate.records import (
     RosterStatus,
     RowChange,
 )
+from quorate.tokens import TokenSummary, create_token, list_tokens, revoke_token
 
 _shutdown.register_shutdown()
 
@@ -68,13 +69,17 @@ __all__ = [
     "RosterStatus",
     "RowChange",
     "SkippedIdsWarning",
+    "TokenSummary",
     "UnfinishedError",
     "broadcast_to",
     "concatenate",
+    "create_token",
     "find_top_k",
+    "list_tokens",
     "mark_top_k",
     "maximum",
     "minimum",
+    "revoke_token",
     "stack",
     "verify_documents",
     "where",

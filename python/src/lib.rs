@@ -10,6 +10,7 @@ mod list_orders;
 mod program;
 mod runtime;
 mod tables;
+mod tokens;
 
 /// The Rust half of the package `quorate`.
 #[pyo3::pymodule]
@@ -22,6 +23,7 @@ mod _native {
         program::Program,
         runtime::stop_runtime,
         tables::{Cells, is_qualifier_heading, matches_column},
+        tokens::Tokens,
     };
 
     #[pymodule_export]

@@ -432,6 +432,8 @@ pub struct PartyStatus {
     pub complete_age: Option<Duration>,
     /// The number of open jobs whose dealt randomness it lacks until they change their epoch.
     pub recovering_job_count: usize,
+    /// The parties that it knows to have run at any time.
+    pub started_parties: PartySet,
     /// The error that a write would get now.
     pub disk_error: Option<WriteError>,
     /// The parties whose shares t+1 parties have found wrong.

@@ -31,6 +31,7 @@ pub use definition::creation::JobParameters;
 pub use definition::options::JobOptions;
 pub use definition::restatement::RestatementOptions;
 pub use error::ClientError;
+pub use host::api_tokens::{OWNER_TOKEN_NAME, TokenError, TokenRole, TokenStore, TokenSummary};
 pub use host::config_files::ClientConfig;
 pub use host::environment::{Channel, ChannelEvent, Environment};
 pub use host::local_steps::run_blocking;

@@ -1,10 +1,11 @@
 //! Error responses.
 
 use axum::Json;
+use axum::extract::rejection::PathRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use quorate_api::refusal::Refusal;
-use quorate_client::ClientError;
+use quorate_client::{ClientError, TokenError};
 use quorate_files::FileError;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -17,6 +18,7 @@ pub(crate) enum ErrorCode {
     Unauthorized,
     CrossSiteRequest,
     Forbidden,
+    InsufficientRole,
     OutsidePolicy,
     NotFound,
     MethodNotAllowed,
@@ -38,7 +40,10 @@ impl ErrorCode {
         match self {
             Self::InvalidRequest => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::CrossSiteRequest | Self::Forbidden | Self::OutsidePolicy => StatusCode::FORBIDDEN,
+            Self::CrossSiteRequest
+            | Self::Forbidden
+            | Self::InsufficientRole
+            | Self::OutsidePolicy => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Conflict | Self::Unfinished | Self::JobFailed => StatusCode::CONFLICT,
@@ -107,12 +112,30 @@ impl ApiError {
     }
 }
 
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::new(ErrorCode::InvalidRequest, rejection.body_text())
+    }
+}
+
 impl From<FileError> for ApiError {
     fn from(error: FileError) -> Self {
         Self {
             line: error.line,
             ..Self::new(ErrorCode::InvalidInput, error)
         }
+    }
+}
+
+impl From<TokenError> for ApiError {
+    fn from(error: TokenError) -> Self {
+        let code = match error {
+            TokenError::File(_) => ErrorCode::Internal,
+            TokenError::InvalidName(_) | TokenError::ReservedName => ErrorCode::InvalidRequest,
+            TokenError::DuplicateName(_) | TokenError::TooManyTokens => ErrorCode::Conflict,
+            TokenError::UnknownName(_) => ErrorCode::NotFound,
+        };
+        Self::new(code, error)
     }
 }
 

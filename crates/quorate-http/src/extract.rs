@@ -30,8 +30,7 @@ impl FromRequestParts<ApiState> for JobPath {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
-        let Path(id) = (Path::from_request_parts(parts, state).await)
-            .map_err(|rejection| ApiError::new(ErrorCode::InvalidRequest, rejection.body_text()))?;
+        let Path(id) = Path::from_request_parts(parts, state).await?;
         Ok(Self(id))
     }
 }

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use crate::error::{ApiError, ErrorCode};
-use crate::token::Token;
 
 /// The page can load only its own files, and cannot turn a string into markup.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -42,22 +41,8 @@ pub(crate) async fn guard_origin(
     response
 }
 
-/// Refuses a request without the token, before its body is read.
-pub(crate) async fn require_token(
-    State(token): State<Arc<Token>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let message = match get_header(request.headers(), header::AUTHORIZATION.as_str()) {
-        Some(value) if token.matches_header(value) => return Ok(next.run(request).await),
-        Some(_) => "the bearer token does not match the server's token file",
-        None => "the header \"Authorization: Bearer <token>\" is missing",
-    };
-    Err(ApiError::new(ErrorCode::Unauthorized, message))
-}
-
 /// A value that is not visible ASCII is returned as empty, which no check accepts.
-fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+pub(crate) fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     (headers.get(name)).map(|value| value.to_str().unwrap_or_default())
 }
 

@@ -3,6 +3,7 @@
 //! Each handler translates a request into calls of [`quorate_client::NetworkClient`], which holds the
 //! organization's key and policy. `docs/http.md` describes the API, its limits and its protections.
 
+mod access;
 mod api;
 mod dashboard;
 mod error;

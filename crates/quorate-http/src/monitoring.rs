@@ -15,6 +15,7 @@ use prometheus_client::registry::Registry;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::access::Caller;
 use crate::api::ApiState;
 use crate::error::{ApiError, ErrorCode};
 
@@ -76,10 +77,21 @@ pub(crate) async fn record_request(
         response.status().as_u16(),
         started_at.elapsed().as_secs_f64(),
     );
+    let token = (response.extensions().get::<Caller>()).map(|caller| caller.name.as_str());
     match response.extensions().get::<ErrorCode>() {
-        Some(code) => tracing::info!(method, route, status, seconds, ?code, "request failed"),
-        None if method == "GET" => tracing::debug!(method, route, status, seconds, "request"),
-        None => tracing::info!(method, route, status, seconds, "request"),
+        Some(code) => tracing::info!(
+            token,
+            method,
+            route,
+            status,
+            seconds,
+            ?code,
+            "request failed"
+        ),
+        None if method == "GET" => {
+            tracing::debug!(token, method, route, status, seconds, "request")
+        }
+        None => tracing::info!(token, method, route, status, seconds, "request"),
     }
     let labels = RequestLabels {
         method,

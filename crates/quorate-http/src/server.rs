@@ -14,13 +14,14 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use quorate_client::NetworkClient;
+use quorate_client::{NetworkClient, TokenStore};
 use quorate_transport::compute_descriptor_share;
 use quorate_transport::membership::ConfigError;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
+use crate::access::Authenticator;
 use crate::api::{self, ApiState};
 use crate::error::{ApiError, ErrorCode};
 use crate::monitoring::{Metrics, record_request};
@@ -42,8 +43,10 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct ServerConfig {
     /// Port 0 takes a free port.
     pub listen_address: SocketAddr,
-    /// The file with the bearer token. It is created if absent.
+    /// The file with the owner's token, an administrator. It is created if absent.
     pub token_file: PathBuf,
+    /// The named tokens.
+    pub token_store: TokenStore,
     /// The names that are accepted in the `Host` header, besides `localhost` and IP addresses.
     pub allowed_hosts: Vec<String>,
     /// Permits a `listen_address` other than loopback. The server has no TLS, so turn this on only
@@ -90,24 +93,31 @@ impl Server {
             &config.token_file,
             &mut rand::rand_core::UnwrapErr(rand::rngs::OsRng),
         )?;
+        let store = config.token_store.clone();
+        store.list_tokens()?;
         let to_error = |error| ServerError::Bind(address, error);
         let listener = TcpListener::bind(address).await.map_err(to_error)?;
         let metrics = Arc::new(Metrics::new());
         let allowed_hosts: Arc<[String]> = config.allowed_hosts.clone().into();
         let client = client.without_cache_writes(token.derive_seed_secret());
-        let router = api::build_router(ApiState::new(client, metrics.clone()), token)
-            .merge(dashboard::build_router())
-            .fallback(async || {
-                ApiError::new(ErrorCode::NotFound, "unknown path; see /openapi.json")
-            })
-            .method_not_allowed_fallback(async || {
-                ApiError::new(
-                    ErrorCode::MethodNotAllowed,
-                    "unknown method; see /openapi.json",
-                )
-            })
-            .layer(from_fn_with_state(allowed_hosts, guard::guard_origin))
-            .layer(from_fn_with_state(metrics.clone(), record_request));
+        let state = ApiState::new(client, metrics.clone(), store.clone());
+        let router = api::build_router(
+            state,
+            Authenticator {
+                owner: token,
+                store,
+            },
+        )
+        .merge(dashboard::build_router())
+        .fallback(async || ApiError::new(ErrorCode::NotFound, "unknown path; see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            ApiError::new(
+                ErrorCode::MethodNotAllowed,
+                "unknown method; see /openapi.json",
+            )
+        })
+        .layer(from_fn_with_state(allowed_hosts, guard::guard_origin))
+        .layer(from_fn_with_state(metrics.clone(), record_request));
         Ok(Self {
             address: listener.local_addr().map_err(to_error)?,
             listener,

@@ -1,4 +1,4 @@
-//! The bearer token and its file.
+//! The owner's token and its file.
 
 use std::path::Path;
 
@@ -38,13 +38,14 @@ impl Token {
 
     /// Returns whether `authorization` is the header value `Bearer <token>`.
     pub(crate) fn matches_header(&self, authorization: &str) -> bool {
-        authorization
-            .split_once(' ')
-            .is_some_and(|(scheme, token)| {
-                scheme.eq_ignore_ascii_case("bearer")
-                    && blake3::hash(token.trim().as_bytes()) == self.0
-            })
+        hash_bearer_token(authorization) == Some(self.0)
     }
+}
+
+/// Returns the hash of the token in the header value `Bearer <token>`.
+pub(crate) fn hash_bearer_token(authorization: &str) -> Option<blake3::Hash> {
+    let (scheme, token) = authorization.split_once(' ')?;
+    (scheme.eq_ignore_ascii_case("bearer")).then(|| blake3::hash(token.trim().as_bytes()))
 }
 
 #[cfg(test)]

@@ -12,13 +12,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::StorageConfig;
 
+pub(crate) const NO_PARTY_CAUSE: &str =
+    "identity_file holds the key of a member that is not a bank with a party";
+
 /// The configuration of a party process. Relative paths start at the directory of the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     /// Where peers and clients connect.
     pub listen_address: SocketAddr,
-    /// Where metrics and health are served, without authentication. It must be a loopback address.
+    /// Where metrics and health are served, without authentication.
     pub metrics_address: Option<SocketAddr>,
     /// Holds the process ID, and is locked while the process runs.
     pub pid_file: Option<PathBuf>,
@@ -52,15 +55,6 @@ impl NodeConfig {
             *relative_path = base_directory.join(&relative_path);
         }
         let files = config.membership.load_files(base_directory)?;
-        if let Some(address) = config
-            .metrics_address
-            .filter(|address| !address.ip().is_loopback())
-        {
-            return Err(ConfigError::new(
-                path,
-                format!("metrics_address {address} is not a loopback address"),
-            ));
-        }
         // After a change of the parties, the nearest valid size applies.
         let roster = &files.roster_file.roster;
         validate_committee_size(

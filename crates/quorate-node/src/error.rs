@@ -11,6 +11,11 @@ use crate::storage::StorageError;
 /// Why a party cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
+    /// A bootstrap would hide the votes of an earlier start.
+    #[error(
+        "{0}, so a bootstrap is refused. Start the party without one: it recovers any lost data from its peers"
+    )]
+    LostVolume(String),
     /// The configuration, the roster or the key is unusable.
     #[error(transparent)]
     Config(#[from] ConfigError),

@@ -70,7 +70,7 @@ impl Layout {
 
     /// Opens, closes and erases what `host` requires. Until it returns true, the caller repeats the call.
     pub(crate) fn apply_host(&mut self, host: &mut Host, clock: &Clock) -> Result<bool, NodeError> {
-        if let Ok(identities) = read_identity_files(&self.files.identity_path) {
+        if let Some(Ok(identities)) = self.files.identity_path.as_deref().map(read_identity_files) {
             self.files.identities.clone_from(&identities);
             host.set_identities(identities);
         }
@@ -273,7 +273,10 @@ fn erase_files(
     {
         // The service may lack the permission. That must not keep a removed party from exiting.
         if let Err(error) = RosterFile::store_chain(&files.roster_path, chain.get_roster())
-            .and_then(|()| promote_next_identity(&files.identity_path, chain.get_roster()))
+            .and_then(|()| {
+                (files.identity_path.iter())
+                    .try_for_each(|path| promote_next_identity(path, chain.get_roster()))
+            })
         {
             tracing::warn!(%error, "cannot erase the replaced key: rename the next key file to replace it");
         }

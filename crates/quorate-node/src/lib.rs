@@ -3,6 +3,7 @@
 //! One thread owns the protocol's `Host`. Sockets and TLS run on a tokio runtime, arithmetic on a
 //! priority pool, and disk operations on the storage threads; all of them report to that thread.
 
+mod bootstrap;
 mod clock;
 mod config;
 mod epoch;
@@ -19,7 +20,8 @@ mod process;
 mod startup;
 pub mod storage;
 
+pub use bootstrap::{bootstrap_party, declare_storage_intact};
 pub use config::{NodeConfig, validate_committee_size};
 pub use error::NodeError;
 pub use process::{disable_core_dumps, disable_huge_pages};
-pub use startup::{declare_storage_intact, run_party};
+pub use startup::run_party;

@@ -133,6 +133,16 @@ impl Snapshot {
                 self.roster.get_version().into(),
             ),
             (
+                "party_count",
+                "Parties of the roster",
+                self.roster.get_parties().len() as f64,
+            ),
+            (
+                "quorum_size",
+                "Parties that a job needs",
+                self.quorum_size as f64,
+            ),
+            (
                 "member_count",
                 "Members of the roster",
                 self.roster.iter_members().count() as f64,

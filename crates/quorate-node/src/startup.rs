@@ -15,20 +15,17 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use crate::clock::Clock;
+use crate::config::NO_PARTY_CAUSE;
 use crate::epoch::TaskRunner;
 use crate::event::{Event, EventSender};
 use crate::event_loop::EventLoop;
-use crate::layout::{Layout, derive_owner};
+use crate::layout::Layout;
 use crate::listener::bind_listener;
 use crate::pool::ComputePool;
-use crate::storage::{IntactReason, Storage};
 use crate::{NodeConfig, NodeError, monitoring, process};
 
 /// Bounds the time for which busy connections delay the event loop on their thread.
 const TASK_POLLS_PER_EVENT_LOOP_POLL: u32 = 24;
-
-const NO_PARTY_CAUSE: &str =
-    "identity_file holds the key of a member that is not a bank with a party";
 
 /// Runs the party that the file at `config_path` configures, until SIGTERM, SIGINT or its removal.
 ///
@@ -98,30 +95,6 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     runtime.shutdown_background();
     tracing::info!("stopped");
     Ok(())
-}
-
-/// Declares the records of the stopped party that the file at `config_path` configures complete,
-/// so that its peers may recover from them.
-pub fn declare_storage_intact(config_path: &Path, reason: IntactReason) -> Result<(), NodeError> {
-    let (config, files) = NodeConfig::load_file(config_path)?;
-    let chain = config
-        .storage
-        .load_chain(files.roster_file.roster.clone())?;
-    let membership = files.build_membership(chain.get_roster())?;
-    let roster = &membership.roster;
-    let party = (roster.get_party(membership.member))
-        .ok_or_else(|| ConfigError::new(config_path, NO_PARTY_CAUSE))?;
-    if reason == IntactReason::NewCluster && roster.get_epoch_version() > 0 {
-        let cause =
-            "the parties of this cluster have changed, and a party that joins needs no bootstrap";
-        return Err(ConfigError::new(config_path, cause).into());
-    }
-    let store = config.storage.select_epoch(roster);
-    Ok(Storage::declare_intact(
-        &store,
-        derive_owner(roster, party),
-        reason,
-    )?)
 }
 
 /// With an `io_thread_count` of 1, the connections run on the thread of the event loop, so a message

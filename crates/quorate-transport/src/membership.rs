@@ -1,11 +1,14 @@
 //! The files that make an organization a member of a cluster: its identity key and the roster.
 
+mod identity_command;
+mod key_files;
+
 use std::collections::BTreeMap;
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,8 +17,12 @@ use quorate_types::ids::MemberId;
 use quorate_types::roster::{Member, Roster};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
+use self::key_files::create_file;
+pub use self::key_files::{
+    create_identity_file, create_private_file, get_next_identity_path, promote_next_identity,
+    read_identity_file, read_identity_files, read_private_file,
+};
 use crate::TransportConfig;
 
 /// The conventional name of the key file.
@@ -23,14 +30,14 @@ pub const IDENTITY_FILE_NAME: &str = "identity.key";
 /// The conventional name of a [`RosterFile`].
 pub const ROSTER_FILE_NAME: &str = "roster.toml";
 
-const IDENTITY_PREFIX: &str = "quorate-identity-v1:";
-
 /// The `[membership]` table of `party.toml` and `client.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MembershipConfig {
-    /// The organization's secret key. Only its owner may have access.
-    pub identity_file: PathBuf,
+    /// The organization's secret key.
+    pub identity_file: Option<PathBuf>,
+    /// In place of `identity_file`, a command line that prints the key, and during a rotation also its replacement.
+    pub identity_command: Option<String>,
     /// A [`RosterFile`].
     pub roster_file: PathBuf,
     /// Pins the roster: a file without a version that has this fingerprint is refused.
@@ -95,6 +102,14 @@ impl ConfigError {
             cause: cause.to_string(),
         }
     }
+
+    /// Returns the error `cause` in the key file at `identity_path`, or without one, in the `identity_command`.
+    pub fn for_identity(identity_path: Option<&Path>, cause: impl ToString) -> Self {
+        Self::new(
+            identity_path.unwrap_or(Path::new("identity_command")),
+            cause,
+        )
+    }
 }
 
 impl MembershipConfig {
@@ -106,9 +121,17 @@ impl MembershipConfig {
 
     /// Like [`Self::load_membership`], but the key need not be in the roster.
     pub fn load_files(&self, base_directory: &Path) -> Result<MemberFiles, ConfigError> {
-        let identity_path = base_directory.join(&self.identity_file);
+        let identity_path = (self.identity_file.as_ref()).map(|path| base_directory.join(path));
         let roster_path = base_directory.join(&self.roster_file);
-        let identities = read_identity_files(&identity_path)?;
+        let identities = match (&identity_path, &self.identity_command) {
+            (Some(path), None) => read_identity_files(path)?,
+            (None, Some(command)) => identity_command::fetch_identities(command, base_directory)
+                .map_err(|cause| ConfigError::for_identity(None, cause))?,
+            _ => {
+                let cause = "expected exactly one of identity_file and identity_command";
+                return Err(ConfigError::new(Path::new("[membership]"), cause));
+            }
+        };
         let RosterFile { roster, addresses } = read_toml_file(&roster_path)?;
         let fingerprint = roster.get_fingerprint().to_string();
         if let Some(expected) = &self.roster_fingerprint
@@ -145,8 +168,8 @@ pub struct MemberFiles {
     pub identities: Vec<Arc<Identity>>,
     /// The content of the roster file.
     pub roster_file: RosterFile,
-    /// The path of the key file.
-    pub identity_path: PathBuf,
+    /// The path of the key file, unless a command provides the key.
+    pub identity_path: Option<PathBuf>,
     /// The path of the roster file.
     pub roster_path: PathBuf,
     address_overrides: BTreeMap<String, String>,
@@ -171,7 +194,7 @@ impl MemberFiles {
                     "the key is not in the roster {}",
                     self.roster_path.display()
                 );
-                ConfigError::new(&self.identity_path, cause)
+                ConfigError::for_identity(self.identity_path.as_deref(), cause)
             })?;
         Ok(Membership {
             transport: self.build_transport(roster, &identity),
@@ -355,98 +378,10 @@ pub fn parse_address(text: &str) -> Result<String, String> {
         .ok_or_else(|| format!("address {text:?} is not HOST:PORT, such as mpc.example.com:7400"))
 }
 
-/// Reads a file with a secret, and refuses one that other users have access to.
-pub fn read_private_file(path: &Path) -> Result<Zeroizing<String>, ConfigError> {
-    let to_error = |error| ConfigError::new(path, error);
-    let mode = fs::metadata(path).map_err(to_error)?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        return Err(ConfigError::new(
-            path,
-            format!("mode {mode:o} gives other users access to the key; run chmod 600"),
-        ));
-    }
-    Ok(Zeroizing::new(fs::read_to_string(path).map_err(to_error)?))
-}
-
-/// Writes `pieces` to a new file that is private to its owner. An existing file is never overwritten.
-pub fn create_private_file(path: &Path, pieces: &[&str]) -> Result<(), ConfigError> {
-    create_file(path, 0o600, pieces)
-}
-
-/// Reads a key file, and refuses one that other users have access to.
-pub fn read_identity_file(path: &Path) -> Result<Identity, ConfigError> {
-    let text = read_private_file(path)?;
-    let mut secret = Zeroizing::new([0; 32]);
-    text.trim()
-        .strip_prefix(IDENTITY_PREFIX)
-        .and_then(|digits| hex::decode_to_slice(digits, secret.as_mut()).ok())
-        .ok_or_else(|| {
-            ConfigError::new(
-                path,
-                format!("expected {IDENTITY_PREFIX} and 64 hexadecimal digits"),
-            )
-        })?;
-    Ok(Identity::from_secret_bytes(&secret))
-}
-
-/// Returns where the key that replaces the one at `identity_path` is kept during a rotation.
-pub fn get_next_identity_path(identity_path: &Path) -> PathBuf {
-    let mut path = identity_path.as_os_str().to_owned();
-    path.push(".next");
-    path.into()
-}
-
-/// Reads the key file at `path`, and then that of a rotation, if one is in progress.
-pub fn read_identity_files(path: &Path) -> Result<Vec<Arc<Identity>>, ConfigError> {
-    // In this order, a concurrent `promote_next_identity` cannot hide the new key.
-    let next_path = get_next_identity_path(path);
-    let next = match read_identity_file(&next_path) {
-        Err(_) if !next_path.exists() => None,
-        outcome => Some(outcome?),
-    };
-    Ok([read_identity_file(path)?]
-        .into_iter()
-        .chain(next)
-        .map(Arc::new)
-        .collect())
-}
-
-/// Ends a rotation that is in effect in `roster`: the new key replaces the one at `path`.
-pub fn promote_next_identity(path: &Path, roster: &Roster) -> Result<(), ConfigError> {
-    let next_path = get_next_identity_path(path);
-    match read_identity_file(&next_path) {
-        Ok(next) if roster.find_by_keys(&next.get_public_keys()).is_some() => {
-            fs::rename(&next_path, path).map_err(|error| ConfigError::new(path, error))
-        }
-        _ => Ok(()),
-    }
-}
-
-/// Writes a new key file that is private to its owner. An existing file is never overwritten.
-pub fn create_identity_file(path: &Path, identity: &Identity) -> Result<(), ConfigError> {
-    let digits = Zeroizing::new(hex::encode(identity.to_secret_bytes()));
-    create_private_file(path, &[IDENTITY_PREFIX, &digits, "\n"])
-}
-
-fn create_file(path: &Path, mode: u32, pieces: &[&str]) -> Result<(), ConfigError> {
-    let write_durably = || {
-        let mut file = OpenOptions::new()
-            .write(true)
-            .create_new(true)
-            .mode(mode)
-            .open(path)?;
-        pieces
-            .iter()
-            .try_for_each(|piece| file.write_all(piece.as_bytes()))?;
-        file.sync_all()?;
-        let path = std::path::absolute(path)?;
-        fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
-    };
-    write_durably().map_err(|error| ConfigError::new(path, error))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use quorate_math::SharingParameters;
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;

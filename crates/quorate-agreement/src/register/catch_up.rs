@@ -112,6 +112,11 @@ impl Registers {
         self.incarnations.get_digest()
     }
 
+    /// Returns the parties of which this party has recorded an incarnation.
+    pub fn get_started_parties(&self) -> PartySet {
+        self.incarnations.get_vector().keys().copied().collect()
+    }
+
     pub(super) fn send_pull_request(&self, context: &mut Context, peer: PartyId) {
         self.request_entries(context, peer, false);
     }

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use quorate_api::policy::Policy;
 use quorate_transport::membership::{
-    ConfigError, Membership, MembershipConfig, RosterFile, promote_next_identity, read_toml_file,
-    update_file,
+    ConfigError, MemberFiles, Membership, MembershipConfig, RosterFile, promote_next_identity,
+    read_toml_file, update_file,
 };
 use quorate_types::ids::{Digest, MemberId};
 use quorate_types::roster::Roster;
@@ -32,7 +32,7 @@ pub struct ClientConfig {
 /// The paths of one client's files.
 pub(crate) struct ConfigFiles {
     pub config_path: PathBuf,
-    pub identity_path: PathBuf,
+    pub identity_path: Option<PathBuf>,
     roster_path: PathBuf,
     membership: MembershipConfig,
     member: MemberId,
@@ -52,7 +52,8 @@ impl ConfigFiles {
             std::path::absolute(path).map_err(|error| ConfigError::new(path, error))?;
         let versions = std::iter::successors(Some(roster.clone()), Roster::get_parent);
         Ok(Self {
-            identity_path: config_path.with_file_name(&config.membership.identity_file),
+            identity_path: (config.membership.identity_file.as_ref())
+                .map(|path| config_path.with_file_name(path)),
             roster_path: config_path.with_file_name(&config.membership.roster_file),
             config_path,
             membership: config.membership.clone(),
@@ -71,17 +72,19 @@ impl ConfigFiles {
         policy
     }
 
-    /// Reads the key files again, and returns the organization's membership in `chain`.
-    pub(crate) fn load_membership(&self, chain: &Roster) -> Result<Membership, ConfigError> {
+    /// Reads the keys and the roster again.
+    pub(crate) fn load_files(&self) -> Result<MemberFiles, ConfigError> {
         let directory = self.config_path.parent().unwrap_or(&self.config_path);
-        let membership = self
-            .membership
-            .load_files(directory)?
-            .build_membership(chain)?;
+        self.membership.load_files(directory)
+    }
+
+    /// Reads the keys again, and returns the organization's membership in `chain`.
+    pub(crate) fn load_membership(&self, chain: &Roster) -> Result<Membership, ConfigError> {
+        let membership = self.load_files()?.build_membership(chain)?;
         match membership.member == self.member {
             true => Ok(membership),
-            false => Err(ConfigError::new(
-                &self.identity_path,
+            false => Err(ConfigError::for_identity(
+                self.identity_path.as_deref(),
                 "the key belongs to another member",
             )),
         }
@@ -173,7 +176,9 @@ impl ConfigFiles {
             .any(|epoch| epoch.get_party(self.member).is_some())
         {
             true => Ok(()),
-            false => promote_next_identity(&self.identity_path, chain),
+            false => {
+                (self.identity_path.iter()).try_for_each(|path| promote_next_identity(path, chain))
+            }
         }
     }
 }

@@ -22,7 +22,9 @@ impl NetworkClient {
     /// effect, unless the organization runs a party: it then waits for approvals like any other change.
     pub async fn rotate_key(path: &Path, timeout: Duration) -> Result<Roster, ClientError> {
         let client = Self::connect_from_file(path)?;
-        let identity_path = &client.environment.files.identity_path;
+        let Some(identity_path) = &client.environment.files.identity_path else {
+            return client.rotate_stored_key(timeout).await;
+        };
         let next_path = get_next_identity_path(identity_path);
         let is_new = !next_path.exists();
         if is_new {
@@ -44,6 +46,21 @@ impl NetworkClient {
             client.environment.files.store_chain(&roster)?;
             promote_next_identity(identity_path, &roster)?;
         }
+        Ok(roster)
+    }
+
+    /// Proposes the second key that the `identity_command` prints.
+    async fn rotate_stored_key(&self, timeout: Duration) -> Result<Roster, ClientError> {
+        let files = &self.environment.files;
+        let [_, next] = &files.load_files()?.identities[..] else {
+            let cause = "a rotation needs two keys: add a new one from `quorate key generate` to the secrets store, after the current one";
+            return Err(ConfigError::for_identity(None, cause).into());
+        };
+        if self.get_chain().find_by_keys(&next.get_public_keys()) == Some(self.member) {
+            return Ok(self.get_chain());
+        }
+        let roster = (self.propose_rotation(next, self.compute_deadline(timeout))).await?;
+        files.store_chain(&roster)?;
         Ok(roster)
     }
 

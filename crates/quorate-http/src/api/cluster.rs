@@ -1,14 +1,15 @@
 //! The organization and the health of the cluster.
 
-use axum::Json;
 use axum::extract::State;
-use quorate_client::ClusterStatus;
+use axum::{Extension, Json};
+use quorate_client::{ClusterStatus, TokenRole};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiState, ErrorResponses};
+use crate::access::Caller;
 use crate::error::ApiError;
 use crate::extract::{Parameters, TimeoutQuery};
 
@@ -27,6 +28,10 @@ struct Organization {
     threshold: usize,
     /// The fingerprint of the roster, in hexadecimal.
     roster_fingerprint: String,
+    /// The name of the request's token.
+    token_name: String,
+    /// The role of the request's token.
+    token_role: TokenRole,
     /// The version of the server.
     version: &'static str,
 }
@@ -40,7 +45,10 @@ pub(super) fn build_router() -> OpenApiRouter<ApiState> {
 /// Read which organization the server acts for
 #[utoipa::path(get, path = "/v1/organization", tag = "cluster", responses(
     (status = 200, description = "The organization.", body = Organization), ErrorResponses))]
-async fn get_organization(State(state): State<ApiState>) -> Json<Organization> {
+async fn get_organization(
+    State(state): State<ApiState>,
+    Extension(caller): Extension<Caller>,
+) -> Json<Organization> {
     let (roster, member) = (state.client.get_roster(), state.client.get_member());
     Json(Organization {
         name: state.client.get_name().to_owned(),
@@ -52,6 +60,8 @@ async fn get_organization(State(state): State<ApiState>) -> Json<Organization> {
             .collect(),
         threshold: roster.get_parameters().threshold,
         roster_fingerprint: roster.get_fingerprint().to_string(),
+        token_name: caller.name,
+        token_role: caller.role,
         version: env!("CARGO_PKG_VERSION"),
     })
 }

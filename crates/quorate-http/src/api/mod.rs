@@ -6,6 +6,7 @@ mod jobs;
 mod programs;
 mod results;
 mod roster;
+mod tokens;
 
 use std::sync::Arc;
 
@@ -15,16 +16,16 @@ use axum::http::header;
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use quorate_client::{NetworkClient, SubmissionQueue};
+use quorate_client::{NetworkClient, SubmissionQueue, TokenStore};
 use quorate_types::time::Timestamp;
 use tokio::sync::Semaphore;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 
+use crate::access::{Authenticator, authorize_request};
 use crate::error::{ApiError, ErrorCode};
 use crate::monitoring::{self, Metrics};
-use crate::token::Token;
 use crate::upload::{Upload, UploadBudget};
 
 /// Bounds the memory of parsing, which can be several times that of a body.
@@ -34,8 +35,8 @@ const MAX_BLOCKING_TASK_COUNT: usize = 4;
 #[openapi(
     info(
         title = "Quorate",
-        description = "Acts for one organization in a Quorate cluster. Every operation is \
-            idempotent: after a timeout the outcome is unknown, so repeat the request."
+        description = "Acts for one organization in a Quorate cluster. Every operation on the \
+            cluster is idempotent: after a timeout the outcome is unknown, so repeat the request."
     ),
     components(schemas(ApiError)),
     security(("token" = []))
@@ -59,6 +60,7 @@ enum ErrorResponses {
 pub(crate) struct ApiState {
     pub client: NetworkClient,
     pub metrics: Arc<Metrics>,
+    token_store: TokenStore,
     uploads: UploadBudget,
     blocking_permits: Arc<Semaphore>,
     /// An amendment parses its list between two waits for the cluster, so it takes no blocking permit.
@@ -67,10 +69,15 @@ pub(crate) struct ApiState {
 }
 
 impl ApiState {
-    pub(crate) fn new(client: NetworkClient, metrics: Arc<Metrics>) -> Self {
+    pub(crate) fn new(
+        client: NetworkClient,
+        metrics: Arc<Metrics>,
+        token_store: TokenStore,
+    ) -> Self {
         Self {
             client,
             metrics,
+            token_store,
             uploads: UploadBudget::new(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
             amendment_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
@@ -117,8 +124,8 @@ impl ApiState {
 }
 
 /// Returns the API, the monitoring routes and `/openapi.json`.
-pub(crate) fn build_router(state: ApiState, token: Token) -> Router {
-    let require_token = from_fn_with_state(Arc::new(token), crate::guard::require_token);
+pub(crate) fn build_router(state: ApiState, authenticator: Authenticator) -> Router {
+    let require_token = from_fn_with_state(Arc::new(authenticator), authorize_request);
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(cluster::build_router())
         .merge(roster::build_router())
@@ -126,6 +133,7 @@ pub(crate) fn build_router(state: ApiState, token: Token) -> Router {
         .merge(inputs::build_router())
         .merge(results::build_router())
         .merge(programs::build_router())
+        .merge(tokens::build_router())
         .route_layer(require_token)
         .merge(monitoring::build_router())
         .split_for_parts();

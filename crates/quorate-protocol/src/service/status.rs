@@ -247,6 +247,7 @@ pub(super) fn get_party_status(
         complete_age: (runs.find_complete_age(context, resources))
             .filter(|_| !host.has_predecessor),
         recovering_job_count: resources.engine.open_jobs.count_recovering_jobs(context),
+        started_parties: directory.get_registers().get_started_parties(),
         disk_error: host.disk_error.clone(),
         faulty_parties: resources.engine.get_faulty_parties(),
         links: LinkStatus {

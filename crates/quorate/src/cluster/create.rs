@@ -130,7 +130,8 @@ pub(super) fn create_party_config(
 
 fn build_membership_config(options: &ClusterOptions) -> MembershipConfig {
     MembershipConfig {
-        identity_file: IDENTITY_FILE_NAME.into(),
+        identity_file: Some(IDENTITY_FILE_NAME.into()),
+        identity_command: None,
         roster_file: Path::new("..").join(ROSTER_FILE_NAME),
         roster_fingerprint: None,
         links_file: options

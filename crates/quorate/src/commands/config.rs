@@ -35,11 +35,14 @@ pub struct CreateCommand {
     /// Holds identity.key and roster.toml, and gets the new files
     #[arg(long, value_name = "DIR", default_value = ".")]
     directory: PathBuf,
+    /// Get the key from the output of this command, in place of identity.key
+    #[arg(long, value_name = "COMMAND")]
+    identity_command: Option<String>,
     /// Where the party listens [default: all interfaces, on the port of its roster address]
     #[arg(long, value_name = "IP:PORT")]
     listen_address: Option<SocketAddr>,
-    /// Serve metrics and health on this loopback address
-    #[arg(long, value_name = "IP:PORT", value_parser = parse_loopback_address)]
+    /// Serve metrics and health on this address, without authentication
+    #[arg(long, value_name = "IP:PORT")]
     metrics_address: Option<SocketAddr>,
     /// Where the party keeps data/ and party.state [default: DIR]
     #[arg(long, value_name = "DIR")]
@@ -65,7 +68,8 @@ struct PartyFile {
 impl CreateCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
         let config = MembershipConfig {
-            identity_file: IDENTITY_FILE_NAME.into(),
+            identity_file: (self.identity_command.is_none()).then(|| IDENTITY_FILE_NAME.into()),
+            identity_command: self.identity_command.clone(),
             roster_file: ROSTER_FILE_NAME.into(),
             roster_fingerprint: Some(self.fingerprint.clone()),
             links_file: None,
@@ -177,10 +181,4 @@ fn write_config_file(path: &Path, content: &impl Serialize) -> Result<(), Config
 fn parse_override(text: &str) -> Result<(String, String), String> {
     let (name, address) = text.split_once('=').ok_or("expected BANK=HOST:PORT")?;
     Ok((name.to_owned(), parse_address(address)?))
-}
-
-fn parse_loopback_address(text: &str) -> Result<SocketAddr, &'static str> {
-    (text.parse().ok())
-        .filter(|address: &SocketAddr| address.ip().is_loopback())
-        .ok_or("expected a loopback address, such as 127.0.0.1:7401")
 }

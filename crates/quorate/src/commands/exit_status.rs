@@ -1,7 +1,7 @@
 //! Maps errors to exit statuses.
 
 use quorate::cluster::ClusterError;
-use quorate_client::ClientError;
+use quorate_client::{ClientError, TokenError};
 use quorate_files::FileError;
 use quorate_http::ServerError;
 use quorate_node::NodeError;
@@ -64,6 +64,10 @@ pub fn get_exit_status(error: &anyhow::Error) -> u8 {
     let is_bad_usage = error.is::<UsageError>()
         || error.is::<ConfigError>()
         || error.is::<FileError>()
+        || matches!(
+            error.downcast_ref(),
+            Some(TokenError::File(_) | TokenError::InvalidName(_) | TokenError::ReservedName)
+        )
         || matches!(error.downcast_ref(), Some(NodeError::Config(_)));
     if is_bad_usage { BAD_USAGE } else { FAILURE }
 }

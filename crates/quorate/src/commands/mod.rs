@@ -23,8 +23,10 @@ mod program;
 mod progress_line;
 mod roster;
 mod roster_change;
+mod samples;
 mod serve;
 mod table;
+mod token;
 
 pub use exit_status::get_exit_status;
 pub use output::{flush_logs, print_progress};
@@ -34,6 +36,8 @@ pub use output::{flush_logs, print_progress};
 pub enum Command {
     /// Run the concentration report on a temporary cluster and check the result
     Demo(demo::DemoCommand),
+    /// Write a sample counterparty list and the exposures of 11 banks
+    Samples(samples::SamplesCommand),
     /// Show a cluster's health, or control a cluster of processes on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -63,6 +67,9 @@ pub enum Command {
     Audit(audit::AuditCommand),
     /// Serve the HTTP API and the dashboard of one organization
     Serve(serve::ServeCommand),
+    /// Create, list and revoke the tokens of the HTTP API
+    #[command(subcommand)]
+    Token(token::TokenCommand),
 }
 
 impl Command {
@@ -81,6 +88,8 @@ impl Command {
             Self::Input(input::InputCommand::Check(command)) => command.run_command(),
             Self::Program(command) => command.run_command(),
             Self::Audit(command) => command.run_command(),
+            Self::Samples(command) => command.run_command(),
+            Self::Token(command) => command.run_command(),
             Self::Serve(command) => command.run_command(),
         }
     }

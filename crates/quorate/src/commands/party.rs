@@ -2,11 +2,13 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use quorate_math::allocator::Allocator;
-use quorate_node::declare_storage_intact;
 use quorate_node::storage::IntactReason;
+use quorate_node::{bootstrap_party, declare_storage_intact};
 
+use super::connection::run_future;
 use super::output::print_progress;
 
 /// A command of the `party` group.
@@ -21,8 +23,11 @@ pub enum PartyCommand {
         #[arg(long)]
         exit_on_stdin_close: bool,
     },
-    /// Create the storage of a party of a new cluster; never use it to restore a lost host
+    /// Create the storage of a party of a new cluster; refused for a party that is known to have run
     Bootstrap {
+        /// How long to wait for peers that have seen this party run
+        #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration)]
+        timeout: Duration,
         /// The party's party.toml
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
@@ -43,8 +48,8 @@ impl PartyCommand {
                 config,
                 exit_on_stdin_close,
             } => return Self::run_party(&config, exit_on_stdin_close),
-            Self::Bootstrap { config } => {
-                declare_storage_intact(&config, IntactReason::NewCluster)?;
+            Self::Bootstrap { config, timeout } => {
+                run_future(bootstrap_party(&config, timeout))??;
                 print_progress(format_args!(
                     "Created the storage of a party of a new cluster"
                 ));

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use quorate_client::NetworkClient;
+use quorate_client::{NetworkClient, TokenStore};
 use quorate_http::{Server, ServerConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -21,7 +21,7 @@ pub struct ServeCommand {
     /// The address to listen on; port 0 takes a free port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
-    /// The bearer token, created if absent [default: api.token beside the configuration]
+    /// An administrator's token, created if absent [default: api.token beside the configuration]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// Also answer requests for this host name, such as that of a TLS proxy; repeatable
@@ -53,6 +53,7 @@ impl ServeCommand {
             listen_address: self.listen,
             token_file: (self.token_file)
                 .unwrap_or_else(|| self.config.with_file_name("api.token")),
+            token_store: TokenStore::open_beside(&self.config)?,
             allowed_hosts: self.allowed_hosts,
             allows_remote_plaintext: self.allow_remote_plaintext,
         };

@@ -71,8 +71,10 @@ impl Consortium {
             }
             (self.create_config(name, &self.fingerprint, &options)).expect_success();
             if name != DESK {
-                (self.run_quorate(&format!("party bootstrap --config {name}/party.toml")))
-                    .expect_success();
+                (self.run_quorate(&format!(
+                    "party bootstrap --timeout 0s --config {name}/party.toml"
+                )))
+                .expect_success();
             }
         }
     }

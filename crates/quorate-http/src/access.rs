@@ -1,0 +1,166 @@
+//! Authenticates a request, checks its token's role, and logs who reads a result or changes anything.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{Method, Uri, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use quorate_client::{OWNER_TOKEN_NAME, TokenRole, TokenStore};
+
+use crate::error::{ApiError, ErrorCode};
+use crate::guard::get_header;
+use crate::token::{Token, hash_bearer_token};
+
+/// The query parameters that name the object of a request. Others can hold an amount.
+const LOGGED_PARAMETERS: [&str; 5] = ["report", "new_id", "bank", "fingerprint", "role"];
+const MAX_LOGGED_LENGTH: usize = 256;
+
+/// The classes of operations.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Permission {
+    ReadStatus,
+    ReadResults,
+    Submit,
+    Administer,
+}
+
+impl Permission {
+    /// A route that is not listed needs an administrator.
+    fn from_route(method: &Method, route: &str) -> Self {
+        let is_read = matches!(*method, Method::GET | Method::HEAD);
+        match route.strip_prefix("/v1/jobs/{id}").unwrap_or(route) {
+            "/v1/organization" | "/v1/cluster" | "/v1/roster" | "/v1/jobs" if is_read => {
+                Self::ReadStatus
+            }
+            "" | "/specification" | "/counterparties" | "/program" if is_read => Self::ReadStatus,
+            "/result" | "/changes" | "/results" | "/outputs" if is_read => Self::ReadResults,
+            "/input" | "/input/check" | "/arrays" => Self::Submit,
+            _ => Self::Administer,
+        }
+    }
+
+    /// Returns the role that has it besides an administrator, or `None` if all have it.
+    fn get_required_role(self) -> Option<TokenRole> {
+        match self {
+            Self::ReadStatus => None,
+            Self::ReadResults => Some(TokenRole::Viewer),
+            Self::Submit => Some(TokenRole::Submitter),
+            Self::Administer => Some(TokenRole::Administrator),
+        }
+    }
+}
+
+/// The holder of a request's token.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub name: String,
+    pub role: TokenRole,
+}
+
+impl Caller {
+    fn check_permission(&self, permission: Permission) -> Result<(), ApiError> {
+        let Self { name, role } = self;
+        match permission.get_required_role() {
+            Some(required) if ![required, TokenRole::Administrator].contains(role) => {
+                Err(ApiError::new(
+                    ErrorCode::InsufficientRole,
+                    format!(
+                        "token {name:?} has the role {role}, and this operation needs the role {required}"
+                    ),
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// All tokens that the server accepts.
+pub(crate) struct Authenticator {
+    pub owner: Token,
+    pub store: TokenStore,
+}
+
+impl Authenticator {
+    fn identify_caller(&self, authorization: Option<&str>) -> Result<Caller, ApiError> {
+        let refuse = |message| ApiError::new(ErrorCode::Unauthorized, message);
+        let authorization = authorization
+            .ok_or_else(|| refuse("the header \"Authorization: Bearer <token>\" is missing"))?;
+        if self.owner.matches_header(authorization) {
+            let (name, role) = (OWNER_TOKEN_NAME.to_owned(), TokenRole::Administrator);
+            return Ok(Caller { name, role });
+        }
+        match hash_bearer_token(authorization).map_or(Ok(None), |hash| self.store.find_token(hash))
+        {
+            Ok(Some(token)) => Ok(Caller {
+                name: token.name,
+                role: token.role,
+            }),
+            Ok(None) => Err(refuse(
+                "the bearer token does not match any of the server's tokens; it may be revoked",
+            )),
+            Err(error) => {
+                tracing::error!(%error, "cannot read the named tokens");
+                Err(ApiError::new(
+                    ErrorCode::Internal,
+                    "the server cannot read its tokens; see its log",
+                ))
+            }
+        }
+    }
+}
+
+/// Refuses a request before its body is read, unless its token permits it.
+pub(crate) async fn authorize_request(
+    State(authenticator): State<Arc<Authenticator>>,
+    route: MatchedPath,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let authorization =
+        get_header(request.headers(), header::AUTHORIZATION.as_str()).map(str::to_owned);
+    let identify_caller = move || authenticator.identify_caller(authorization.as_deref());
+    let caller = identify_caller()?;
+    let permission = Permission::from_route(request.method(), route.as_str());
+    let outcome = caller.check_permission(permission);
+    // Before the handler, since a change can take effect although its request never ends.
+    if permission != Permission::ReadStatus {
+        tracing::info!(
+            token = caller.name,
+            role = %caller.role,
+            method = %request.method(),
+            object = describe_object(request.uri()),
+            is_permitted = outcome.is_ok(),
+            "access"
+        );
+    }
+    request.extensions_mut().insert(caller.clone());
+    let mut response = match outcome {
+        Ok(()) => next.run(request).await,
+        Err(error) => error.into_response(),
+    };
+    // A request that waits for a result, or follows a series, gets none after its token is revoked.
+    if permission == Permission::ReadResults {
+        identify_caller()?;
+        if response.size_hint().exact().is_none() {
+            let is_valid = move |_: &_| ready(identify_caller().is_ok());
+            response = response
+                .map(|body| Body::from_stream(body.into_data_stream().take_while(is_valid)));
+        }
+    }
+    response.extensions_mut().insert(caller);
+    Ok(response)
+}
+
+/// Returns the path of `uri` with the [`LOGGED_PARAMETERS`].
+fn describe_object(uri: &Uri) -> String {
+    let pairs = (uri.query().unwrap_or_default().split('&')).filter(|pair| {
+        pair.split_once('=')
+            .is_some_and(|(name, _)| LOGGED_PARAMETERS.contains(&name))
+    });
+    let text = Vec::from_iter([uri.path()].into_iter().chain(pairs)).join(" ");
+    text.chars().take(MAX_LOGGED_LENGTH).collect()
+}
