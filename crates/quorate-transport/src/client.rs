@@ -22,8 +22,6 @@ use crate::listener::Listener;
 use crate::tls::ConnectionKind;
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
-/// The clients of a larger roster poll their emulated links rarely.
-const MAX_POLLING_MEMBER_COUNT: usize = 128;
 
 /// An event of a [`ClientEndpoint`].
 #[derive(Debug)]
@@ -81,8 +79,7 @@ impl ClientEndpoint {
         dialing: Dialing,
     ) -> Result<(Self, UnboundedReceiver<ClientEvent>), TransportError> {
         let member = config.find_own_member().ok_or(TransportError::UnknownKey)?;
-        let saves_wake_ups = config.member_keys.len() > MAX_POLLING_MEMBER_COUNT;
-        let sockets = SocketFactory::new(member, config.links_file.clone(), saves_wake_ups)?;
+        let sockets = SocketFactory::new(member, config.links_file.clone(), false)?;
         Self::start_with_sockets(config, dialing, sockets)
     }
 

@@ -65,7 +65,7 @@ impl Listener {
     ) -> Result<Self, TransportError> {
         let socket = register_socket(socket).map_err(TransportError::Listener)?;
         let state = Arc::new(ListenerState {
-            sockets: SocketFactory::new(member, links_file, false)?,
+            sockets: SocketFactory::new(member, links_file, true)?,
             services: Mutex::default(),
             deferral: CancellationToken::new(),
             shutdown: CancellationToken::new(),

@@ -51,18 +51,15 @@ impl SocketFactory {
     pub(crate) fn new(
         member: MemberId,
         links_file: Option<PathBuf>,
-        saves_wake_ups: bool,
+        polls_sockets: bool,
     ) -> Result<Arc<Self>, TransportError> {
         let network = links_file
-            .map(|path| EmulatedNetwork::open_file(path, member))
+            .map(|path| EmulatedNetwork::open_file(path, member, polls_sockets))
             .transpose()?
-            .map(|mut network| {
-                network.saves_wake_ups = saves_wake_ups;
-                Arc::new(network)
-            });
+            .map(Arc::new);
         let polling = CancellationToken::new();
-        if let Some(network) = network.clone() {
-            tokio::spawn((polling.clone()).run_until_cancelled_owned(network.run_polling()));
+        if let Some(network) = network.clone().filter(|_| polls_sockets) {
+            tokio::spawn((polling.clone()).run_until_cancelled_owned(network.poll_sockets()));
         }
         Ok(Arc::new(Self {
             member,

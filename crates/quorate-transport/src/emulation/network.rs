@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_types::ids::MemberId;
@@ -16,12 +16,9 @@ use super::limiter::Limiter;
 use super::links::{Links, LinksError, PathConditions, attach_path};
 use super::socket::{LoopbackSocket, SocketPoller};
 use super::stream::EmulatedStream;
-use crate::ticker::create_ticker;
 
 /// How often the links file, and a cut link, are checked for a change.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(40);
-/// An endpoint that saves wake-ups checks the file this many times less often.
-const SPARSE_POLL_FACTOR: u32 = 20;
 
 /// Both directions of the link to one member.
 #[derive(Clone, Copy)]
@@ -36,69 +33,78 @@ pub(crate) struct EmulatedNetwork {
     pub(super) member: usize,
     pub(super) limiter: Limiter,
     poller: Arc<SocketPoller>,
-    /// Whether this is one of hundreds of clients on the host, whose polling alone would saturate it.
-    pub(crate) saves_wake_ups: bool,
+    /// Whether [`Self::poll_sockets`] runs. That saves wake-ups only for an endpoint that ticks anyway.
+    pub(super) polls_sockets: bool,
     state: Mutex<LinkState>,
 }
+
+/// The inode, the size and the modification time.
+type FileVersion = (u64, u64, i64, i64);
 
 struct LinkState {
     links: Links,
     /// Caches the conditions of `links` by remote member.
     conditions: BTreeMap<usize, LinkConditions>,
+    version: Option<FileVersion>,
+    checked_at: Instant,
 }
 
 impl LinkState {
     fn read_file(path: &Path) -> Result<Self, LinksError> {
         Ok(Self {
+            version: read_version(path),
             links: Links::read_file(path)?,
             conditions: BTreeMap::new(),
+            checked_at: Instant::now(),
         })
+    }
+
+    /// Applies a change of the file, at most once per [`POLL_INTERVAL`].
+    fn follow_file(&mut self, path: &Path) {
+        if self.checked_at.elapsed() < POLL_INTERVAL {
+            return;
+        }
+        self.checked_at = Instant::now();
+        let version = read_version(path);
+        if std::mem::replace(&mut self.version, version) != version {
+            match Self::read_file(path) {
+                Ok(state) => *self = state,
+                Err(error) => tracing::warn!(%error, "keeping the previous link conditions"),
+            }
+        }
     }
 }
 
+fn read_version(path: &Path) -> Option<FileVersion> {
+    let metadata = std::fs::metadata(path).ok()?;
+    Some((
+        metadata.ino(),
+        metadata.len(),
+        metadata.mtime(),
+        metadata.mtime_nsec(),
+    ))
+}
+
 impl EmulatedNetwork {
-    pub(crate) fn open_file(path: PathBuf, member: MemberId) -> Result<Self, LinksError> {
+    pub(crate) fn open_file(
+        path: PathBuf,
+        member: MemberId,
+        polls_sockets: bool,
+    ) -> Result<Self, LinksError> {
         let clocks_path = path.with_extension("clocks");
         Ok(Self {
             state: Mutex::new(LinkState::read_file(&path)?),
             limiter: Limiter::open_file(&clocks_path).map_err(attach_path(&clocks_path))?,
             poller: Arc::new(SocketPoller::new().map_err(attach_path(&path))?),
-            saves_wake_ups: false,
+            polls_sockets,
             path,
             member: member.0.into(),
         })
     }
 
-    /// Polls the links file and the sockets, and never returns.
-    pub(crate) async fn run_polling(self: Arc<Self>) {
-        if self.saves_wake_ups {
-            return self.watch_file(SPARSE_POLL_FACTOR * POLL_INTERVAL).await;
-        }
-        tokio::join!(self.watch_file(POLL_INTERVAL), self.poller.poll_sockets());
-    }
-
-    /// Applies every change of the links file.
-    async fn watch_file(&self, interval: Duration) {
-        let mut ticker = create_ticker(interval);
-        let mut applied_version = None;
-        loop {
-            ticker.tick().await;
-            let version = (std::fs::metadata(&self.path).ok()).map(|metadata| {
-                (
-                    metadata.ino(),
-                    metadata.len(),
-                    metadata.mtime(),
-                    metadata.mtime_nsec(),
-                )
-            });
-            if std::mem::replace(&mut applied_version, version) == version {
-                continue;
-            }
-            match LinkState::read_file(&self.path) {
-                Ok(state) => *self.state.lock() = state,
-                Err(error) => tracing::warn!(%error, "keeping the previous link conditions"),
-            }
-        }
+    /// Wakes the readers of the polled sockets, and never returns.
+    pub(crate) async fn poll_sockets(self: Arc<Self>) {
+        self.poller.poll_sockets().await;
     }
 
     /// Takes as long as a TCP handshake with `remote`: one round trip after the link is whole.
@@ -141,7 +147,11 @@ impl EmulatedNetwork {
     }
 
     pub(super) fn get_conditions(&self, remote: usize) -> LinkConditions {
-        let LinkState { links, conditions } = &mut *self.state.lock();
+        let mut state = self.state.lock();
+        state.follow_file(&self.path);
+        let LinkState {
+            links, conditions, ..
+        } = &mut *state;
         *conditions.entry(remote).or_insert_with(|| LinkConditions {
             outbound: links.get_conditions(self.member, remote),
             inbound: links.get_conditions(remote, self.member),

@@ -184,7 +184,7 @@ impl EmulatedStream {
 
     /// Empties the socket, whose buffers are too small for the data in flight.
     fn drain_socket(&mut self, context: &mut Context<'_>) {
-        let may_poll = !self.network.saves_wake_ups
+        let may_poll = self.network.polls_sockets
             && can_poll_socket(&self.network.get_conditions(self.remote).inbound);
         let receiver = &mut self.receiver;
         while receiver.closed_at_ns.is_none() && receiver.in_flight.size_bytes < MAX_IN_FLIGHT_BYTES
@@ -372,7 +372,7 @@ mod tests {
             .write_file(&path)
             .unwrap();
         let [local, remote] = [0, 1].map(|member| {
-            Arc::new(EmulatedNetwork::open_file(path.clone(), MemberId(member)).unwrap())
+            Arc::new(EmulatedNetwork::open_file(path.clone(), MemberId(member), true).unwrap())
         });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap())
