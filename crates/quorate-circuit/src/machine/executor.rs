@@ -63,6 +63,8 @@ impl Executor {
             }
             self.position += 1;
         }
+        // The tiles would leave the cache while the stage waits, and the thread's next task can use them.
+        self.scratch = Scratch::default();
     }
 
     /// Runs all instructions of a release and returns the value `result`.

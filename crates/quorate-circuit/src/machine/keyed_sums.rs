@@ -1,6 +1,6 @@
 //! Sums of the rows of a table that have equal public keys.
 
-use quorate_math::unpack_nibbles;
+use quorate_math::{Field, unpack_nibbles};
 
 use super::reader::Reader;
 use crate::stage::NodeId;
@@ -27,14 +27,18 @@ impl Reader<'_> {
     }
 }
 
+/// Groups the rows by key first, so that each sum stays in registers.
 fn sum_rows(rows: &[u8], keys: &[u8], radix: usize, row_size_bytes: usize, output: &mut [u8]) {
-    output.fill(0);
-    let stride_bytes = output.len() / radix;
-    for (list, keys) in keys.chunks_exact(rows.len() / row_size_bytes).enumerate() {
+    let (row_count, stride_bytes) = (rows.len() / row_size_bytes, output.len() / radix);
+    let (coefficients, mut groups) = (vec![1; row_count], vec![Vec::new(); radix]);
+    for (list, keys) in keys.chunks_exact(row_count).enumerate() {
         for (row, &key) in rows.chunks_exact(row_size_bytes).zip(keys) {
-            let start = (usize::from(key) & (radix - 1)) * stride_bytes + list * row_size_bytes;
-            let sums = output[start..][..row_size_bytes].iter_mut();
-            sums.zip(row).for_each(|(sum, element)| *sum ^= element);
+            groups[usize::from(key) & (radix - 1)].push(row);
+        }
+        for (group, sums) in groups.iter_mut().zip(output.chunks_exact_mut(stride_bytes)) {
+            let sum = &mut sums[list * row_size_bytes..][..row_size_bytes];
+            Field::Binary.write_combination(sum, &coefficients[..group.len()], group);
+            group.clear();
         }
     }
 }
