@@ -2,16 +2,20 @@
 //!
 //! Small objects come from mimalloc, whose pages belong to one thread and one size class. Buffers
 //! move between threads and change size from stage to stage, so they come from the C library's
-//! heap, which coalesces free space for all threads (`journal/allocator.md`).
+//! heap, which coalesces free space for all threads (`journal/allocator.md`). Each thread first reuses
+//! the blocks that it has freed last.
 
-use std::alloc::{GlobalAlloc, Layout, System};
+mod blocks;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod heap;
+mod thread_cache;
+
+use std::alloc::{GlobalAlloc, Layout};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use mimalloc::MiMalloc;
-
-/// The smallest buffer, which is larger than a TLS record.
-const MIN_BUFFER_BYTES: usize = 18 << 10;
+use self::blocks::{allocate_block, free_block, is_buffer, resize_buffer};
+use self::thread_cache::{SizeClass, return_block, take_block};
 
 /// Free space stays resident for one to two of these intervals after the load has dropped.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
@@ -82,132 +86,86 @@ fn release_above_limit() {
     }
 }
 
-fn is_buffer(size_bytes: usize) -> bool {
-    size_bytes >= MIN_BUFFER_BYTES
-}
-
-fn record_buffer(pointer: *mut u8, size_bytes: usize) -> *mut u8 {
-    if !pointer.is_null() {
+#[inline]
+fn record_allocation(pointer: *mut u8, size_bytes: usize) -> *mut u8 {
+    if is_buffer(size_bytes) && !pointer.is_null() {
         PEAK_BYTES.fetch_max(
             LIVE_BYTES.fetch_add(size_bytes, Relaxed) + size_bytes,
             Relaxed,
         );
-        heap::request_huge_pages();
     }
     pointer
 }
 
-// SAFETY: the size in a layout selects the heap, so each block returns to the heap that it came from.
+/// Returns the layout of the block that holds an allocation of `layout`.
+#[inline]
+fn get_block_layout(layout: Layout) -> Layout {
+    SizeClass::from_layout(layout).map_or(layout, SizeClass::get_layout)
+}
+
+/// # Safety
+///
+/// As for [`GlobalAlloc::alloc`].
+#[inline]
+unsafe fn allocate_memory(layout: Layout, is_zeroed: bool) -> *mut u8 {
+    let mut block = SizeClass::from_layout(layout).map_or(std::ptr::null_mut(), take_block);
+    // SAFETY: the size is not zero, and a block of the class holds it.
+    unsafe {
+        if block.is_null() {
+            block = allocate_block(get_block_layout(layout), is_zeroed);
+        } else if is_zeroed {
+            block.write_bytes(0, layout.size());
+        }
+    }
+    record_allocation(block, layout.size())
+}
+
+// SAFETY: a layout determines that of its block, which is at least as large and as aligned.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's guarantees are those of the two heaps.
-        unsafe {
-            match is_buffer(layout.size()) {
-                true => record_buffer(System.alloc(layout), layout.size()),
-                false => MiMalloc.alloc(layout),
-            }
-        }
+        // SAFETY: the guarantees are the caller's.
+        unsafe { allocate_memory(layout, false) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        unsafe {
-            match is_buffer(layout.size()) {
-                true => record_buffer(System.alloc_zeroed(layout), layout.size()),
-                false => MiMalloc.alloc_zeroed(layout),
-            }
-        }
+        unsafe { allocate_memory(layout, true) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: as above.
+        if is_buffer(layout.size()) {
+            LIVE_BYTES.fetch_sub(layout.size(), Relaxed);
+        }
+        // SAFETY: the block was allocated for `layout`, and the caller gives it up.
         unsafe {
-            if is_buffer(layout.size()) {
-                LIVE_BYTES.fetch_sub(layout.size(), Relaxed);
-                System.dealloc(pointer, layout);
-            } else {
-                MiMalloc.dealloc(pointer, layout);
+            match SizeClass::from_layout(layout) {
+                Some(class) => return_block(class, pointer),
+                None => free_block(pointer, layout),
             }
         }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size_bytes: usize) -> *mut u8 {
-        // SAFETY: as above. The caller guarantees that `size_bytes` is valid for the alignment, and
-        // both blocks hold the copied bytes.
+        // SAFETY: the caller guarantees that `size_bytes` is valid for the alignment, and both blocks
+        // hold the copied bytes.
         unsafe {
+            let new_layout = Layout::from_size_align_unchecked(size_bytes, layout.align());
             if is_buffer(layout.size()) && is_buffer(size_bytes) {
                 // A buffer that grows in place touches no new pages for its old content.
-                let resized = System.realloc(pointer, layout, size_bytes);
+                let block_bytes = get_block_layout(new_layout).size();
+                let resized = resize_buffer(pointer, get_block_layout(layout), block_bytes);
                 if !resized.is_null() {
                     LIVE_BYTES.fetch_sub(layout.size(), Relaxed);
                 }
-                return record_buffer(resized, size_bytes);
+                return record_allocation(resized, size_bytes);
             }
-            let moved = self.alloc(Layout::from_size_align_unchecked(
-                size_bytes,
-                layout.align(),
-            ));
+            let moved = self.alloc(new_layout);
             if !moved.is_null() {
                 moved.copy_from_nonoverlapping(pointer, size_bytes.min(layout.size()));
                 self.dealloc(pointer, layout);
             }
             moved
         }
-    }
-}
-
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-mod heap {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-    const GROWTH_BYTES: i32 = 64 << 20;
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-
-    /// The end of the part of the heap that has huge pages, or zero if none are requested.
-    static ADVISED_END: AtomicUsize = AtomicUsize::new(0);
-
-    /// Makes all threads and sizes share one heap, which shrinks only on request.
-    pub(super) fn retain_free_space() {
-        for (parameter, value) in [
-            (libc::M_ARENA_MAX, 1),
-            (libc::M_MMAP_MAX, 0),
-            (libc::M_TOP_PAD, GROWTH_BYTES),
-            (libc::M_TRIM_THRESHOLD, -1),
-        ] {
-            // SAFETY: `mallopt` takes no pointer, and ignores a value that it does not support.
-            unsafe { libc::mallopt(parameter, value) };
-        }
-        ADVISED_END.store(get_end(), Relaxed);
-    }
-
-    pub(super) fn release_free_space() {
-        // SAFETY: `malloc_trim` locks the heap, and discards free pages only.
-        unsafe { libc::malloc_trim(0) };
-        ADVISED_END.fetch_min(get_end(), Relaxed);
-    }
-
-    /// Returns the resident size of the process, unless `/proc` is inaccessible.
-    pub(super) fn read_resident_bytes() -> Option<usize> {
-        let text = std::fs::read_to_string("/proc/self/statm").ok()?;
-        let page_count: usize = text.split(' ').nth(1)?.parse().ok()?;
-        // SAFETY: `sysconf` takes no pointer.
-        Some(page_count * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize)
-    }
-
-    /// Asks for transparent huge pages where the heap has grown.
-    pub(super) fn request_huge_pages() {
-        let (start, end) = (ADVISED_END.load(Relaxed), get_end());
-        if start != 0 && start < end {
-            ADVISED_END.store(end, Relaxed);
-            let start = start - start % HUGE_PAGE_BYTES;
-            // SAFETY: this advice changes no content, and skips addresses that are not mapped.
-            unsafe { libc::madvise(start as *mut _, end - start, libc::MADV_HUGEPAGE) };
-        }
-    }
-
-    fn get_end() -> usize {
-        // SAFETY: with an increment of zero, `sbrk` only reads the program break.
-        unsafe { libc::sbrk(0) as usize }
     }
 }
 
@@ -227,7 +185,23 @@ mod heap {
 
 #[cfg(test)]
 mod tests {
+    use super::blocks::MIN_BUFFER_BYTES;
     use super::*;
+
+    #[test]
+    fn the_latest_block_is_reused_and_zeroed_on_request() {
+        let layouts = [5000, 4990].map(|size_bytes| Layout::array::<u8>(size_bytes).unwrap());
+        // SAFETY: each block is accessed within its layout, and freed with it.
+        unsafe {
+            let first = Allocator.alloc(layouts[0]);
+            first.write_bytes(7, 5000);
+            Allocator.dealloc(first, layouts[0]);
+            let second = Allocator.alloc_zeroed(layouts[1]);
+            assert_eq!(second, first);
+            assert_eq!(std::slice::from_raw_parts(second, 4990), [0; 4990]);
+            Allocator.dealloc(second, layouts[1]);
+        }
+    }
 
     #[test]
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -251,20 +225,22 @@ mod tests {
     #[test]
     fn content_survives_moves_between_the_heaps_and_a_release() {
         heap::retain_free_space();
-        let mut layout = Layout::from_size_align(100, 64).unwrap();
-        // SAFETY: every call passes the current pointer and layout, and 100 bytes are initialized.
-        unsafe {
-            let mut pointer = Allocator.alloc_zeroed(layout);
-            assert_eq!(*pointer.add(99), 0);
-            pointer.write_bytes(7, 100);
-            for size_bytes in [MIN_BUFFER_BYTES, 80 << 20, MIN_BUFFER_BYTES - 1] {
-                pointer = Allocator.realloc(pointer, layout, size_bytes);
-                layout = Layout::from_size_align(size_bytes, 64).unwrap();
-                heap::release_free_space();
-                assert_eq!(std::slice::from_raw_parts(pointer, 100), [7; 100]);
-                assert_eq!(pointer as usize % 64, 0);
+        for alignment in [8, 64] {
+            let mut layout = Layout::from_size_align(100, alignment).unwrap();
+            // SAFETY: every call passes the current pointer and layout, and 100 bytes are initialized.
+            unsafe {
+                let mut pointer = Allocator.alloc_zeroed(layout);
+                assert_eq!(*pointer.add(99), 0);
+                pointer.write_bytes(7, 100);
+                for size_bytes in [MIN_BUFFER_BYTES, 40_000, 80 << 20, MIN_BUFFER_BYTES - 1] {
+                    pointer = Allocator.realloc(pointer, layout, size_bytes);
+                    layout = Layout::from_size_align(size_bytes, alignment).unwrap();
+                    heap::release_free_space();
+                    assert_eq!(std::slice::from_raw_parts(pointer, 100), [7; 100]);
+                    assert_eq!(pointer as usize % alignment, 0);
+                }
+                Allocator.dealloc(pointer, layout);
             }
-            Allocator.dealloc(pointer, layout);
         }
         assert_eq!(LIVE_BYTES.load(Relaxed), 0);
         assert!(PEAK_BYTES.load(Relaxed) >= 80 << 20);
