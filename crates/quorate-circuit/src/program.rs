@@ -140,6 +140,13 @@ impl ProgramContext {
         .filter(|_| self.is_dealt && lane_count > 1)
     }
 
+    /// Replaces the dealers by those of a packed preparation, if `lane_count` is above 1.
+    pub fn set_lane_count(&mut self, lane_count: usize) {
+        if lane_count > 1 {
+            self.dealers = (0..2 * (self.threshold + lane_count) - 1).collect();
+        }
+    }
+
     /// Returns whether `banks` are in the roster and in ascending order.
     fn has_banks(&self, banks: &[usize]) -> bool {
         self.bank_count <= MAX_BANK_COUNT && are_ascending_below(banks, self.bank_count)

@@ -7,6 +7,7 @@ use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::stage::InputId;
 use quorate_circuit::{OutputFormat, Phase, ProgramContext};
 use quorate_evaluation::evaluation::JobRandomness;
+use quorate_math::SharingParameters;
 use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,17 @@ pub struct Assignment {
 impl Assignment {
     pub(super) fn is_preparation(&self) -> bool {
         self.program_context.phase == Phase::Preparation
+    }
+
+    /// Returns the parameters of the sharings, if this is a packed preparation.
+    pub(super) fn find_packed_parameters(&self) -> Option<SharingParameters> {
+        self.is_preparation()
+            .then(|| self.program_context.find_packed_parameters())?
+    }
+
+    /// Returns the parameters of the job's sharings in `cluster`.
+    pub(super) fn get_parameters(&self, cluster: SharingParameters) -> SharingParameters {
+        self.find_packed_parameters().unwrap_or(cluster)
     }
 
     pub(super) fn is_decided(&self) -> bool {

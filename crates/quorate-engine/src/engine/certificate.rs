@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_evaluation::evaluation::{CheckShare, StateShare, verify_check};
+use quorate_evaluation::evaluation::{CheckShare, StateShare, verify_packed_check};
 use quorate_math::{Field, SharingParameters, check_degree};
 use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
@@ -85,7 +85,7 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// Opens the check from exactly 2t+1 votes.
+    /// Opens the check from exactly a quorum of votes.
     pub(crate) fn run_check(
         &self,
         job: &Assignment,
@@ -96,11 +96,15 @@ impl Certificate {
             .iter()
             .map(|(party, vote)| (party.to_share_index(), vote.share))
             .collect();
-        verify_check(self.claim.field, parameters.threshold, &shares).map_err(|error| {
-            AttemptError::CheckFailed {
-                layer: self.claim.layer,
-                cause: error.to_string(),
-            }
+        verify_packed_check(
+            self.claim.field,
+            parameters.get_degree(),
+            parameters.lane_count,
+            &shares,
+        )
+        .map_err(|error| AttemptError::CheckFailed {
+            layer: self.claim.layer,
+            cause: error.to_string(),
         })?;
         if !job.randomness.has_consistent_voters(self) {
             return Err(AttemptError::WrongMasks);
@@ -133,8 +137,9 @@ impl Certificate {
         let is_signed = |(&party, vote): (&PartyId, &CheckVote)| {
             vote.is_signed(roster, party, (job.plan, attempt), self.claim)
         };
-        self.votes.len() == roster.get_parameters().get_quorum_size()
+        let parameters = job.get_parameters(roster.get_parameters());
+        self.votes.len() == parameters.get_quorum_size()
             && self.votes.iter().all(is_signed)
-            && self.run_check(job, roster.get_parameters()).is_ok()
+            && self.run_check(job, parameters).is_ok()
     }
 }

@@ -27,6 +27,10 @@ pub struct EngineConfig {
     /// order in which they became due, which lowers the median job time of a burst and raises its
     /// p99 (`journal/scheduling.md`). All parties should use the same value.
     pub layer_rank_ms: u16,
+    /// With dealt randomness, the rows per polynomial of a packed preparation, whatever the length of the list. Each
+    /// further one takes two more responsive parties, and 1 turns packing off. The default depends on n and on the list
+    /// (`journal/packed-preparation.md`). Jobs are prepared unpacked unless enough parties use the same value.
+    pub packed_lane_count: Option<usize>,
 }
 
 impl Default for EngineConfig {
@@ -39,6 +43,7 @@ impl Default for EngineConfig {
             coding_threshold_bytes: 1_700_000,
             hop_bytes: 8 * MIB,
             layer_rank_ms: 200,
+            packed_lane_count: None,
         }
     }
 }

@@ -9,6 +9,8 @@
 //! A sender may also give the shares of an absent party's symbol to a substitute. If 2t+1 senders
 //! choose the same one, it opens that symbol too, and the second hop need not wait for every party.
 //!
+//! With k lanes, the quorum is larger, and the value and its symbols have k times the size of their shares.
+//!
 //! An opening needs no state of the job, so a party that is catching up takes part in it.
 
 use std::borrow::Cow;
@@ -16,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_math::{ReedSolomon, SharingParameters, reconstruct_vector};
+use quorate_math::{ReedSolomon, SharingParameters, reconstruct_lanes};
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
@@ -193,9 +195,13 @@ impl Opening {
         payload: Bytes,
     ) -> Result<(), AttemptError> {
         let symbol = kind.get_symbol();
-        let expected_size_bytes = match symbol {
-            Some(_) => self.code.get_symbol_size_bytes(header.size_bytes),
-            None => header.size_bytes,
+        let lane_count = self.parameters.lane_count;
+        let share_bytes = header.size_bytes / lane_count;
+        let expected_size_bytes = match kind {
+            PieceKind::Shares => share_bytes,
+            PieceKind::SymbolShares(_) => self.code.get_symbol_size_bytes(share_bytes),
+            PieceKind::Symbol(_) => lane_count * self.code.get_symbol_size_bytes(share_bytes),
+            PieceKind::Value => header.size_bytes,
         };
         if *header != self.header
             || payload.len() != expected_size_bytes
@@ -262,6 +268,11 @@ impl Opening {
         })
     }
 
+    /// Returns the code of the value, whose symbols are shared by those of `self.code`.
+    fn get_value_code(&self) -> ReedSolomon {
+        ReedSolomon::clone(&self.code).with_interleaved_lanes(self.parameters.lane_count)
+    }
+
     fn poll_value_work(&self) -> Option<OpeningWork> {
         let (header, parameters) = (self.header, self.parameters);
         if self.is_value_started {
@@ -273,7 +284,7 @@ impl Opening {
             }));
         }
         let symbols = select_quorum(&self.symbols, parameters)?;
-        let code = self.code.clone();
+        let code = self.get_value_code();
         Some(Box::new(move || {
             code.decode_symbols(&borrow_pieces(&symbols), header.size_bytes)
                 .unwrap_or_default()
@@ -283,11 +294,12 @@ impl Opening {
 
     fn poll_symbol_work(&mut self, symbol: PartyId) -> Option<OpeningWork> {
         let (header, parameters) = (self.header, self.parameters);
-        let code = self.code.clone();
-        let encode_symbol =
-            move |data: &Bytes| convert_symbol(data, code.encode_symbol(data, symbol.to_index()));
+        let encode_symbol = move |code: &ReedSolomon, data: &Bytes| {
+            convert_symbol(data, code.encode_symbol(data, symbol.to_index()))
+        };
         if let Some(value) = self.value.clone() {
-            return Some(Box::new(move || encode_symbol(&value)));
+            let code = self.get_value_code();
+            return Some(Box::new(move || encode_symbol(&code, &value)));
         }
         let pieces = self
             .symbol_shares
@@ -299,11 +311,11 @@ impl Opening {
             return None;
         }
         let mut symbol_shares = self.symbol_shares.remove(&symbol).unwrap_or_default();
-        let shares = self.shares.clone();
+        let (shares, code) = (self.shares.clone(), self.code.clone());
         Some(Box::new(move || {
             for (sender, shares) in &shares {
                 if symbol_shares.len() < parameters.get_quorum_size() {
-                    symbol_shares.insert(*sender, encode_symbol(shares));
+                    symbol_shares.insert(*sender, encode_symbol(&code, shares));
                 }
             }
             interpolate_shares(&header, parameters, &symbol_shares)
@@ -327,9 +339,10 @@ fn interpolate_shares(
     parameters: SharingParameters,
     shares: &Pieces,
 ) -> Bytes {
-    reconstruct_vector(
+    reconstruct_lanes(
         header.field,
-        2 * parameters.threshold,
+        2 * parameters.get_degree(),
+        parameters.lane_count,
         &Vec::from_iter(
             shares
                 .iter()

@@ -3,7 +3,7 @@
 //! With PRSS, the work on the dealers' bundles that needs no input is a job of its own, with its own
 //! digest and labels. It has one attempt, so all parties that hold its result hold shares of one
 //! polynomial. It is never written to disk: a party that lacks it fetches it from a peer, or the
-//! parties compute it again.
+//! parties compute it again. A packed preparation is such a job too.
 
 use std::sync::Arc;
 
@@ -15,7 +15,9 @@ use super::dealt::SegmentPool;
 use super::{Assignment, Engine, PreparationGrant};
 use crate::decided_plan::DecidedPlan;
 use crate::engine::context::Context;
-use crate::preparation::{AttemptState, Demand, Preparation, PreparationId};
+use crate::preparation::{
+    AttemptState, Demand, PackedProgress, Preparation, PreparationId, Preparations, PreparedProgram,
+};
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
@@ -113,11 +115,32 @@ impl Engine {
             .is_some_and(|job| job.state.is_background() && job.state.has_failed())
     }
 
+    /// Returns where the stage of the preparation `digest` stands, if it is packed.
+    pub fn get_packed_progress(&self, digest: PlanDigest) -> PackedProgress {
+        (self.scheduler.get_job(digest))
+            .filter(|job| job.state.assignment.find_packed_parameters().is_some())
+            .map_or_else(PackedProgress::default, |job| {
+                job.state.get_packed_progress(self.get_quorum_size())
+            })
+    }
+
     /// Returns the dealt randomness of `job`, with or without a plan.
     pub fn find_pool(&mut self, job: JobDigest) -> Option<&mut SegmentPool> {
         match self.open_jobs.get_plan(job) {
             Some(plan) => self.scheduler.get_job_mut(plan)?.mode.get_pool_mut(),
             None => self.open_jobs.get_pool_mut(job),
+        }
+    }
+
+    /// Lets the pool of `job` deal for the stages that follow its probable preparation.
+    pub fn predict_preparation(
+        &mut self,
+        preparations: &Preparations,
+        job: JobDigest,
+        program: &PreparedProgram,
+    ) {
+        if let Some(pool) = self.find_pool(job) {
+            pool.lane_count = preparations.predict_lane_count(job, program);
         }
     }
 

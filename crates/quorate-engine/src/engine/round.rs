@@ -79,6 +79,9 @@ impl CompiledStage {
         };
         let stage = ScheduledStage::from(Arc::new(stage));
         let rounds = 0..stage.get_round_count();
+        let bit_shares = assignment
+            .find_packed_parameters()
+            .map_or(bit_shares, |_| BitShares::Packed);
         let mut memory_bytes = stage.estimate_remaining_memory_bytes(bit_shares);
         // A malformed stage has no estimate. It is admitted, and its evaluator reports the cause.
         memory_bytes.resize(rounds.len() + 1, 0);
@@ -168,7 +171,7 @@ impl RoundTask {
             layer,
             transcript,
             field: self.stage.field,
-            size_bytes: size_bytes + TAG_BYTES,
+            size_bytes: self.parameters.lane_count * (size_bytes + TAG_BYTES),
         }
     }
 

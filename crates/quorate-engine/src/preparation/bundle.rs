@@ -22,6 +22,7 @@ use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
 use super::claim::Offer;
+use super::packed_stage::PackedCodec;
 
 /// One blob for all parties, or one for each.
 type Blobs = Vec<(ContentId, Bytes)>;
@@ -62,6 +63,16 @@ pub struct BundleCodec {
     pub program: Arc<Program>,
     /// The digest of the generation.
     pub binding: Digest,
+    /// It replaces `scheme` if the generation is packed.
+    pub packing: Option<Arc<PackedCodec>>,
+}
+
+/// What a party holds of one bundle.
+pub(super) enum HeldBundle {
+    /// Its shares of each part.
+    Parts(Vec<Arc<InputShares>>),
+    /// Its blob of a packed bundle. It is empty once the extraction has taken it.
+    Blob(Bytes),
 }
 
 impl BundleCodec {
@@ -70,20 +81,29 @@ impl BundleCodec {
         &self,
         random: &mut ChaCha20Rng,
     ) -> Result<(Offer, Blobs), BundleError> {
-        let (content, blobs) = self.scheme.share_parts(self, random)?;
+        let (content, blobs) = match &self.packing {
+            Some(packing) => packing.deal_bundle(&self.keys, random)?,
+            None => self.scheme.share_parts(self, random)?,
+        };
         let dealer = self.party;
         Ok((Offer { dealer, content }, blobs))
     }
 
-    /// Returns this party's shares of each part in its `blob` of the bundle of `offer`.
-    pub(crate) fn open_bundle(
+    /// Reads this party's `blob` of the bundle of `offer`.
+    pub(super) fn open_bundle(
         &self,
         offer: &Offer,
         mut blob: Bytes,
-    ) -> Result<Vec<Arc<InputShares>>, BundleError> {
+    ) -> Result<HeldBundle, BundleError> {
+        if let Some(packing) = &self.packing {
+            packing.validate_blob(self.party, offer, &blob)?;
+            return Ok(HeldBundle::Blob(blob));
+        }
         let header_bytes = blob.try_get_u32_le().or(Err(BundleError::Malformed))?;
         let header = take_bytes(&mut blob, header_bytes as usize)?;
-        self.scheme.open_parts(self, offer, header, blob)
+        self.scheme
+            .open_parts(self, offer, header, blob)
+            .map(HeldBundle::Parts)
     }
 }
 
@@ -282,6 +302,7 @@ mod tests {
             party,
             program: program.clone(),
             binding: Digest([1; 32]),
+            packing: None,
         };
         let codecs = Vec::from_iter(
             roster
@@ -303,7 +324,10 @@ mod tests {
 
         let open_part = |index: usize, field, size_bytes| {
             let shares = [1, 2].map(|party| {
-                let parts = codecs[party].open_bundle(&offer, blob.clone()).unwrap();
+                let Ok(HeldBundle::Parts(parts)) = codecs[party].open_bundle(&offer, blob.clone())
+                else {
+                    panic!("party {party} has no parts");
+                };
                 let mut shares = vec![0; size_bytes];
                 parts[index].write_shares(0, &mut shares);
                 shares

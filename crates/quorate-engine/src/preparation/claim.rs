@@ -6,6 +6,7 @@ use std::sync::Arc;
 use quorate_api::content_id::ContentId;
 use quorate_api::input_shares::InputShares;
 use quorate_circuit::stage::InputId;
+use quorate_evaluation::packed_bundle::PackedShares;
 use quorate_types::continuity::ContinuityValue;
 use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub struct Offer {
     pub(super) dealer: PartyId,
     /// With PRSS, the blob of all parties. With dealt randomness, the header, which is in each
-    /// party's blob and has the digests of all shares.
+    /// party's blob and has the digests of all shares, or else the nonce of a packed bundle.
     pub(super) content: ContentId,
 }
 
@@ -46,6 +47,8 @@ pub(super) struct GenerationId {
     pub attempt: u32,
     pub key_epoch: u64,
     pub continuity: ContinuityValue,
+    /// Above 1, the bundles are packed. The generations of one attempt compete for one register.
+    pub lane_count: usize,
 }
 
 impl GenerationId {
@@ -93,6 +96,7 @@ pub struct PreparationId {
 pub(crate) type DealerInputs = BTreeMap<InputId, Arc<InputShares>>;
 
 /// A decided preparation that this party may use.
+#[derive(Clone)]
 pub struct Preparation {
     /// The attempt that starts from it.
     pub attempt: u32,
@@ -104,6 +108,8 @@ pub struct Preparation {
     pub key_epoch: u64,
     /// Only a program with this [`super::PreparedProgram::layout_digest`] can read it.
     pub layout_digest: Digest,
-    /// `None` while a bundle is missing.
+    /// `None` while a bundle is missing, or the result of a packed preparation.
     pub inputs: Option<DealerInputs>,
+    /// Present while this party can evaluate the stage of a packed preparation, and lacks its result.
+    pub packed_shares: Option<Arc<PackedShares>>,
 }

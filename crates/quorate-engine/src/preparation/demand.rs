@@ -10,6 +10,7 @@ use quorate_types::time::Timestamp;
 
 use super::bundle::BundleScheme;
 use super::claim::{Claim, PreparationId};
+use super::packed_stage::PackedProgress;
 use crate::job_order::{JobPosition, Priority, compute_size_delay};
 
 impl Priority {
@@ -41,6 +42,8 @@ pub struct PreparedProgram {
     pub size_bytes: usize,
     /// Covers the compiler version, the number of dealers and the parts of their bundles.
     pub layout_digest: Digest,
+    /// See [`Program::find_packable_mask_length`].
+    pub(super) packable_mask_length: Option<usize>,
 }
 
 impl PreparedProgram {
@@ -53,12 +56,19 @@ impl PreparedProgram {
     ) -> Option<Self> {
         let dealer_count = Some(program.get_dealer_count(parameters)).filter(|&count| count > 0)?;
         let layout = program.get_dealer_layout(parameters.threshold, parameters.is_dealt);
-        let content = (compiler_version, dealer_count, &layout);
+        let packable_mask_length = program.find_packable_mask_length();
+        let content = (
+            compiler_version,
+            dealer_count,
+            &layout,
+            packable_mask_length,
+        );
         Some(Self {
             layout_digest: Digest::from_value("quorate v4 bundle layout", &content),
             size_bytes: dealer_count * scheme.estimate_size_bytes(&layout)
                 + program.estimate_preparation_bytes(parameters).unwrap_or(0),
             program: program.clone(),
+            packable_mask_length,
         })
     }
 }
@@ -88,6 +98,8 @@ pub struct Demand<'a> {
     pub claim: Option<&'a Claim>,
     /// The default until the job is due.
     pub state: AttemptState,
+    /// That of the stage of the claim, if it is packed.
+    pub packed_progress: PackedProgress,
 }
 
 impl Demand<'_> {

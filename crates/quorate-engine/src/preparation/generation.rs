@@ -7,16 +7,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_api::bundle::BundleError;
 use quorate_api::content_id::ContentId;
-use quorate_api::input_shares::InputShares;
 use quorate_circuit::stage::{InputId, InputSource};
+use quorate_evaluation::packed_bundle::PackedShares;
 use quorate_transfer::content::Content;
 use quorate_types::entropy::Entropy;
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
-use super::bundle::BundleCodec;
+use super::bundle::{BundleCodec, HeldBundle};
 use super::claim::{DealerInputs, Offer};
 use super::holdings::{Holding, Holdings};
+use super::packed_stage::{PackedProgress, PackedState};
 use super::spare_dealers::SpareDealers;
 use crate::dealer_timers::SlowDealerTimer;
 use crate::job_order::{JobPosition, Priority, compute_order_rank};
@@ -30,13 +31,21 @@ pub struct TaskOutput {
 
 enum Computed {
     Dealt(Offer, Vec<(ContentId, Bytes)>),
-    Opened(Offer, Vec<Arc<InputShares>>),
+    Opened(Offer, HeldBundle),
+    Packed(PackedState),
+}
+
+impl TaskOutput {
+    /// Returns whether the engine waits for this output, so that no batching may delay it.
+    pub(super) fn is_awaited(&self) -> bool {
+        matches!(self.outcome, Ok(Computed::Packed(_)))
+    }
 }
 
 enum BundleState {
     Fetching,
     Opening,
-    Held(Vec<Arc<InputShares>>),
+    Held(HeldBundle),
 }
 
 pub(super) struct Generation {
@@ -58,6 +67,8 @@ pub(super) struct Generation {
     bundles: BTreeMap<PartyId, (Offer, BundleState)>,
     /// By dealer, the blobs that this party has dealt, or the one that it fetches.
     blobs: BTreeMap<PartyId, Vec<ContentId>>,
+    /// It stays the default unless the generation is packed.
+    packed_state: PackedState,
 }
 
 impl Generation {
@@ -81,6 +92,7 @@ impl Generation {
             is_optional: false,
             bundles: BTreeMap::new(),
             blobs: BTreeMap::new(),
+            packed_state: PackedState::default(),
         }
     }
 
@@ -100,8 +112,11 @@ impl Generation {
     ) -> Option<Vec<Offer>> {
         self.priority = priority;
         let (binding, parties) = (self.codec.binding, self.codec.roster.get_parties());
-        let parameters = self.codec.roster.get_parameters();
-        let dealer_count = self.codec.program.get_dealer_count(parameters);
+        let cluster = self.codec.roster.get_parameters();
+        let (parameters, dealer_count) = match &self.codec.packing {
+            Some(packing) => (packing.parameters, packing.parameters.get_quorum_size()),
+            None => (cluster, self.codec.program.get_dealer_count(cluster)),
+        };
         let first_index = (binding.to_prefix() % parameters.party_count as u64) as usize;
         let mut order = Vec::from_iter(parties.iter());
         order.sort_by_key(|&party| {
@@ -141,6 +156,90 @@ impl Generation {
         Some(offers)
     }
 
+    /// Returns whether 2t+1 parties hold as many bundles of this packed generation as they would if all others were slow.
+    pub(crate) fn could_claim_unpacked(&self, holdings: &Holdings) -> bool {
+        let (cluster, parties) = (
+            self.codec.roster.get_parameters(),
+            self.codec.roster.get_parties(),
+        );
+        let held = self.bundles.values().filter(|(offer, _)| {
+            holdings
+                .find_holders(parties, self.codec.binding, offer)
+                .len()
+                >= cluster.get_quorum_size()
+        });
+        let slack = cluster.party_count - cluster.get_quorum_size();
+        (self.codec.packing.as_ref())
+            .is_some_and(|packing| held.count() + slack >= packing.parameters.get_quorum_size())
+    }
+
+    /// Starts the next task of a claimed packed generation, whose stage has made `progress`.
+    pub(crate) fn advance_packed_state(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        holdings: &Holdings,
+        progress: &PackedProgress,
+    ) {
+        let Some(packing) = self.codec.packing.clone() else {
+            return;
+        };
+        match (&self.packed_state, progress) {
+            (PackedState::Collecting, _) if self.is_complete() => {
+                let blobs = BTreeMap::from_iter(self.bundles.iter_mut().filter_map(
+                    |(&dealer, (_, state))| match state {
+                        BundleState::Held(HeldBundle::Blob(blob)) => {
+                            Some((dealer, std::mem::take(blob)))
+                        }
+                        _ => None,
+                    },
+                ));
+                self.spawn_task(context, move |codec| {
+                    Ok(Computed::Packed(
+                        packing.extract_shares(&codec.keys, &blobs),
+                    ))
+                });
+                self.packed_state = PackedState::Computing;
+            }
+            (PackedState::Running(_, shares), PackedProgress::Finished(result)) => {
+                let (shares, result) = (shares.clone(), result.clone());
+                self.spawn_task(context, move |_| {
+                    Ok(Computed::Packed(PackedState::Finished(
+                        shares.unpack_result(&result),
+                    )))
+                });
+                self.packed_state = PackedState::Computing;
+            }
+            (PackedState::Finished(_), _)
+                if let Some((offer, _)) = self.bundles.get(&context.party) =>
+            {
+                let peers = context.responsive_peers;
+                if holdings.find_holders(peers, self.codec.binding, offer) == peers {
+                    for blob in self.blobs.remove(&context.party).unwrap_or_default() {
+                        content.drop_volatile_blob(context, blob.digest);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn has_packed_result(&self) -> bool {
+        matches!(self.packed_state, PackedState::Finished(_))
+    }
+
+    /// Returns whether this party can still send the blobs of its own bundle.
+    pub(crate) fn keeps_own_blobs(&self) -> bool {
+        self.blobs.contains_key(&self.codec.party)
+    }
+
+    pub(crate) fn get_packed_shares(&self) -> Option<Arc<PackedShares>> {
+        match &self.packed_state {
+            PackedState::Running(shares, _) => Some(shares.clone()),
+            _ => None,
+        }
+    }
+
     pub(crate) fn get_priority(&self) -> Priority {
         self.priority
     }
@@ -158,6 +257,10 @@ impl Generation {
         if !std::mem::replace(&mut self.is_claimed, true) {
             self.claim_duration = context.now - self.created_at;
             self.drop_bundles(context, content, |offer| !offers.contains(offer));
+        }
+        // Otherwise this party's last holding would bring back the blobs that it has dropped.
+        if self.has_packed_result() {
+            return;
         }
         for offer in offers {
             self.add_offer(context, content, offer);
@@ -186,21 +289,25 @@ impl Generation {
     }
 
     /// Returns whether every bundle is held.
-    pub(crate) fn is_complete(&self) -> bool {
+    fn is_complete(&self) -> bool {
         (self.bundles.values()).all(|(_, state)| matches!(state, BundleState::Held(_)))
     }
 
-    /// Returns the shares of the held bundles, whose dealers the program names `dealers`.
-    pub(crate) fn collect_inputs(&self, dealers: PartySet) -> DealerInputs {
+    /// Returns what the due job reads, once this party has all of it. The program names the dealers `dealers`.
+    pub(crate) fn collect_inputs(&self, dealers: PartySet) -> Option<DealerInputs> {
+        if let PackedState::Finished(inputs) = &self.packed_state {
+            return Some(inputs.clone());
+        }
         let mut inputs = DealerInputs::new();
         for (dealer, (_, state)) in dealers.iter().zip(self.bundles.values()) {
-            if let BundleState::Held(parts) = state {
-                let source = InputSource::Dealer(dealer.to_index());
-                let ids = (0..).map(|part| InputId { source, part });
-                inputs.extend(ids.zip(parts.iter().cloned()));
-            }
+            let BundleState::Held(HeldBundle::Parts(parts)) = state else {
+                return None;
+            };
+            let source = InputSource::Dealer(dealer.to_index());
+            let ids = (0..).map(|part| InputId { source, part });
+            inputs.extend(ids.zip(parts.iter().cloned()));
         }
-        inputs
+        Some(inputs)
     }
 
     pub(crate) fn build_holding(&self) -> Holding {
@@ -217,6 +324,7 @@ impl Generation {
                 .collect(),
             is_optional: self.is_optional && !self.is_claimed,
             has_slow_dealers: self.has_slow_dealers(),
+            has_packed_result: self.has_packed_result(),
         }
     }
 
@@ -272,6 +380,11 @@ impl Generation {
                     {
                         content.drop_volatile_blob(context, blob.digest);
                     }
+                }
+            }
+            Ok(Computed::Packed(state)) => {
+                if matches!(self.packed_state, PackedState::Computing) {
+                    self.packed_state = state;
                 }
             }
             // The blob has the offered digest, so another copy would fail too. Other dealers step in.
@@ -339,7 +452,11 @@ impl Generation {
             return true;
         };
         let candidates = match self.codec.scheme.has_private_blobs() {
-            true => context.responsive_peers & PartySet::from_iter([offer.dealer]),
+            true => holdings.find_parties(
+                context.responsive_peers & PartySet::from_iter([offer.dealer]),
+                self.codec.binding,
+                Holding::has_blobs,
+            ),
             false => context.responsive_peers,
         };
         let sources = holdings.find_holders(candidates, self.codec.binding, offer);

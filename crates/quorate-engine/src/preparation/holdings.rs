@@ -28,6 +28,15 @@ pub(super) struct Holding {
     pub is_optional: bool,
     /// Whether its due job has waited too long for the claimed bundles that it lacks.
     pub has_slow_dealers: bool,
+    /// Whether the generation is packed, and it has the unpacked result.
+    pub has_packed_result: bool,
+}
+
+impl Holding {
+    /// Returns whether the party can send the private blobs of its bundle.
+    pub(super) fn has_blobs(&self) -> bool {
+        !self.blobs.is_empty()
+    }
 }
 
 /// Announces the generations that the sender takes part in.
@@ -141,13 +150,21 @@ impl Holdings {
         self.parties[party.to_index()].as_ref()?.get(&generation)
     }
 
+    /// Returns those of `parties` that take part in `generation`, and whose holding satisfies `predicate`.
+    pub(super) fn find_parties(
+        &self,
+        parties: PartySet,
+        generation: Digest,
+        predicate: impl Fn(&Holding) -> bool,
+    ) -> PartySet {
+        let is_selected =
+            |&party: &PartyId| self.get_holding(party, generation).is_some_and(&predicate);
+        parties.iter().filter(is_selected).collect()
+    }
+
     /// Returns those of `parties` that cannot do without `generation`.
     pub(crate) fn find_members(&self, parties: PartySet, generation: Digest) -> PartySet {
-        let is_member = |&party: &PartyId| {
-            self.get_holding(party, generation)
-                .is_some_and(|holding| !holding.is_optional)
-        };
-        parties.iter().filter(is_member).collect()
+        self.find_parties(parties, generation, |holding| !holding.is_optional)
     }
 
     /// Returns those of `parties` that hold the bundle of `offer`.
@@ -157,19 +174,15 @@ impl Holdings {
         generation: Digest,
         offer: &Offer,
     ) -> PartySet {
-        let is_holder = |&party: &PartyId| {
-            (self.get_holding(party, generation))
-                .is_some_and(|holding| holding.fingerprints.contains(&offer.get_fingerprint()))
-        };
-        parties.iter().filter(is_holder).collect()
+        let fingerprint = offer.get_fingerprint();
+        self.find_parties(parties, generation, |holding| {
+            holding.fingerprints.contains(&fingerprint)
+        })
     }
 
     /// Returns those of `parties` that wait for slow dealers of `generation`.
     pub(crate) fn find_delayed_parties(&self, parties: PartySet, generation: Digest) -> PartySet {
-        let is_delayed = |&party: &PartyId| {
-            (self.get_holding(party, generation)).is_some_and(|holding| holding.has_slow_dealers)
-        };
-        parties.iter().filter(is_delayed).collect()
+        self.find_parties(parties, generation, |holding| holding.has_slow_dealers)
     }
 
     /// Returns those of `parties` that have announced nothing yet.

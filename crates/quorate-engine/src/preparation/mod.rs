@@ -10,6 +10,9 @@ mod context;
 mod demand;
 mod generation;
 mod holdings;
+mod packed_jobs;
+mod packed_stage;
+mod packing_policy;
 mod spare_dealers;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -34,8 +37,11 @@ pub use self::claim::{Claim, Preparation, PreparationId};
 pub use self::demand::{AttemptState, Demand, PreparedProgram};
 use self::generation::Generation;
 pub use self::generation::TaskOutput;
-use self::holdings::Holdings;
 pub use self::holdings::Message;
+use self::holdings::{Holding, Holdings};
+use self::packed_stage::PackedCodec;
+pub use self::packed_stage::PackedProgress;
+use self::packing_policy::FallbackTimer;
 use crate::dealer_timers::{ReplacementTimer, SlowDealerBackoff};
 use crate::job_order::Priority;
 use crate::preparation::context::Context;
@@ -79,6 +85,9 @@ struct JobState {
     rejected: Vec<PreparationId>,
     replacement_timer: ReplacementTimer,
     slow_dealer_backoff: SlowDealerBackoff,
+    fallback_timer: FallbackTimer,
+    /// See [`Preparations::predict_lane_count`].
+    lane_count: Option<usize>,
 }
 
 /// The preparations of one party.
@@ -88,6 +97,7 @@ pub struct Preparations {
     identity: Arc<Identity>,
     keys: Arc<PairwiseKeys>,
     entropy: Entropy,
+    packed_lane_count: Option<usize>,
     /// The jobs that fit the budget.
     jobs: BTreeMap<JobDigest, JobState>,
     generations: BTreeMap<Digest, Generation>,
@@ -110,6 +120,7 @@ impl Preparations {
         Self {
             scheme,
             entropy,
+            packed_lane_count: None,
             keys: Arc::new(PairwiseKeys::new(&roster, &identity, party)),
             paused_until: Timestamp::default(),
             holdings: Holdings::new(party, roster.get_parameters().party_count),
@@ -119,6 +130,14 @@ impl Preparations {
             generations: BTreeMap::new(),
             next_advance_at: Timestamp::default(),
             events: VecDeque::new(),
+        }
+    }
+
+    /// Applies the engine's setting `packed_lane_count`.
+    pub fn with_packed_lane_count(self, packed_lane_count: Option<usize>) -> Self {
+        Self {
+            packed_lane_count,
+            ..self
         }
     }
 
@@ -183,6 +202,9 @@ impl Preparations {
         output: TaskOutput,
     ) {
         if let Some(generation) = self.generations.get_mut(&output.generation) {
+            if output.is_awaited() {
+                self.paused_until = Timestamp::default();
+            }
             generation.handle_computed(context, content, output);
             self.mark_changed();
         }
@@ -255,8 +277,12 @@ impl Preparations {
             self.detect_slow_dealers(pass.context, claim, &mut job.slow_dealer_backoff);
         }
         let counts_slow_parties = has_private_blobs && demand.position.priority.is_due();
-        let is_lost =
-            |claim, leavers| self.is_lost(pass.context, claim, leavers, counts_slow_parties);
+        let is_overdue =
+            usable.is_some_and(|(claim, _)| self.poll_fallback(pass.context, demand, job, claim));
+        let is_lost = |claim, leavers| {
+            is_overdue || self.is_lost(pass.context, claim, leavers, counts_slow_parties)
+        };
+        job.lane_count = demand.claim.map(|claim| claim.generation.lane_count);
 
         let next = GenerationId {
             job: demand.position.job,
@@ -264,6 +290,7 @@ impl Preparations {
             attempt: demand.find_next_attempt(),
             key_epoch: demand.key_epoch,
             continuity,
+            lane_count: 1,
         };
         let usable = usable.filter(|&(claim, id)| {
             let is_reusable = claim.attempt >= demand.state.first_reusable_attempt
@@ -280,8 +307,7 @@ impl Preparations {
             pass.context.peers.len() + 1,
         );
         // Only the peers that need `next` themselves count, or parties would follow each other in a circle.
-        let leavers =
-            (self.holdings).find_members(pass.context.responsive_peers, next.compute_digest());
+        let leavers = self.find_leavers(pass.context, demand, next);
         // Without `leavers`, the filter of `usable` has made the same check.
         let kept = usable
             .filter(|(claim, _)| !is_replaced && (leavers.is_empty() || !is_lost(claim, leavers)));
@@ -290,8 +316,11 @@ impl Preparations {
             Some((claim, _)) => {
                 (!demand.state.is_restoring).then(|| (claim.generation, claim.offers.clone()))
             }
-            _ => (self.collect_offers(pass, demand, next, usable.is_some()))
-                .map(|offers| (next, offers)),
+            _ => {
+                let id = self.choose_generation(pass, demand, job, next);
+                job.lane_count = job.lane_count.or((id == next).then_some(1));
+                (self.collect_offers(pass, demand, id, usable.is_some())).map(|offers| (id, offers))
+            }
         };
         if let Some((generation, offers)) = proposal
             && job.proposed.replace(next) != Some(next)
@@ -314,7 +343,7 @@ impl Preparations {
         id: PreparationId,
     ) -> Preparation {
         let binding = claim.generation.compute_digest();
-        let mut generation = self.take_generation(pass, demand, binding);
+        let mut generation = self.take_generation(pass, demand, claim.generation);
         let holdings = &self.holdings;
         let priority = match demand.state.is_restoring {
             true => Priority::SPARE,
@@ -327,7 +356,16 @@ impl Preparations {
             &claim.offers,
             priority,
         );
-        let inputs = (generation.is_complete()).then(|| generation.collect_inputs(id.dealers));
+        generation.advance_packed_state(
+            pass.context,
+            pass.content,
+            holdings,
+            &demand.packed_progress,
+        );
+        let (inputs, packed_shares) = (
+            generation.collect_inputs(id.dealers),
+            generation.get_packed_shares(),
+        );
         self.generations.insert(binding, generation);
         Preparation {
             attempt: claim.attempt,
@@ -336,6 +374,7 @@ impl Preparations {
             key_epoch: claim.generation.key_epoch,
             layout_digest: claim.generation.layout_digest,
             inputs,
+            packed_shares,
         }
     }
 
@@ -364,7 +403,7 @@ impl Preparations {
         if demand.state.is_restoring && !pass.unused_generations.contains_key(&binding) {
             return None;
         }
-        let mut generation = self.take_generation(pass, demand, binding);
+        let mut generation = self.take_generation(pass, demand, id);
         generation.is_optional = is_optional;
         generation.spare_dealers.record_queue(pass.unclaimed_bytes);
         pass.unclaimed_bytes += demand.program.size_bytes;
@@ -380,8 +419,21 @@ impl Preparations {
         offers
     }
 
-    fn take_generation(&mut self, pass: &mut Pass, demand: &Demand, binding: Digest) -> Generation {
+    fn take_generation(
+        &mut self,
+        pass: &mut Pass,
+        demand: &Demand,
+        id: GenerationId,
+    ) -> Generation {
+        let binding = id.compute_digest();
         pass.unused_generations.remove(&binding).unwrap_or_else(|| {
+            let parameters = (self.roster.get_parameters().with_lane_count(id.lane_count))
+                .filter(|_| id.lane_count > 1);
+            let packing = (parameters.zip(demand.program.packable_mask_length)).map(
+                |(parameters, mask_length)| {
+                    PackedCodec::new(parameters, mask_length, binding).into()
+                },
+            );
             let codec = BundleCodec {
                 scheme: self.scheme,
                 roster: self.roster.clone(),
@@ -390,6 +442,7 @@ impl Preparations {
                 keys: self.keys.clone(),
                 program: demand.program.program.clone(),
                 binding,
+                packing,
             };
             Generation::new(
                 pass.context.now,
@@ -417,7 +470,11 @@ impl Preparations {
         if counts_slow_parties && users != responsive {
             users = users & context.peer_view.healthy_parties;
         }
-        responsive.len() >= quorum_size && (users - leavers).len() < quorum_size
+        let user_count = match self.needs_packed_quorum(context, claim) {
+            true => claim.offers.len(),
+            false => quorum_size,
+        };
+        responsive.len() >= quorum_size && (users - leavers).len() < user_count
     }
 
     /// Returns whether a quorum responds, and one of its parties waits in vain for a bundle of `claim`.
@@ -440,7 +497,13 @@ impl Preparations {
                 | self.holdings.find_unknown(context.responsive_peers);
             // With PRSS, one of so many holders is in every quorum, so no slow link is waited for.
             let has_source = match self.scheme.has_private_blobs() {
-                true => holders.contains(offer.dealer),
+                true => {
+                    holders.contains(offer.dealer)
+                        && self
+                            .holdings
+                            .get_holding(offer.dealer, binding)
+                            .is_none_or(Holding::has_blobs)
+                }
                 false => holders.len() + quorum_size > parameters.party_count,
             };
             if !has_source {
@@ -456,7 +519,14 @@ impl Preparations {
         job: &mut JobState,
         new: Option<Preparation>,
     ) {
-        let summarize = |known: &Preparation| (known.id, known.attempt, known.inputs.is_some());
+        let summarize = |known: &Preparation| {
+            (
+                known.id,
+                known.attempt,
+                known.inputs.is_some(),
+                known.packed_shares.is_some(),
+            )
+        };
         if job.preparation.as_deref().map(summarize) != new.as_ref().map(summarize) {
             let new_id = new.as_ref().map(|new| new.id);
             let previous = std::mem::replace(&mut job.preparation, new.map(Arc::new));
@@ -541,6 +611,7 @@ mod tests {
             position,
             key_epoch: 0,
             claim: None,
+            packed_progress: PackedProgress::default(),
             state: AttemptState {
                 is_restoring,
                 ..Default::default()

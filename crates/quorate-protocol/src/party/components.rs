@@ -137,7 +137,8 @@ impl Components {
             roster(),
             identity(),
             random.fork_source(),
-        );
+        )
+        .with_packed_lane_count(config.engine.packed_lane_count);
         let mut resources = Resources {
             directory,
             content,

@@ -1,13 +1,16 @@
 //! Connects the preparations to the jobs, their registers and the engine.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, Plan};
 use quorate_circuit::{Phase, ProgramContext};
-use quorate_engine::engine::{Assignment, PreparationGrant};
+use quorate_engine::engine::{Assignment, PreparationGrant, RandomnessSource};
 use quorate_engine::job_order::{JobPosition, Priority};
-use quorate_engine::preparation::{AttemptState, ClusterView, Demand, Event, PreparedProgram};
+use quorate_engine::preparation::{
+    AttemptState, ClusterView, Demand, Event, PackedProgress, Preparation, PreparedProgram,
+};
 use quorate_types::ids::JobDigest;
 use quorate_types::time::Timestamp;
 
@@ -59,6 +62,7 @@ fn build_demand<'a>(
         },
         claim: job.get_claim(),
         state,
+        packed_progress: PackedProgress::default(),
     })
 }
 
@@ -89,23 +93,23 @@ impl Runs {
             let Some(key_epoch) = resources.directory.choose_key_epoch(id) else {
                 continue;
             };
-            if let Some(digest) =
-                (resources.preparations.get_preparation(job.digest)).map(|known| known.id.digest)
-                && resources.engine.has_unused_preparation_failed(digest)
-            {
+            let digest =
+                (resources.preparations.get_preparation(job.digest)).map(|known| known.id.digest);
+            if digest.is_some_and(|digest| resources.engine.has_unused_preparation_failed(digest)) {
                 resources.preparations.reject_preparation(job.digest);
             }
             ids.insert(job.digest, id.clone());
             let plan = self.get_started_plan(id).map(|plan| &*plan.value);
             let now = context.get_wall_time();
-            demands.extend(build_demand(
-                &resources.directory,
-                job,
-                plan,
-                now,
-                key_epoch,
-                state,
-            ));
+            if let Some(mut demand) =
+                build_demand(&resources.directory, job, plan, now, key_epoch, state)
+            {
+                demand.program.size_bytes = resources.preparations.estimate_size_bytes(&demand);
+                demand.packed_progress = digest
+                    .map(|digest| resources.engine.get_packed_progress(digest))
+                    .unwrap_or_default();
+                demands.push(demand);
+            }
         }
         (resources.engine).admit_preparations(
             context.now,
@@ -117,6 +121,13 @@ impl Runs {
             preferred_dealers: context.peer_view.healthy_parties,
         };
         (resources.preparations).advance_jobs(context, &mut resources.content, &view, &demands);
+        for demand in &demands {
+            (resources.engine).predict_preparation(
+                &resources.preparations,
+                demand.position.job,
+                &demand.program,
+            );
+        }
         while let Some(event) = resources.preparations.poll_event() {
             match event {
                 Event::Proposal(job, claim) => {
@@ -137,6 +148,30 @@ impl Runs {
         }
     }
 
+    /// Returns the randomness and the inputs of the stage of `preparation`, if that is a job of its own and can start.
+    fn find_early_work(
+        &self,
+        directory: &Directory,
+        job: &Job,
+        preparation: &Arc<Preparation>,
+    ) -> Option<(Arc<dyn RandomnessSource>, Arc<Preparation>)> {
+        if let Some(shares) = &preparation.packed_shares {
+            let granted = Preparation {
+                inputs: Some(shares.inputs.clone()),
+                ..Preparation::clone(preparation)
+            };
+            return Some((Arc::new(Arc::downgrade(shares)), granted.into()));
+        }
+        preparation.inputs.as_ref()?;
+        let randomness = self
+            .randomness
+            .find_source(directory, job, preparation.key_epoch)
+            .ok()??;
+        randomness
+            .can_prepare_early()
+            .then(|| (randomness, preparation.clone()))
+    }
+
     /// Lets the engine compute the job's preparation, and use it for the job's plan.
     pub(super) fn grant_preparation(
         &self,
@@ -152,16 +187,14 @@ impl Runs {
             return;
         };
         resources.preparations.mark_changed();
+        (resources.engine).predict_preparation(&resources.preparations, job.digest, &prepared);
         let Some(preparation) = (resources.preparations.get_preparation(job.digest).cloned())
             .filter(|preparation| preparation.layout_digest == prepared.layout_digest)
         else {
             return;
         };
-        if preparation.inputs.is_some()
-            && let Ok(Some(randomness)) =
-                (self.randomness).find_source(directory, job, preparation.key_epoch)
-            && randomness.can_prepare_early()
-            && prepared.program.has_phases()
+        if prepared.program.has_phases()
+            && let Some((randomness, granted)) = self.find_early_work(directory, job, &preparation)
         {
             let priority = Priority::Open(job.instance.get_deadline() + job.get_rank_offset());
             let assignment = Assignment {
@@ -175,6 +208,13 @@ impl Runs {
                 program_context: ProgramContext {
                     phase: Phase::Preparation,
                     bank_count: job.get_bank_count(),
+                    dealers: Vec::from_iter(
+                        preparation
+                            .id
+                            .dealers
+                            .iter()
+                            .map(|dealer| dealer.to_index()),
+                    ),
                     ..ProgramContext::from_cluster(directory.get_roster().get_parameters())
                 },
                 randomness,
@@ -184,7 +224,7 @@ impl Runs {
             };
             resources
                 .engine
-                .start_preparation(context, assignment, preparation.clone());
+                .start_preparation(context, assignment, granted);
         }
         let key_epoch = Some(preparation.key_epoch);
         if let Some(plan) = (self.get_started_plan(id))

@@ -67,6 +67,8 @@ struct Supply {
     lacks_segment: bool,
     /// The stage from which the demands were last forecast.
     forecast_index: Option<u32>,
+    /// The pool's lane count at that time.
+    forecast_lane_count: Option<usize>,
     consumed_segment: Option<SegmentId>,
 }
 
@@ -262,13 +264,20 @@ impl RandomnessMode for DealtMode {
         pool.advance_state(context, consumer);
         let is_exact =
             pool.is_forecast_exact(stage_index) && pool.is_forecast_exact(stage_index + 1);
+        let lacks_dealers = assignment.lacks_dealers(&base);
         if (executor.get_stage().is_some() || pool.is_admitted())
-            && (supply.forecast_index).is_none_or(|index| index != stage_index && !is_exact)
+            && (pool.lane_count.is_some() || !lacks_dealers)
+            && (supply.forecast_lane_count != pool.lane_count
+                || (supply.forecast_index).is_none_or(|index| index != stage_index && !is_exact))
         {
-            supply.forecast_index = Some(stage_index);
+            (supply.forecast_index, supply.forecast_lane_count) =
+                (Some(stage_index), pool.lane_count);
             let (program, revealed) =
                 (assignment.program.clone(), base.checkpoint.revealed.clone());
-            let program_context = assignment.get_program_context(&base);
+            let mut program_context = assignment.get_program_context(&base);
+            if let Some(lane_count) = pool.lane_count.filter(|_| lacks_dealers) {
+                program_context.set_lane_count(lane_count);
+            }
             pool.start_forecast(context, move || {
                 forecast_stages(&program, &program_context, revealed)
             });

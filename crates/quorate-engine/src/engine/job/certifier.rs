@@ -166,11 +166,11 @@ impl Certifier {
         {
             return Err(AttemptError::TranscriptMismatch { layer: claim.layer });
         }
-        if select_votes(claim).count() == context.parameters.get_quorum_size() {
+        if select_votes(claim).count() == job.parameters.get_quorum_size() {
             let votes = select_votes(claim).map(|(&voter, (_, vote))| (voter, vote.clone()));
             let votes = votes.collect();
             let certificate = Certificate { claim, votes };
-            certificate.run_check(job.assignment, context.parameters)?;
+            certificate.run_check(job.assignment, job.parameters)?;
             self.set_certificate(certificate);
         }
         Ok(())

@@ -25,7 +25,7 @@ pub(crate) fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> P
 /// Returns whether faults have left at most one sender of `layer` beyond the quorum.
 pub(crate) fn is_degraded(context: &JobContext, job: &JobView, layer: u32) -> bool {
     let sender_count = find_senders(context, job, layer).len();
-    sender_count < (job.committee_size).min(context.parameters.get_quorum_size() + 2)
+    sender_count < (job.committee_size).min(job.parameters.get_quorum_size() + 2)
 }
 
 /// Returns whether the running jobs would fill the links even in the coded form, if all had whole committees.
@@ -50,7 +50,7 @@ pub(crate) fn choose_coding(
     }
     let senders = find_senders(context, job, layer);
     let is_degraded = is_degraded(context, job, layer);
-    let (engine, quorum_size) = (&*context.engine, context.parameters.get_quorum_size());
+    let (engine, quorum_size) = (&*context.engine, job.parameters.get_quorum_size());
     let max_extra_bytes = match *job.assignment.program {
         _ if job.is_background => MAX_BACKGROUND_EXTRA_BYTES,
         Program::Report(_) if !is_degraded => engine.config.coding_threshold_bytes,

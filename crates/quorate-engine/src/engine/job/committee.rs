@@ -5,7 +5,7 @@
 //! committee larger than configured.
 //!
 //! A preparation starts with a committee of 2t+1, and the other parties only fetch its result
-//! (`journal/preparation-committees.md`).
+//! (`journal/preparation-committees.md`). A packed one has all parties.
 
 use std::time::Duration;
 
@@ -68,6 +68,7 @@ impl Committee {
             false => context.engine.committee_size,
         };
         let size = match assignment.is_preparation() {
+            _ if assignment.find_packed_parameters().is_some() => party_count,
             true => context.parameters.get_quorum_size(),
             false => full_size,
         };

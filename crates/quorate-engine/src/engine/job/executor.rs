@@ -356,7 +356,7 @@ impl Executor {
         Some(RoundTask {
             assignment: job.assignment.clone(),
             party: context.party,
-            parameters: context.parameters,
+            parameters: job.parameters,
             bit_shares: context.engine.mode.bit_shares,
             coding: match self.get_demand(job.channel, layer) {
                 Some(demand) => choose_coding(context, job, layer, demand),

@@ -72,7 +72,7 @@ impl Openings {
         piece: Piece,
     ) -> Result<(), AttemptError> {
         let (header, kind, layer) = (piece.header, piece.kind, piece.header.layer);
-        let (now, party, parameters) = (context.now, context.party, context.parameters);
+        let (now, party, parameters) = (context.now, context.party, job.parameters);
         if layer < self.layers.get_first_layer() {
             return Ok(());
         }

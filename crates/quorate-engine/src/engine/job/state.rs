@@ -6,6 +6,7 @@ use std::time::Duration;
 use quorate_circuit::Phase;
 use quorate_component::retry::Backoff;
 use quorate_evaluation::evaluation::PreparedMasks;
+use quorate_math::SharingParameters;
 use quorate_types::ids::{PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
@@ -24,6 +25,7 @@ use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::job_order::compute_order_rank;
+use crate::preparation::PackedProgress;
 
 /// In the job order, a stage of this size counts as much as one layer. A large stage therefore
 /// yields to smaller ones, but only to those that are due a bounded time after it.
@@ -81,6 +83,8 @@ pub struct JobState {
 /// What a component may read about the rest of its job.
 pub(crate) struct JobView<'a> {
     pub assignment: &'a Assignment,
+    /// Those of the cluster, with the lanes of the job's sharings.
+    pub parameters: SharingParameters,
     pub reports: &'a PeerReports,
     pub grant: Option<&'a PreparationGrant>,
     pub channel: Channel,
@@ -140,7 +144,7 @@ impl JobState {
             numbering,
             attempt,
             phase: RunPhase::Running(Run::from_inputs(context, &assignment, attempt)),
-            reports: PeerReports::new(context.parameters, numbering),
+            reports: PeerReports::new(assignment.get_parameters(context.parameters), numbering),
             committee: Committee::new(context, &assignment),
             commit: Commit::new(assignment.randomness.create_slots()),
             outcome: OutcomeAgreement::default(),
@@ -163,7 +167,11 @@ impl JobState {
         &mut self,
         context: &JobContext,
     ) -> (JobView<'_>, Option<&mut Run>, &mut Commit, &mut Committee) {
+        let packing = self.assignment.find_packed_parameters();
+        let max_committee_size =
+            packing.map_or(context.engine.committee_size, |packing| packing.party_count);
         let view = JobView {
+            parameters: packing.unwrap_or(context.parameters),
             assignment: &self.assignment,
             reports: &self.reports,
             grant: self.grant.as_ref(),
@@ -172,7 +180,7 @@ impl JobState {
             progress: self.get_progress(Readiness::Ready),
             receivers: self.committee.get_receivers(),
             serving_members: self.committee.get_serving_members(),
-            committee_size: (self.committee.get_size()).min(context.engine.committee_size),
+            committee_size: (self.committee.get_size()).min(max_committee_size),
             is_admitted: self.is_admitted,
             is_background: self.is_background(),
             is_locating_fault: self.is_locating_fault(context),
@@ -392,11 +400,34 @@ impl JobState {
 
     /// Returns the digest of the granted preparation, if the attempt reads its result and lacks it.
     pub(crate) fn get_awaited_preparation(&self) -> Option<PlanDigest> {
-        let (run, id) = (self.phase.get_run()?, self.grant.as_ref()?.preparation.id);
-        let is_awaited = self.assignment.program_context.phase == Phase::Remainder
-            && run.source.get_preparation() == Some(id)
-            && !run.source.has_prepared_state();
-        is_awaited.then_some(id.digest)
+        let (run, preparation) = (self.phase.get_run()?, &self.grant.as_ref()?.preparation);
+        let lacks_result = match self.assignment.program_context.phase {
+            Phase::Remainder => !run.source.has_prepared_state(),
+            Phase::Whole => preparation.packed_shares.is_some(),
+            Phase::Preparation => false,
+        };
+        (lacks_result && run.source.get_preparation() == Some(preparation.id))
+            .then_some(preparation.id.digest)
+    }
+
+    /// Returns where this packed preparation stands, in a cluster whose unpacked layers take `quorum_size` parties.
+    pub(crate) fn get_packed_progress(&self, quorum_size: usize) -> PackedProgress {
+        let is_lagging = |run: &Run| {
+            let round_count = run
+                .executor
+                .get_stage()
+                .map(|stage| stage.get_round_count());
+            let lacks_votes = run.executor.get_base().position.is_result
+                || round_count == Some(run.get_opened_count() as usize);
+            lacks_votes || run.get_piece_senders().len() >= quorum_size
+        };
+        match (&self.phase, self.commit.get_cache()) {
+            (RunPhase::Prepared(_), Some(result)) => {
+                PackedProgress::Finished(result.snapshot.checkpoint.clone())
+            }
+            (RunPhase::Running(run), _) if !is_lagging(run) => PackedProgress::Running,
+            _ => PackedProgress::Lagging,
+        }
     }
 
     /// Returns the state that this preparation has produced, or why it has none. Returns `None`
@@ -404,6 +435,8 @@ impl JobState {
     pub(crate) fn get_preparation_outcome(&self) -> Option<Result<PreparedState, AttemptError>> {
         match &self.phase {
             RunPhase::Failed(cause) => Some(Err(cause.clone())),
+            // Its result reaches the due job as the inputs of its grant.
+            RunPhase::Prepared(_) if self.assignment.find_packed_parameters().is_some() => None,
             RunPhase::Prepared(masks) => Some(Ok(PreparedState {
                 checkpoint: (self.commit.get_cache()?.snapshot.checkpoint).to_prepared_state(),
                 masks: masks.clone(),

@@ -4,6 +4,7 @@ use quorate_circuit::stage::InputId;
 use quorate_component::peers::timeouts::RETRANSMISSION_TIMEOUTS;
 use quorate_types::ids::BankSet;
 
+use super::executor::Executor;
 use super::run::Run;
 use super::state::RunPhase;
 use super::{Job, Summary};
@@ -185,7 +186,16 @@ impl Job {
         if let Some((attempt, id)) = granted.filter(|_| is_unstarted)
             && attempt == state.attempt
         {
-            (run.executor).set_base(run.executor.get_base().with_preparation(id));
+            let base = run.executor.get_base().with_preparation(id);
+            match state
+                .assignment
+                .get_program_context(&base)
+                .find_packed_parameters()
+            {
+                // The first stage may be built already, for unpacked bundles.
+                Some(_) => run.executor = Executor::new(context, base.into()),
+                None => run.executor.set_base(base),
+            }
         }
         let base = run.executor.get_base();
         (run.source).update_base(&state.assignment, base, granted.is_some());

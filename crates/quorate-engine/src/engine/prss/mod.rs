@@ -4,6 +4,7 @@
 //! A retry that continues from a snapshot derives the masks of that snapshot's attempt, as a restarted party
 //! does. It opens the same values and certifies the same snapshots, so the parties need no agreement on its base.
 
+mod packed_source;
 mod slot;
 mod source;
 

@@ -104,6 +104,10 @@ pub struct SegmentPool {
     open_epoch: OpenEpoch,
     /// The number of forecast tasks that were started. Only the last one's output is used.
     forecast_count: u64,
+    /// The lanes of the preparation that the job probably starts from. Its stages are unknown without them.
+    pub lane_count: Option<usize>,
+    /// The `lane_count` of the open job's last forecast.
+    forecast_lane_count: Option<usize>,
 }
 
 impl SegmentPool {
@@ -115,6 +119,8 @@ impl SegmentPool {
             exchange: CorrectionExchange::default(),
             open_epoch: OpenEpoch::default(),
             forecast_count: 0,
+            lane_count: Some(1),
+            forecast_lane_count: None,
         }
     }
 

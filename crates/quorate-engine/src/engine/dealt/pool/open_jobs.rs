@@ -131,11 +131,14 @@ impl OpenJobs {
             if was_empty && !pool.state.window.get_segments().is_empty() {
                 started_jobs.push(open_job.job);
             }
-            if pool.forecast_count == 0
+            if let Some(lane_count) = pool.lane_count
+                && pool.forecast_lane_count != Some(lane_count)
                 && context.get_wall_time() >= open_job.opening_time
                 && std::mem::take(&mut may_forecast)
             {
-                let open_job = open_job.clone();
+                pool.forecast_lane_count = Some(lane_count);
+                let mut open_job = open_job.clone();
+                open_job.program_context.set_lane_count(lane_count);
                 pool.start_forecast(context, move || {
                     let mut forecasts =
                         forecast_stages(&open_job.program, &open_job.program_context, Vec::new());
