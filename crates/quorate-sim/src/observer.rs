@@ -141,7 +141,8 @@ impl Simulation {
         self.observe_consumed_segment(sender, *plan);
         let preparation = self.observe_used_preparation(sender, *plan, *attempt);
         if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
-            self.observe_first_layer((*plan, *attempt, preparation), header.field, role, prefix);
+            let sharing = (header.field, header.size_bytes / payload.len());
+            self.observe_first_layer((*plan, *attempt, preparation), sharing, role, prefix);
         }
         let party = (self.machines[sender.to_index()].iter_parties())
             .find(|party| party.get_roster().get_epoch() == role.roster.get_epoch());
@@ -398,11 +399,14 @@ impl Simulation {
     fn observe_first_layer(
         &mut self,
         key: AttemptKey,
-        field: Field,
+        (field, lane_count): (Field, usize),
         sender: &Role,
         prefix: [u8; 16],
     ) {
-        let quorum_size = sender.roster.get_parameters().get_quorum_size();
+        let parameters = sender.roster.get_parameters().with_lane_count(lane_count);
+        let quorum_size = parameters
+            .expect("the lanes fit the cluster")
+            .get_quorum_size();
         let shares = self.observer.first_shares.entry(key).or_default();
         if shares
             .insert(sender.party.to_share_index(), prefix)
@@ -413,8 +417,8 @@ impl Simulation {
                 .iter()
                 .map(|(&party, share)| (party, &share[..]))
                 .collect();
-            let value =
-                reconstruct_vector(field, quorum_size - 1, &shares).expect("there are 2t+1 shares");
+            let value = reconstruct_vector(field, quorum_size - 1, &shares)
+                .expect("the shares are a quorum");
             // The epochs of one retry share a preparation, whose mask covers the plan's totals.
             let label = match key {
                 (plan, attempt, Some(preparation)) => {

@@ -51,6 +51,10 @@ pub const FIRST_PROGRAM_SEED: u64 = FIRST_DEALT_SEED / 2;
 pub const FIRST_MANY_BANKS_SEED: u64 = FIRST_PROGRAM_SEED / 2;
 /// In the second half of each of those ranges, the parties change while the jobs run.
 pub const FIRST_EPOCH_SEED: u64 = FIRST_MANY_BANKS_SEED / 2;
+/// In the second half of each range of dealt seeds so far, all reports filter first, and their preparations are packed.
+pub const FIRST_PACKED_SEED: u64 = FIRST_EPOCH_SEED / 2;
+/// The sizes of those seeds. Their two lanes leave a slack of 0 to 2 parties.
+const PACKED_CLUSTER_SIZES: [(usize, usize); 5] = [(7, 2), (7, 2), (10, 3), (10, 3), (13, 4)];
 /// How long the jobs run after the last rollback and their deadlines.
 const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
 /// The jobs of one in this many seeds are report sets.
@@ -134,7 +138,11 @@ impl Scenario {
 
     fn draw_scenario(seed: u64, is_extended: bool) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
-        let (party_count, threshold) = choose_item(random, &CLUSTER_SIZES);
+        let is_packed = seed >= FIRST_DEALT_SEED && seed % FIRST_EPOCH_SEED >= FIRST_PACKED_SEED;
+        let (party_count, threshold) = match is_packed {
+            true => choose_item(random, &PACKED_CLUSTER_SIZES),
+            false => choose_item(random, &CLUSTER_SIZES),
+        };
         let parameters = match seed >= FIRST_DEALT_SEED {
             true => {
                 SharingParameters::new(party_count, threshold.max((party_count - 1).div_ceil(3)))
@@ -166,7 +174,11 @@ impl Scenario {
                 });
             }
         }
-        if parameters.is_dealt && job_count == 1 && random.random_bool(0.6) {
+        if is_packed {
+            config.engine.packed_lane_count = Some(2);
+            jobs.iter_mut()
+                .for_each(|job| job.algorithm = TopKAlgorithm::FilterFirst);
+        } else if parameters.is_dealt && job_count == 1 && random.random_bool(0.6) {
             jobs[0].algorithm = TopKAlgorithm::RadixSelect;
             // It has three times as many layers, and P4 is checked by when the job ends.
             config.latency = *config.latency.start() / 3..=*config.latency.end() / 3;

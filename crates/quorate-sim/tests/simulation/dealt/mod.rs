@@ -10,6 +10,7 @@ mod input_holders;
 mod job_order;
 mod open_jobs;
 mod overload;
+mod packed_preparation;
 mod slow_bank;
 mod slow_dealers;
 mod slow_recovery;
