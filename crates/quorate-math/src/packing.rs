@@ -1,4 +1,4 @@
-//! Packed sharing (Franklin and Yung): one polynomial holds k secrets, its *lanes*.
+//! Packed sharing: one polynomial holds k secrets, its *lanes*.
 //!
 //! At degree t+k-1, any t shares are independent of the secrets, and a product needs 2(t+k-1)+1 shares.
 //! Secrets are *interleaved*: element `i` is lane `i % k` of polynomial `i / k`. With one lane, every

@@ -15,6 +15,8 @@ pub enum SumReader {
     NextLayer,
     /// One opening per plane, which takes over the products of an odd last layer.
     PlaneOpenings,
+    /// The same, one round later.
+    LatePlaneOpenings,
 }
 
 /// Returns the sum of `2^i` times each bit plane in `columns[i]`, modulo `2^columns.len()`.
@@ -52,6 +54,7 @@ pub fn sum_columns_with_carry(
     let max_layer = match reader {
         SumReader::NextLayer => (layer + depth).next_multiple_of(2),
         SumReader::PlaneOpenings => (layer + depth) | 1,
+        SumReader::LatePlaneOpenings => (layer + depth + 2) | 1,
     };
     let states = compute_chain_states(builder, chain, max_layer);
     late.iter()

@@ -166,3 +166,37 @@ fn the_compiled_stages_change_only_with_the_compiler_version() {
         "the stages have changed: raise COMPILER_VERSION, and append the new digest to DIGESTS"
     );
 }
+
+/// Like [`DIGESTS`], for the packed preparation of the main job and the two stages that read it.
+const PACKED_DIGESTS: &[&str] =
+    &["c975281f553977772431ab48790959a591b55ba2a17a4d2df4ff792d98068a72"];
+
+#[test]
+#[ignore = "second tier"]
+fn the_packed_stages_change_only_with_the_compiler_version() {
+    let mut digests = Vec::new();
+    for ((program, mut context), lane_count) in list_main_jobs().into_iter().skip(1).zip([2, 4, 8])
+    {
+        context.set_lane_count(lane_count);
+        for (phase, stage_index) in [
+            (Phase::Preparation, 0),
+            (Phase::Whole, 0),
+            (Phase::Whole, 1),
+        ] {
+            context.phase = phase;
+            let step = program
+                .build_step(&context, &vec![Default::default(); stage_index])
+                .unwrap();
+            digests.push(Digest::from_bytes(format!("{step:?}").as_bytes()));
+        }
+    }
+    assert_eq!(
+        PACKED_DIGESTS.get(COMPILER_VERSION as usize - 1),
+        Some(
+            &Digest::from_value("programs", &digests)
+                .to_string()
+                .as_str()
+        ),
+        "the stages have changed: raise COMPILER_VERSION, and append the new digest to PACKED_DIGESTS"
+    );
+}

@@ -242,6 +242,7 @@ impl Cluster {
                 ..self.parties[party.to_index()].assignment.clone()
             };
             let preparation = Arc::new(Preparation {
+                packed_shares: None,
                 layout_digest: Digest::default(),
                 attempt: self.attempt,
                 id: self.get_preparation_id(),

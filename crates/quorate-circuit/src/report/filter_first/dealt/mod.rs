@@ -70,7 +70,10 @@ impl<'a> DealtStages<'a> {
     }
 
     fn convert_totals(&self, builder: &mut Builder) -> Result<(), ProgramError> {
+        let is_packed = self.context.find_packed_parameters().is_some();
         let reader = match self.shape.filter {
+            // Without the dealers' additions, the sample's indices take longer than the totals.
+            Some(_) if is_packed => SumReader::LatePlaneOpenings,
             Some(_) => SumReader::NextLayer,
             None => SumReader::PlaneOpenings,
         };
@@ -89,8 +92,13 @@ impl<'a> DealtStages<'a> {
             let mask = builder.concatenate_values(&result_mask.concat());
             builder.store_variable(RESULT_MASK, mask);
         }
-        let totals =
+        let mut totals =
             sum_columns_modulo_prime(builder, columns, self.dimensions.total_bit_count, reader);
+        if is_packed {
+            totals
+                .iter_mut()
+                .for_each(|plane| *plane = builder.open_sum(*plane));
+        }
         for (variable, &plane) in self.iter_total_variables().zip(&totals) {
             builder.store_variable(variable, plane);
         }
