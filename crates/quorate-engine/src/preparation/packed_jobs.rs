@@ -89,6 +89,10 @@ impl Preparations {
             ..unpacked
         };
         let generation = pass.unused_generations.get(&packed.compute_digest());
+        // The first job in the order would wait for every round, while the links are idle.
+        if generation.is_none() && is_due && self.jobs.is_empty() {
+            return unpacked;
+        }
         // Suspicion comes and goes under load, so it only prevents the start.
         let parties = match generation {
             Some(_) => context.get_responsive_parties(),

@@ -205,3 +205,26 @@ fn the_first_packed_seeds_keep_every_promise() {
             }
         });
 }
+
+#[test]
+fn a_due_job_that_has_waited_for_the_only_preparation_is_not_packed() -> TestResult {
+    let mut config = build_config(7);
+    (
+        config.engine.packed_lane_count,
+        config.engine.memory_budget_bytes,
+    ) = (Some(2), 1);
+    let mut simulation = start_cluster(config, 1)?;
+    for (id, delay) in [
+        ("first", Duration::ZERO),
+        ("second", Duration::from_secs(1)),
+    ] {
+        simulation.start_job(JobScript {
+            id: id.into(),
+            delay,
+            ..build_job(EARLY_DEADLINE)
+        });
+    }
+    expect_results(&mut simulation)?;
+    assert_eq!(count_preparations(&simulation), 1);
+    Ok(())
+}
