@@ -297,7 +297,11 @@ mod tests {
         });
         let compare_lists = |record: &InputRecord| {
             let changed = record.find_changed_rows(&job, &set).unwrap();
-            ListChange::compare_lists(changed, &list, &list).unwrap()
+            let open_list = |rows: InputRows| {
+                crate::stored_list::StoredList::new((rows.list, list.clone().into()), |_| None)
+                    .unwrap()
+            };
+            ListChange::compare_lists(changed, changed.rows.map(open_list)).unwrap()
         };
         let earlier = compare_lists(&record);
         assert_eq!(*earlier.map, RowMap::new([None, Some(2)], 3));

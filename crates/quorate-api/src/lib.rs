@@ -23,5 +23,6 @@ pub mod sealed_seeds;
 mod sharing_proof;
 pub mod specification;
 pub mod statement;
+pub mod stored_list;
 pub mod transfer;
 pub mod write_error;

@@ -8,8 +8,12 @@ pub const MAX_JOB_NAME_BYTES: usize = 64;
 pub const MAX_RECIPIENT_COUNT: usize = 128;
 /// The largest encoded program.
 pub const MAX_PROGRAM_BYTES: u64 = 16 << 20;
-/// The largest encoded counterparty list.
+/// The largest table of a report, and the largest list that releases up to 0.3.0 stored as one blob.
 pub const MAX_COUNTERPARTY_LIST_BYTES: u64 = 160 << 20;
+/// The largest chunk or manifest of a counterparty list.
+pub const MAX_LIST_CHUNK_BYTES: u64 = 8 << 20;
+/// The largest total size of a list's chunks: 1 GiB of text, and the lengths of its cells.
+pub const MAX_CHUNKED_LIST_BYTES: u64 = (1 << 30) + (64 << 20);
 /// The largest input bundle, all parts together.
 pub const MAX_BUNDLE_BYTES: u64 = 192 << 20;
 /// The largest encoding of a bundle, with the lengths of its parts.

@@ -1,15 +1,16 @@
 //! How the rows of an input follow their IDs from one counterparty list to another.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use quorate_circuit::Program;
 use quorate_circuit::report::{RowMap, normalize_id};
 use serde::{Deserialize, Serialize};
 
 use crate::content_id::ContentId;
 use crate::specification::Specification;
+use crate::stored_list::StoredList;
 
 /// What the rows of an input to a report mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,98 +61,190 @@ pub struct ListChange {
     pub has_group_totals: bool,
 }
 
-/// The normalized ID of each counterparty, and that of its group or else its own.
-type ListIds<'a> = Vec<(Cow<'a, str>, Cow<'a, str>)>;
+/// A vector of optional row indices, with 4 bytes for each.
+struct OptionalRows(Vec<u32>);
 
-/// Returns the IDs of a list, without its groups unless it `keeps_groups`, and whether it has a `group_id`.
-fn decode_list(data: &[u8], keeps_groups: bool) -> Option<(ListIds<'_>, bool)> {
-    let cells: Vec<(&str, &str, Option<&str>)> = postcard::from_bytes(data).ok()?;
-    let has_groups = cells.iter().any(|(.., group_id)| group_id.is_some());
-    let ids = cells.into_iter().map(|(id, _, group_id)| {
-        let group_id = group_id.filter(|_| keeps_groups).unwrap_or(id);
-        (normalize_id(id), normalize_id(group_id))
-    });
-    Some((ids.collect(), has_groups))
+impl OptionalRows {
+    fn new(length: usize) -> Self {
+        Self(vec![0; length])
+    }
+
+    fn get_row(&self, index: u32) -> Option<u32> {
+        self.0.get(index as usize)?.checked_sub(1)
+    }
+
+    fn set_row(&mut self, index: u32, row: u32) {
+        self.0[index as usize] = row + 1;
+    }
+
+    /// Yields each index that has a row, with that row.
+    fn iter_pairs(&self) -> impl Iterator<Item = (u32, u32)> {
+        (0..self.0.len() as u32).filter_map(|index| Some((index, self.get_row(index)?)))
+    }
 }
 
-/// What the amount of a row belongs to.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum RowKey<'a> {
-    Counterparty(&'a str),
-    Group(&'a str),
+/// Two lists, with a number in place of each normalized ID.
+struct NumberedLists {
+    /// Per list and counterparty, its number, and that of its group or else its own.
+    ids: [Vec<[u32; 2]>; 2],
+    /// Exceeds every number.
+    number_count: usize,
 }
 
-#[derive(Default)]
-struct IndexedList<'a> {
-    /// The row of each counterparty.
-    counterparties: BTreeMap<&'a str, usize>,
-    /// The row of each key.
-    rows: BTreeMap<RowKey<'a>, usize>,
-    row_count: usize,
+impl NumberedLists {
+    /// Ignores the groups of a list unless it `keeps_groups`. Returns `None` if a row is malformed.
+    ///
+    /// Only group IDs and the IDs of changed rows enter a hash table. A row that both lists take from
+    /// the same chunk is numbered by its index in the old list.
+    fn new(lists: &[StoredList; 2], keeps_groups: [bool; 2]) -> Option<Self> {
+        let (shared_rows, old_count) = (find_shared_rows(lists), lists[0].count_rows());
+        let mut numbers = HashMap::default();
+        let mut ids = (lists.each_ref()).map(|list| Vec::with_capacity(list.count_rows()));
+        for (side, list) in lists.iter().enumerate() {
+            for (location, index) in list.iter_locations().zip(0..) {
+                let old_row = shared_rows[side].get_row(index);
+                if let Some(old_row) = old_row.filter(|_| !keeps_groups[side]) {
+                    ids[side].push([old_row; 2]);
+                    continue;
+                }
+                let mut assign_number = |id| {
+                    let next_number = (old_count + numbers.len()) as u32;
+                    *numbers.entry(normalize_id(id)).or_insert(next_number)
+                };
+                let (id, _, group_id) = list.decode_row(location)?;
+                let number = old_row.unwrap_or_else(|| assign_number(id));
+                let group_id = group_id.filter(|_| keeps_groups[side]);
+                ids[side].push([number, group_id.map_or(number, assign_number)]);
+            }
+        }
+        // The ID of a shared row can also be that of a group.
+        if keeps_groups.contains(&true) {
+            let mut group_numbers = OptionalRows::new(old_count);
+            for (location, index) in lists[0].iter_locations().zip(0..) {
+                if let Some(&number) = numbers.get(&normalize_id(lists[0].decode_row(location)?.0))
+                {
+                    group_numbers.set_row(index, number);
+                }
+            }
+            for number in ids.iter_mut().flatten().flatten() {
+                *number = group_numbers.get_row(*number).unwrap_or(*number);
+            }
+        }
+        let number_count = old_count + numbers.len();
+        Some(Self { ids, number_count })
+    }
 }
 
-impl<'a> IndexedList<'a> {
+/// Returns, for the rows of each list that the other takes from the same chunk, their index in the old list.
+fn find_shared_rows([old, new]: &[StoredList; 2]) -> [OptionalRows; 2] {
+    let mut old_rows =
+        Vec::from_iter((old.chunks.iter()).map(|chunk| OptionalRows::new(chunk.get_row_count())));
+    for (location, index) in old.iter_locations().zip(0..) {
+        old_rows[location.chunk_index as usize].set_row(location.row, index);
+    }
+    let by_chunk = BTreeMap::from_iter(old.chunks.iter().map(|chunk| chunk.id).zip(&old_rows));
+    let old_rows = Vec::from_iter(new.chunks.iter().map(|chunk| by_chunk.get(&chunk.id)));
+    let mut shared_rows = [old, new].map(|list| OptionalRows::new(list.count_rows()));
+    for (location, index) in new.iter_locations().zip(0..) {
+        let rows = old_rows[location.chunk_index as usize];
+        if let Some(old_row) = rows.and_then(|rows| rows.get_row(location.row)) {
+            shared_rows[0].set_row(old_row, old_row);
+            shared_rows[1].set_row(index, old_row);
+        }
+    }
+    shared_rows
+}
+
+/// The rows of a list, by the numbers of the IDs.
+struct IndexedList {
+    /// The row that includes each counterparty.
+    counterparties: OptionalRows,
+    /// The rows that belong to one counterparty, and those that belong to a group.
+    rows: [OptionalRows; 2],
+    row_count: u32,
+}
+
+impl IndexedList {
     /// Gives the members of a group that `is_summed` one row. Unless the list `sums_groups`, that is
     /// the row of the first member.
-    fn new(ids: &'a ListIds<'_>, sums_groups: bool, is_summed: impl Fn(&str) -> bool) -> Self {
-        let mut list = Self::default();
-        for (id, group_id) in ids {
-            let key = match is_summed(group_id) {
-                true => RowKey::Group(group_id),
-                false => RowKey::Counterparty(id),
+    fn new(ids: Vec<[u32; 2]>, sums_groups: bool, is_summed: &[bool]) -> Self {
+        let mut list = Self {
+            counterparties: OptionalRows::new(is_summed.len()),
+            rows: [(); 2].map(|()| OptionalRows::new(is_summed.len())),
+            row_count: 0,
+        };
+        for [id, group_id] in ids {
+            let (rows, key) = match is_summed[group_id as usize] {
+                true => (&mut list.rows[1], group_id),
+                false => (&mut list.rows[0], id),
             };
-            let row = *list.rows.entry(key).or_insert(list.row_count);
-            list.row_count += usize::from(row == list.row_count || !sums_groups);
-            list.counterparties.insert(id, row);
+            let row = rows.get_row(key).unwrap_or(list.row_count);
+            rows.set_row(key, row);
+            list.row_count += u32::from(row == list.row_count || !sums_groups);
+            list.counterparties.set_row(id, row);
         }
         list
     }
 }
 
 impl ListChange {
-    /// Compares the encoded lists `old` and `new` of `changed`. Returns `None` if one is malformed.
-    pub fn compare_lists(changed: ChangedRows, old: &[u8], new: &[u8]) -> Option<Self> {
+    /// Compares the old and the new list of `changed`. Returns `None` if one is malformed.
+    pub fn compare_lists(changed: ChangedRows, lists: [StoredList; 2]) -> Option<Self> {
         let [old_sums_groups, new_sums_groups] = changed.rows.map(|rows| rows.sums_groups);
         let places_totals = old_sums_groups && !new_sums_groups && !changed.matches_ids_only;
-        let (old_ids, _) = decode_list(old, old_sums_groups)?;
-        let (new_ids, has_groups) = decode_list(new, new_sums_groups || places_totals)?;
-        let mut group_sizes = BTreeMap::<&str, usize>::new();
+        let has_groups = lists[1].has_groups();
+        let keeps_groups = [
+            old_sums_groups && lists[0].has_groups(),
+            (new_sums_groups || places_totals) && has_groups,
+        ];
+        let NumberedLists {
+            ids: [old_ids, new_ids],
+            number_count,
+        } = NumberedLists::new(&lists, keeps_groups)?;
+        drop(lists);
+        let mut is_summed = vec![!places_totals; number_count];
         if places_totals {
-            for (_, group_id) in &old_ids {
-                *group_sizes.entry(group_id).or_default() += 1;
+            let mut has_member = vec![false; number_count];
+            for group in old_ids.iter().map(|&[_, group_id]| group_id as usize) {
+                is_summed[group] = std::mem::replace(&mut has_member[group], true);
             }
-            group_sizes.retain(|_, size| *size > 1);
         }
-        let is_summed = |group_id: &str| !places_totals || group_sizes.contains_key(group_id);
-        let old = IndexedList::new(&old_ids, old_sums_groups, is_summed);
-        let new = IndexedList::new(&new_ids, new_sums_groups, is_summed);
-        let mut targets = vec![None; old.row_count];
-        for (key, &row) in &old.rows {
-            targets[row] = new.rows.get(key).copied();
+        let old = IndexedList::new(old_ids, old_sums_groups, &is_summed);
+        let new = IndexedList::new(new_ids, new_sums_groups, &is_summed);
+        let mut targets = OptionalRows::new(old.row_count as usize);
+        for (old_rows, new_rows) in old.rows.iter().zip(&new.rows) {
+            for (key, row) in old_rows.iter_pairs() {
+                if let Some(target) = new_rows.get_row(key) {
+                    targets.set_row(row, target);
+                }
+            }
         }
-        let mut is_mismatched = vec![false; new.row_count];
-        let (mut removed_count, mut regrouped_count) = (0, 0);
-        for (id, &old_row) in &old.counterparties {
-            let (mapped_row, listed_row) = (targets[old_row], new.counterparties.get(id).copied());
+        let mut is_mismatched = vec![false; new.row_count as usize];
+        let (mut old_count, mut removed_count, mut regrouped_count) = (0, 0, 0);
+        for (id, old_row) in old.counterparties.iter_pairs() {
+            let (mapped_row, listed_row) =
+                (targets.get_row(old_row), new.counterparties.get_row(id));
+            old_count += 1;
             removed_count += usize::from(listed_row.is_none());
             if mapped_row != listed_row {
                 regrouped_count += usize::from(listed_row.is_some());
                 for row in mapped_row.into_iter().chain(listed_row) {
-                    is_mismatched[row] = true;
+                    is_mismatched[row as usize] = true;
                 }
             }
         }
-        for (id, &row) in &new.counterparties {
-            is_mismatched[row] |= !old.counterparties.contains_key(id);
+        for (id, row) in new.counterparties.iter_pairs() {
+            is_mismatched[row as usize] |= old.counterparties.get_row(id).is_none();
         }
+        let targets = (0..old.row_count).map(|row| Some(targets.get_row(row)? as usize));
         Some(Self {
-            map: Arc::new(RowMap::new(targets, new.row_count)),
+            map: Arc::new(RowMap::new(targets, new.row_count as usize)),
             is_mismatched,
-            old_count: old.counterparties.len(),
+            old_count,
             removed_count,
             regrouped_count,
             has_groups,
-            has_group_totals: !group_sizes.is_empty(),
+            has_group_totals: places_totals && is_summed.contains(&true),
         })
     }
 }
@@ -179,7 +272,10 @@ mod tests {
             rows: [rows; 2],
             matches_ids_only: false,
         };
-        ListChange::compare_lists(changed, &old, &new).unwrap()
+        let open_list = |data: Vec<u8>| {
+            StoredList::new((ContentId::from_bytes(&data), data.into()), |_| None).unwrap()
+        };
+        ListChange::compare_lists(changed, [old, new].map(open_list)).unwrap()
     }
 
     #[test]

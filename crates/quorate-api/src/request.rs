@@ -120,6 +120,7 @@ pub enum RequestBody {
     },
     /// Like `StoreContent`, with only the digest of the counterparty list. Answered with `ListNeeded`
     /// unless the party has stored that list recently, or with `Busy` while another client uploads it.
+    /// Without other blobs it offers a chunk of a list, of which any copy that a job references suffices.
     OfferList(
         Digest,
         #[serde(deserialize_with = "deserialize_blobs")] Vec<Bytes>,

@@ -1,7 +1,6 @@
 //! The counterparty list of a job.
 
 use std::cell::LazyCell;
-use std::fmt;
 use std::hash::BuildHasher;
 use std::path::Path;
 
@@ -9,8 +8,7 @@ use foldhash::{HashMap, HashMapExt, HashSet};
 pub use quorate_circuit::report::MAX_COUNTERPARTY_COUNT;
 pub(crate) use quorate_circuit::report::normalize_id;
 use quorate_circuit::report::trim_id;
-use serde::de::{Error, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::group_ids::{check_exported_id, check_group_ids};
@@ -46,6 +44,12 @@ pub struct Counterparty<Text = String> {
     pub group_id: Option<Text>,
 }
 
+impl<Text> From<(Text, Text, Option<Text>)> for Counterparty<Text> {
+    fn from((id, name, group_id): (Text, Text, Option<Text>)) -> Self {
+        Self { id, name, group_id }
+    }
+}
+
 /// The rows of a report by group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Groups {
@@ -57,7 +61,7 @@ pub struct Groups {
 
 /// Between one and [`MAX_COUNTERPARTY_COUNT`] counterparties with distinct IDs.
 ///
-/// It is serialized as a sequence of [`Counterparty`], and deserialized from borrowed text.
+/// It is serialized as a sequence of [`Counterparty`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CounterpartyList {
     /// The ID, name and group ID of every row, concatenated.
@@ -90,6 +94,22 @@ impl CounterpartyList {
             .and_then(|()| list.check_new_rows(|index| index + 1))
             .and_then(|()| list.finish_rows(|index| index + 1))
             .map_err(|error| error.attach_file(LIST_NAME))
+    }
+
+    /// Validates the `rows` of a stored list. The other arguments only reserve memory.
+    pub fn from_stored_rows<'a>(
+        rows: impl Iterator<Item = Option<Counterparty<&'a str>>>,
+        row_count: usize,
+        text_bytes: usize,
+    ) -> Option<Self> {
+        let mut list = Self {
+            text: String::with_capacity(text_bytes),
+            cell_ends: Vec::with_capacity(row_count),
+        };
+        for row in rows {
+            list.push_row(&row?).ok()?;
+        }
+        list.finish_rows(|index| index + 1).ok()
     }
 
     /// Reads a CSV file or a workbook.
@@ -334,31 +354,6 @@ impl CounterpartyList {
 impl Serialize for CounterpartyList {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.iter_counterparties())
-    }
-}
-
-impl<'de> Deserialize<'de> for CounterpartyList {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(ListVisitor)
-    }
-}
-
-struct ListVisitor;
-
-impl<'de> Visitor<'de> for ListVisitor {
-    type Value = CounterpartyList;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a sequence of counterparties")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut rows: A) -> Result<Self::Value, A::Error> {
-        let mut list = CounterpartyList::EMPTY;
-        while let Some(row) = rows.next_element()? {
-            list.push_row(&row).map_err(A::Error::custom)?;
-        }
-        (list.finish_rows(|index| index + 1))
-            .map_err(|error| A::Error::custom(error.attach_file(LIST_NAME)))
     }
 }
 

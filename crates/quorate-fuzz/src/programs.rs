@@ -1,8 +1,10 @@
 //! Targets for what a job's creator supplies: programs and counterparty lists.
 
+use quorate_api::content_id::ContentId;
+use quorate_api::stored_list::StoredList;
 use quorate_circuit::custom::{BooleanCircuit, CustomProgram, generate_program};
 use quorate_circuit::{Program, ProgramContext};
-use quorate_files::CounterpartyList;
+use quorate_files::{Counterparty, CounterpartyList};
 use quorate_types::ids::encode_value;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -26,7 +28,7 @@ pub const CONTENT: Target = Target {
         {
             build_stages(&program);
         }
-        if let Ok(list) = postcard::from_bytes::<CounterpartyList>(input) {
+        if let Some(list) = decode_list(input) {
             assert_eq!(list.get_groups().indices.len(), list.len());
         }
     },
@@ -72,4 +74,13 @@ fn build_stages(program: &Program) {
     if parts.map(|part| part.get_size_bytes()).sum::<usize>() <= MAX_BUILT_INPUT_BYTES {
         let _ = program.estimate_cost(&ProgramContext::with_banks(1, 0..BANK_COUNT));
     }
+}
+
+fn decode_list(input: &[u8]) -> Option<CounterpartyList> {
+    let stored = StoredList::new(
+        (ContentId::from_bytes(input), input.to_vec().into()),
+        |_| None,
+    )?;
+    let rows = stored.iter_rows().map(|row| row.map(Counterparty::from));
+    CounterpartyList::from_stored_rows(rows, stored.count_rows(), stored.count_bytes())
 }

@@ -16,9 +16,8 @@ use quorate_types::time::Timestamp;
 use crate::client::Client;
 use crate::client::reservation::{reserve_and_propose, weaken_refusal};
 use crate::definition::amendment::{AmendmentOptions, ListSource};
-use crate::definition::creation::{
-    JobParameters, await_completion, find_repeated_program, store_content,
-};
+use crate::definition::content::{restore_unchunked_list, store_content};
+use crate::definition::creation::{JobParameters, await_completion, find_repeated_program};
 use crate::definition::options::parse_time;
 use crate::definition::restatement::RestatementOptions;
 use crate::definition::{amendment, restatement};
@@ -104,11 +103,11 @@ impl<E: Environment> Client<E> {
         let build_job = |roster: Arc<Roster>| {
             let (owned, creator, policy) = (parameters.clone(), self.member, self.policy.clone());
             (self.environment)
-                .run_blocking(move || owned.build_specification(&roster, creator, &policy))
+                .run_blocking(move || owned.build_specification(&roster, creator, &policy, None))
         };
-        let (mut specification, mut program, blobs) = build_job(roster).await?;
+        let (mut specification, mut program, content) = build_job(roster).await?;
         let create = || async {
-            let upload = store_content(self, &specification, blobs.clone(), deadline);
+            let upload = store_content(self, &content, deadline);
             reserve_and_propose(self, &specification, &program, upload, deadline).await
         };
         let mut outcome = create().await;
@@ -122,6 +121,13 @@ impl<E: Environment> Client<E> {
             && let Ok(rebuilt) = build_job(first.find_roster(&self.roster)?.into()).await
         {
             (specification, program, _) = rebuilt;
+        }
+        if let Some(first) =
+            (decided.as_ref()).and_then(|decided| decided.value.specification.counterparties)
+            && let Some(list) = &parameters.counterparties
+            && restore_unchunked_list(self, first, list.clone(), deadline).await?
+        {
+            specification.counterparties = Some(first);
         }
         let created = decided.and_then(|decided| {
             let program =

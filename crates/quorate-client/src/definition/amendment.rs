@@ -26,14 +26,14 @@ use serde::Deserialize;
 use self::changes::AmendedJob;
 use crate::client::Client;
 use crate::client::reservation::{count_jobs, reserve_jobs, weaken_refusal};
-use crate::definition::creation::store_blobs;
+use crate::definition::content::store_content;
 use crate::definition::options::split_names;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::programs::report::find_amount_limit;
 use crate::requests::exchange::Exchange;
 use crate::roster::chain::follow_chain;
-use crate::state::job::{Job, download_job, read_instance, read_schedule};
+use crate::state::job::{Job, download_job, download_stored_list, read_instance, read_schedule};
 
 /// The options of `quorate job amend`. The series keeps what they omit.
 #[derive(Clone, Debug, Default, Deserialize, utoipa::IntoParams)]
@@ -106,7 +106,8 @@ pub(crate) async fn amend_series<E: Environment>(
                     }
                     outcome => outcome?,
                 };
-                let amended = prepare_amendment(client, &changes, &current, deadline).await?;
+                let amended =
+                    prepare_amendment(client, &changes, (party, &current), deadline).await?;
                 (current, amended)
             }
         };
@@ -139,7 +140,7 @@ pub(crate) async fn amend_series<E: Environment>(
         let has_won = loop {
             match propose_amendment(client, register.clone(), amendment.clone(), deadline).await {
                 Err(ClientError::Refused(Refusal::ContentMissing)) => {
-                    (store_blobs(client, &amended.blobs, deadline).await)
+                    (store_content(client, &amended.content, deadline).await)
                         .map_err(|error| weaken_refusal("amending the series", error))?
                 }
                 outcome => break outcome?,
@@ -189,10 +190,17 @@ async fn read_register<E: Environment>(
 async fn prepare_amendment<E: Environment>(
     client: &Client<E>,
     changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
-    current: &Job,
+    (party, current): (PartyId, &Job),
     deadline: Timestamp,
 ) -> Result<AmendedJob, ClientError> {
-    let amended = apply_changes(client, Roster::clone(&client.roster), changes, current).await?;
+    let amended = apply_changes(
+        client,
+        Roster::clone(&client.roster),
+        changes,
+        (party, current),
+        deadline,
+    )
+    .await?;
     if find_amount_limit(&amended.program, current.bank_count) != current.get_amount_limit() {
         let cause = format!(
             "with {} banks, `group_by` lowers the limit of an amount, which carried inputs rely on; \
@@ -202,7 +210,7 @@ async fn prepare_amendment<E: Environment>(
         return Err(ClientError::InvalidOption("reports", cause));
     }
     let is_unchanged = amended.specification == *current.instance.get_specification();
-    match store_blobs(client, &amended.blobs, deadline).await {
+    match store_content(client, &amended.content, deadline).await {
         // The amendment is in effect, so its repetition needs no disk space.
         Err(ClientError::Refused(Refusal::Storage(_))) if is_unchanged => {}
         outcome => outcome?,
@@ -234,19 +242,20 @@ async fn restore_content<E: Environment>(
                 client,
                 lost.find_roster(&client.roster)?,
                 changes,
-                &download_job(client, party, base, deadline).await?,
+                (party, &download_job(client, party, base, deadline).await?),
+                deadline,
             )
             .await
         };
         match rebuild_content.await {
             Ok(AmendedJob {
                 specification,
-                blobs,
+                content,
                 ..
             }) if (specification.program, specification.counterparties)
                 == (lost.program, lost.counterparties) =>
             {
-                return store_blobs(client, &blobs, deadline).await;
+                return store_content(client, &content, deadline).await;
             }
             Err(error @ ClientError::Timeout { .. }) => return Err(error),
             _ => {}
@@ -259,11 +268,25 @@ async fn apply_changes<E: Environment>(
     client: &Client<E>,
     roster: Roster,
     changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
-    current: &Job,
+    (party, current): (PartyId, &Job),
+    deadline: Timestamp,
 ) -> Result<AmendedJob, ClientError> {
+    let stored_list = match current.instance.get_specification().counterparties {
+        Some(list) => {
+            Some(download_stored_list(client, &current.get_id(), list, party, deadline).await?)
+        }
+        None => None,
+    };
     let policy = client.policy.clone();
     let (changes, job) = (changes.clone(), current.clone());
-    let build = move || (changes.0).apply_to(&roster, &policy, &job, changes.1.as_ref());
+    let build = move || {
+        (changes.0).apply_to(
+            &roster,
+            &policy,
+            (&job, stored_list.as_ref()),
+            changes.1.as_ref(),
+        )
+    };
     client.environment.run_blocking(build).await
 }
 

@@ -12,6 +12,7 @@ use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::{
     Definition, KeptOptions, Origin, Recipient, Series, Specification, find_suppliers,
 };
+use quorate_api::stored_list::{ListEncoder, StoredList};
 use quorate_circuit::Program;
 use quorate_files::{CounterpartyList, ListFileOptions, ResolvedReport};
 use quorate_types::ids::{MemberId, encode_value};
@@ -20,6 +21,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use crate::client::{Client, get_member_name};
+use crate::definition::content::JobContent;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::programs::report;
@@ -30,14 +32,6 @@ use crate::roster::chain::collect_definitions;
 pub(crate) const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
 const DEFAULT_INPUT_AGE: Duration = Duration::from_secs(24 * 3600);
 const DEFAULT_INPUT_AGE_PERIOD_COUNT: u32 = 3;
-/// A smaller list is sent at once, because an offer can cost a round trip.
-const MIN_OFFERED_LIST_BYTES: u64 = 256 << 10;
-/// The limit of the other blobs, which every repetition of an offer carries.
-const MAX_OFFER_BYTES: u64 = 16 << 10;
-/// The tables of a set are stored by requests of at most this size, or of one table.
-const MAX_BATCH_BYTES: usize = 8 << 20;
-/// The index of the list among the blobs of [`JobParameters::build_specification`].
-const LIST_BLOB_INDEX: usize = 1;
 
 /// The parameters of a new job.
 #[derive(Clone, Debug)]
@@ -104,7 +98,8 @@ impl JobParameters {
         roster: &Roster,
         creator: MemberId,
         policy: &Policy,
-    ) -> Result<(Specification, Program, Vec<Bytes>), ClientError> {
+        replaced_list: Option<&StoredList>,
+    ) -> Result<(Specification, Program, JobContent), ClientError> {
         let find_member = |name: &String| {
             (roster.find_by_name(name)).ok_or_else(|| ClientError::UnknownRecipient(name.clone()))
         };
@@ -158,9 +153,13 @@ impl JobParameters {
             parameters.select_algorithm(roster.get_parameters(), roster.get_bank_count());
         }
         let program = Bytes::from(encode_value(&self.program));
-        let list = self
-            .counterparties
-            .map(|list| Bytes::from(encode_value(&list)));
+        let list = self.counterparties.map(|list| {
+            let get_row = |index| {
+                let row = list.get_counterparty(index);
+                (row.id, row.name, row.group_id)
+            };
+            ListEncoder::new(list.len(), get_row).encode_list(replaced_list)
+        });
         // Consecutive reports over different sets of banks differ by the amounts of those banks.
         let suppliers = find_suppliers(&self.program, roster);
         let default_bank_count = match self.series {
@@ -171,7 +170,7 @@ impl JobParameters {
             id: self.id,
             program: ContentId::from_bytes(&program),
             is_filtered_first: false,
-            counterparties: list.as_deref().map(ContentId::from_bytes),
+            counterparties: list.as_ref().map(|list| list.root.0),
             recipients,
             roster_version: roster.get_version(),
             suppliers,
@@ -196,7 +195,11 @@ impl JobParameters {
         Ok((
             specification,
             validated,
-            std::iter::once(program).chain(list).chain(tables).collect(),
+            JobContent {
+                program,
+                list,
+                tables,
+            },
         ))
     }
 }
@@ -224,58 +227,6 @@ pub(crate) fn find_repeated_program(
             })
         })
         .and_then(|program| decided.select_stages(program).ok())
-}
-
-/// Stores the `blobs` of `specification` at a quorum. A large list goes only to the parties that
-/// ask for it.
-pub(crate) async fn store_content<E: Environment>(
-    client: &Client<E>,
-    specification: &Specification,
-    mut blobs: Vec<Bytes>,
-    deadline: Timestamp,
-) -> Result<(), ClientError> {
-    let tables = blobs.split_off(count_batched_blobs(&blobs, LIST_BLOB_INDEX + 1));
-    let request = RequestBody::StoreContent(blobs.clone());
-    let size_bytes = request.get_upload_size_bytes() as u64;
-    let mut exchange = Exchange::new(client, "storing the job's content", request, deadline);
-    if let Some(list) = specification.counterparties
-        && list.size_bytes >= MIN_OFFERED_LIST_BYTES
-        && size_bytes - list.size_bytes <= MAX_OFFER_BYTES
-    {
-        blobs.remove(LIST_BLOB_INDEX);
-        exchange.set_offer(RequestBody::OfferList(list.digest, blobs));
-    }
-    exchange.send_request(client.roster.get_parties());
-    let accept = |_, answer| matches!(answer, ResponseBody::Done).then_some(());
-    exchange.collect_quorum(accept).await?;
-    drop(exchange);
-    // The parties check only that they still hold the program, so no table may be older than it.
-    store_blobs(client, &tables, deadline).await
-}
-
-/// Stores `blobs` at a quorum. Each fits a request, but their total size has no limit.
-pub(crate) async fn store_blobs<E: Environment>(
-    client: &Client<E>,
-    mut blobs: &[Bytes],
-    deadline: Timestamp,
-) -> Result<(), ClientError> {
-    while !blobs.is_empty() {
-        let (batch, rest) = blobs.split_at(count_batched_blobs(blobs, 1));
-        let request = RequestBody::StoreContent(batch.to_vec());
-        await_completion(client, "storing the job's content", request, deadline).await?;
-        blobs = rest;
-    }
-    Ok(())
-}
-
-/// Returns how many of the first `blobs` share a request. The first `min_count` always do.
-fn count_batched_blobs(blobs: &[Bytes], min_count: usize) -> usize {
-    let mut size_bytes = 0;
-    let batch = blobs.iter().enumerate().take_while(|(index, blob)| {
-        size_bytes += blob.len();
-        *index < min_count || size_bytes <= MAX_BATCH_BYTES
-    });
-    batch.count()
 }
 
 /// Proposes a new job. Returns the decided definition of its ID, unless another member created it.

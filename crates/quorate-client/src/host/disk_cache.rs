@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{DirBuilder, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,10 +13,13 @@ use parking_lot::Mutex;
 /// The newest file stays in memory also beyond this total size.
 const MAX_MEMORY_BYTES: usize = 64 << 20;
 
+/// The total size of a directory. It holds the largest list.
+const MAX_DISK_BYTES: u64 = 2 << 30;
+
 /// Names and contents, oldest first.
 type MemoryFiles = VecDeque<(String, Vec<u8>)>;
 
-/// One directory of the cache, in which the oldest files give way to new ones.
+/// One directory of the cache, in which the least recently used files give way to new ones.
 #[derive(Clone, Debug)]
 pub(crate) struct DiskCache {
     directory: PathBuf,
@@ -50,14 +53,27 @@ impl DiskCache {
         self.memory_files.get_or_insert_default();
     }
 
+    pub(crate) fn writes_to_memory(&self) -> bool {
+        self.memory_files.is_some()
+    }
+
+    pub(crate) fn has_file(&self, name: &str) -> bool {
+        self.directory.join(name).exists()
+    }
+
     pub(crate) fn read_file(&self, name: &str) -> Option<Vec<u8>> {
         let read_memory = |files: &Arc<Mutex<MemoryFiles>>| {
             let files = files.lock();
             let (_, data) = files.iter().find(|(file_name, _)| file_name == name)?;
             Some(data.clone())
         };
-        (self.memory_files.as_ref().and_then(read_memory))
-            .or_else(|| std::fs::read(self.directory.join(name)).ok())
+        let read_disk = || {
+            let (mut file, mut data) = (File::open(self.directory.join(name)).ok()?, Vec::new());
+            file.read_to_end(&mut data).ok()?;
+            Self::update_modification_time(&file);
+            Some(data)
+        };
+        (self.memory_files.as_ref().and_then(read_memory)).or_else(read_disk)
     }
 
     /// Replaces the file atomically, with mode 0600.
@@ -103,10 +119,10 @@ impl DiskCache {
         file.try_lock().map(|()| file)
     }
 
-    /// Shows the processes that wait for `lock` that its holder makes progress.
-    pub(crate) fn update_progress_marker(lock: &File) {
-        if let Err(error) = lock.set_modified(SystemTime::now()) {
-            tracing::debug!(%error, "cannot set the modification time of a lock file");
+    /// Marks `file` as used. For a lock, that shows the waiting processes that its holder makes progress.
+    pub(crate) fn update_modification_time(file: &File) {
+        if let Err(error) = file.set_modified(SystemTime::now()) {
+            tracing::debug!(%error, "cannot set the modification time of a cached file");
         }
     }
 
@@ -127,12 +143,17 @@ impl DiskCache {
     }
 
     fn remove_oldest_files(&self) -> io::Result<()> {
-        let mut entries: Vec<_> = self.directory.read_dir()?.flatten().collect();
-        if let Some(excess_count @ 1..) = entries.len().checked_sub(self.max_file_count) {
-            entries
-                .sort_by_cached_key(|entry| entry.metadata().and_then(|data| data.modified()).ok());
-            for entry in &entries[..excess_count] {
-                std::fs::remove_file(entry.path())?;
+        let entries = self.directory.read_dir()?.flatten();
+        let mut files = Vec::from_iter(entries.filter_map(|entry| {
+            let metadata = entry.metadata().ok()?;
+            Some((metadata.modified().ok(), entry.path(), metadata.len()))
+        }));
+        files.sort_unstable();
+        let mut total_bytes = 0;
+        for (index, (_, path, size_bytes)) in files.iter().rev().enumerate() {
+            total_bytes += size_bytes;
+            if index >= self.max_file_count || total_bytes > MAX_DISK_BYTES {
+                std::fs::remove_file(path)?;
             }
         }
         Ok(())

@@ -3,8 +3,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_api::content_id::ContentId;
+use quorate_api::stored_list::{Blob, EncodedList};
 use quorate_files::CounterpartyList;
 
 use crate::host::disk_cache::DiskCache;
@@ -13,14 +15,16 @@ type Entry = Option<(ContentId, Arc<CounterpartyList>)>;
 
 /// A smaller list is downloaded again, which takes about one round trip.
 const MIN_FILE_BYTES: u64 = 16 << 10;
-/// Each list on disk also has a lock file.
-const MAX_FILE_COUNT: usize = 64;
+/// Each blob on disk also has a lock file.
+const MAX_FILE_COUNT: usize = 512;
 
 /// Holds one decoded list in memory, and optionally encoded ones on disk, by digest. Clones share them.
 #[derive(Clone, Default)]
 pub(crate) struct ListCache {
     entry: Arc<Mutex<Entry>>,
     disk: Option<DiskCache>,
+    /// The blobs of the last list, unless they are written to disk. Its amendment reuses them.
+    retained_blobs: Arc<Mutex<Vec<Blob>>>,
 }
 
 impl ListCache {
@@ -37,6 +41,29 @@ impl ListCache {
         self.disk
             .as_ref()
             .filter(|_| content.size_bytes >= MIN_FILE_BYTES)
+    }
+
+    /// Adds the blobs of a `list` that this client has uploaded.
+    pub(crate) fn insert_blobs(&self, list: &EncodedList) {
+        self.retain_blobs(list.iter_blobs());
+        for (id, data) in list.iter_blobs() {
+            let name = id.digest.to_string();
+            if let Some(disk) = self.get_disk(*id).filter(|disk| !disk.has_file(&name)) {
+                disk.write_file(&name, data);
+            }
+        }
+    }
+
+    /// Replaces the retained blobs, if the cache keeps any in memory.
+    pub(crate) fn retain_blobs<'a>(&self, blobs: impl IntoIterator<Item = &'a Blob>) {
+        if (self.disk.as_ref()).is_none_or(DiskCache::writes_to_memory) {
+            *self.retained_blobs.lock() = blobs.into_iter().cloned().collect();
+        }
+    }
+
+    pub(crate) fn get_retained_blob(&self, id: ContentId) -> Option<Bytes> {
+        let blobs = self.retained_blobs.lock();
+        Some(blobs.iter().find(|blob| blob.0 == id)?.1.clone())
     }
 
     pub(crate) fn get_list(&self, content: ContentId) -> Option<Arc<CounterpartyList>> {

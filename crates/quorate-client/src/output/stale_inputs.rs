@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorate_api::list_change::{ChangedRows, ListChange};
 use quorate_files::StaleInput;
-use quorate_types::ids::{BankId, PartyId, encode_value};
+use quorate_types::ids::{BankId, PartyId};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -12,7 +12,7 @@ use crate::client::{Client, get_bank_name};
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::output::result::JobResult;
-use crate::state::job::download_through_cache;
+use crate::state::job::download_stored_list;
 use crate::state::status::format_time;
 
 /// Describes the input that `bank` saved at `saved_at`, in a job that became due at `due_at`.
@@ -53,17 +53,10 @@ pub(crate) async fn add_list_changes<E: Environment>(
             .position(|(other, _)| *other == changed)
             .unwrap_or(changes.len());
         if index == changes.len() {
-            let old = download_through_cache(
-                client,
-                &job.get_id(),
-                changed.rows[0].list,
-                party,
-                deadline,
-            )
-            .await?;
-            let new = job.require_counterparties()?.clone();
-            let compare_lists =
-                move || ListChange::compare_lists(changed, &old, &encode_value(&new));
+            let (id, [old, new]) = (job.get_id(), changed.rows);
+            let old = download_stored_list(client, &id, old.list, party, deadline).await?;
+            let new = download_stored_list(client, &id, new.list, party, deadline).await?;
+            let compare_lists = move || ListChange::compare_lists(changed, [old, new]);
             let change = client.environment.run_blocking(compare_lists).await;
             changes.push((
                 changed,

@@ -1,8 +1,8 @@
 //! Reads a job's definition, program and counterparty list from the cluster.
 
 mod download;
+mod list;
 
-use std::fs::TryLockError;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,22 +17,18 @@ use quorate_circuit::custom::CustomProgram;
 use quorate_files::CounterpartyList;
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::signed::Signed;
-use quorate_types::time::{Timestamp, scale_timeout};
+use quorate_types::time::Timestamp;
 
 use self::download::download_blob;
+use self::list::download_list;
+pub(crate) use self::list::download_stored_list;
 use crate::client::Client;
 use crate::error::ClientError;
-use crate::host::disk_cache::DiskCache;
 use crate::host::environment::Environment;
 use crate::requests::exchange::Exchange;
 use crate::roster::chain::collect_definitions;
 use crate::state::status::format_time;
 
-/// Another process's download is awaited until it makes no progress for this long.
-const LOCK_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
-/// The downloads of a bank that do not start at its own party share a lock per power of this size ratio.
-const LOCK_SIZE_RATIO: u64 = 4;
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The clocks are compared if no party has sent a final definition after this time.
 const CLOCK_CHECK_DELAY: Duration = Duration::from_millis(500);
 
@@ -160,24 +156,6 @@ pub(crate) async fn download_job<E: Environment>(
         approved_program: None,
         has_restatement_consent: false,
     })
-}
-
-async fn download_list<E: Environment>(
-    client: &Client<E>,
-    job: &JobId,
-    content: ContentId,
-    first_party: PartyId,
-    deadline: Timestamp,
-) -> Result<Arc<CounterpartyList>, ClientError> {
-    if let Some(list) = client.list_cache.get_list(content) {
-        return Ok(list);
-    }
-    let data = download_through_cache(client, job, content, first_party, deadline).await?;
-    let decode_list = move || postcard::from_bytes(&data).map(Arc::new);
-    let list = (client.environment.run_blocking(decode_list).await)
-        .map_err(|_| ClientError::InvalidCounterparties(job.clone()))?;
-    client.list_cache.replace_list(content, &list);
-    Ok(list)
 }
 
 /// Like [`read_schedule`], with the amendments of the occurrence.
@@ -336,77 +314,6 @@ pub(crate) async fn read_definition<E: Environment>(
     Ok(collect_definitions(client, &mut exchange, 1, is_expected)
         .await?
         .remove(0))
-}
-
-/// Reads `content` from the disk cache. If it is missing, one of the processes that need it downloads it.
-pub(crate) async fn download_through_cache<E: Environment>(
-    client: &Client<E>,
-    job: &JobId,
-    content: ContentId,
-    first_party: PartyId,
-    deadline: Timestamp,
-) -> Result<Bytes, ClientError> {
-    let Some(disk) = client.list_cache.get_disk(content) else {
-        return download_content(client, job, content, first_party, deadline).await;
-    };
-    let name = content.digest.to_string();
-    let read_file = || {
-        let (disk, name) = (disk.clone(), name.clone());
-        let is_intact = move |data: &Vec<u8>| ContentId::from_bytes(data) == content;
-        (client.environment).run_blocking(move || disk.read_file(&name).filter(is_intact))
-    };
-    // Concurrent downloads over a bank's slow link would take each other's traffic for slow sources.
-    // A list does not wait for much larger ones, whose downloads may outlast the deadline of its job.
-    let first_lock_name = match client.roster.get_party(client.member) {
-        Some(own_party) if own_party != first_party => {
-            let size_class = content.size_bytes.ilog(LOCK_SIZE_RATIO);
-            format!("{}-{own_party}-{size_class}", client.roster.get_epoch())
-        }
-        _ => name.clone(),
-    };
-    // The process that holds a lock may be stopped. Its waiters then compete for the next lock.
-    let (mut lock_name, mut lock_count, mut lock) = (first_lock_name.clone(), 0, None);
-    let (mut marker, mut progressed_at) = (None, client.environment.get_time());
-    loop {
-        if let Some(data) = read_file().await {
-            return Ok(data.into());
-        }
-        let now = client.environment.get_time();
-        let deadline = client.progress.extend_deadline(deadline);
-        if lock.is_some() || now >= deadline {
-            break;
-        }
-        match disk.try_lock(&lock_name) {
-            Ok(file) => lock = Some(file),
-            Err(TryLockError::WouldBlock) => {
-                let latest_marker = disk.read_progress_marker(&lock_name);
-                if marker
-                    .replace(latest_marker)
-                    .is_some_and(|old| old != latest_marker)
-                {
-                    progressed_at = now;
-                    client.progress.record_activity(now);
-                }
-                let timeout =
-                    scale_timeout(LOCK_PROGRESS_TIMEOUT, client.roster.get_parties().len());
-                if now - progressed_at > timeout.min((deadline - progressed_at) / 2) {
-                    lock_count += 1;
-                    (lock_name, marker, progressed_at) =
-                        (format!("{first_lock_name}.{lock_count}"), None, now);
-                }
-                client.sleep_until(now + LOCK_POLL_INTERVAL).await;
-            }
-            Err(_) => break,
-        }
-    }
-    let report_progress = || lock.iter().for_each(DiskCache::update_progress_marker);
-    let data = download_blob(client, job, content, first_party, deadline, report_progress).await?;
-    let (disk, copy) = (disk.clone(), data.clone());
-    client
-        .environment
-        .run_blocking(move || disk.write_file(&name, &copy))
-        .await;
-    Ok(data)
 }
 
 pub(crate) async fn download_content<E: Environment>(

@@ -189,11 +189,12 @@ fn lists_round_trip_and_are_validated() {
     let list = CounterpartyList::parse_bytes("list.csv", LIST.as_bytes()).unwrap();
     assert_eq!(list.to_csv(), LIST);
     let json = serde_json::to_string(&list).unwrap();
-    assert_eq!(
-        serde_json::from_str::<CounterpartyList>(&json).unwrap(),
-        list
-    );
-    assert!(serde_json::from_str::<CounterpartyList>(&json.replace("B2", "a1")).is_err());
+    let decode_list = |json: &str| {
+        let rows: Vec<_> = serde_json::from_str(json).unwrap();
+        CounterpartyList::from_stored_rows(rows.into_iter(), 0, 0)
+    };
+    assert_eq!(decode_list(&json), Some(list));
+    assert_eq!(decode_list(&json.replace("B2", "a1")), None);
     assert!(CounterpartyList::parse_bytes("list.csv", b"counterparty_id,name\n").is_err());
     assert_refusal(
         CounterpartyList::parse_bytes("list.csv", b"counterparty_id;name\nA;x\n\na;y\n"),

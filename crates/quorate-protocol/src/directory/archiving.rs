@@ -90,8 +90,9 @@ impl Directory {
             self.archive.has_unknown_entry = true;
             return tracing::error!(job = %id, "an archive entry does not decode");
         };
-        for blob in entry.iter_blobs() {
-            content.add_reference(blob, context.now);
+        content.add_reference(entry.record, context.now);
+        for &blob in &entry.public_blobs {
+            content.add_public_reference(blob, context.now);
         }
         // The entry may come from a backup that lacks the record, and has replaced the registers that it derives from.
         let digest = entry.record.digest;

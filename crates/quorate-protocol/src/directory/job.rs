@@ -130,7 +130,11 @@ impl Job {
             referenced_blobs: BTreeSet::new(),
             undecided_bundles: BTreeMap::new(),
         };
-        job.reference_blobs(now, content, blobs.into_iter());
+        for blob in blobs {
+            if job.referenced_blobs.insert(blob.digest) {
+                content.add_public_reference(blob, now + REPAIR_DELAY);
+            }
+        }
         job
     }
 

@@ -9,6 +9,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::list_change::{ChangedRows, InputRows, ListChange};
 use quorate_api::names::get_bank_name;
 use quorate_api::plan::{JobFailure, Plan};
+use quorate_api::stored_list::StoredList;
 use quorate_circuit::Program;
 use quorate_circuit::report::RowMap;
 use quorate_component::action::CLIENT_PRIORITY;
@@ -25,7 +26,8 @@ pub(crate) type InputMaps = BTreeMap<usize, Arc<RowMap>>;
 pub struct ComparedLists(ChangedRows, Option<ListChange>);
 
 enum ComparisonState {
-    Loading([Option<Bytes>; 2]),
+    /// The blobs of both lists, as far as they are known.
+    Loading(BTreeMap<Digest, Option<Bytes>>),
     Computing,
     Ready(Option<ListChange>),
 }
@@ -53,7 +55,8 @@ impl ListChanges {
             for InputRows { list, .. } in rows.rows {
                 content.load_blob(context, list.digest, CLIENT_PRIORITY);
             }
-            let (state, jobs) = (ComparisonState::Loading([None, None]), BTreeSet::new());
+            let blobs = rows.rows.map(|rows| (rows.list.digest, None));
+            let (state, jobs) = (ComparisonState::Loading(blobs.into()), BTreeSet::new());
             self.0.push(Comparison { rows, state, jobs });
             self.0.len() - 1
         });
@@ -68,23 +71,34 @@ impl ListChanges {
         }
     }
 
-    pub(crate) fn handle_blob(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+    pub(crate) fn handle_blob(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        digest: Digest,
+        data: &Bytes,
+    ) {
         for Comparison { rows, state, .. } in &mut self.0 {
             let (rows, ComparisonState::Loading(blobs)) = (*rows, &mut *state) else {
                 continue;
             };
-            for (_, blob) in rows
-                .rows
-                .iter()
-                .zip(&mut *blobs)
-                .filter(|(rows, _)| rows.list.digest == digest)
-            {
-                *blob = Some(data.clone());
+            let Some(blob @ None) = blobs.get_mut(&digest) else {
+                continue;
+            };
+            *blob = Some(data.clone());
+            if rows.rows.iter().any(|rows| rows.list.digest == digest) {
+                content.record_list(context.now, digest, data);
+                for chunk in Vec::from_iter(content.iter_list_blobs(digest)) {
+                    if blobs.entry(chunk).or_default().is_none() {
+                        content.load_blob(context, chunk, CLIENT_PRIORITY);
+                    }
+                }
             }
-            if let [Some(old), Some(new)] = blobs.clone() {
+            if blobs.values().all(Option::is_some) {
+                let blobs = std::mem::take(blobs);
                 *state = ComparisonState::Computing;
                 context.outbox.spawn_task(CLIENT_PRIORITY, move || {
-                    ComparedLists(rows, ListChange::compare_lists(rows, &old, &new))
+                    ComparedLists(rows, compare_blobs(rows, blobs))
                 });
             }
         }
@@ -139,9 +153,8 @@ impl ListChanges {
     pub(super) fn detect_lost_lists(&mut self, content: &Content) -> Vec<JobId> {
         let mut jobs = Vec::new();
         for entry in &mut self.0 {
-            let is_lost = |rows: &InputRows| content.is_lost(rows.list.digest);
-            if matches!(entry.state, ComparisonState::Loading(_))
-                && entry.rows.rows.iter().any(is_lost)
+            if let ComparisonState::Loading(blobs) = &entry.state
+                && blobs.keys().any(|&digest| content.is_lost(digest))
             {
                 entry.state = ComparisonState::Ready(None);
                 jobs.extend(entry.jobs.iter().cloned());
@@ -154,6 +167,14 @@ impl ListChanges {
         self.0
             .retain_mut(|entry| !(entry.jobs.remove(id) && entry.jobs.is_empty()));
     }
+}
+
+fn compare_blobs(rows: ChangedRows, blobs: BTreeMap<Digest, Option<Bytes>>) -> Option<ListChange> {
+    let get_blob = |id: ContentId| blobs.get(&id.digest)?.clone();
+    let [old, new] =
+        (rows.rows).map(|rows| StoredList::new((rows.list, get_blob(rows.list)?), get_blob));
+    drop(blobs);
+    ListChange::compare_lists(rows, [old?, new?])
 }
 
 /// Returns the lists that inputs of `plan` were made for, other than its own.
@@ -196,7 +217,7 @@ mod tests {
                 changes.request_change(context, content, &ids[index], changed),
                 Ok(None)
             );
-            changes.handle_blob(context, rows[index].list.digest, &lists[index]);
+            changes.handle_blob(context, content, rows[index].list.digest, &lists[index]);
         }
         let mut waiting_jobs = Vec::new();
         while let Some(action) = context.outbox.poll_action() {

@@ -264,7 +264,8 @@ impl Directory {
             digest,
             data,
         );
-        self.list_changes.handle_blob(context, digest, data);
+        self.list_changes
+            .handle_blob(context, content, digest, data);
         self.open_archived_job(context, content, (digest, data));
     }
 

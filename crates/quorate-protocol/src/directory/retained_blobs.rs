@@ -30,7 +30,7 @@ impl RetainedBlobs {
                 .or_default()
                 .insert(blob.digest)
             {
-                content.add_reference(blob, now + REPAIR_DELAY);
+                content.add_public_reference(blob, now + REPAIR_DELAY);
             }
         }
     }

@@ -44,7 +44,9 @@ impl BlobServer {
         let mut answers = Vec::new();
         for (digest, offset) in ranges.into_iter().take(MAX_DOWNLOAD_COUNT) {
             if !content.is_referenced(digest) || content.is_lost(digest) {
-                answers.push(Answer::Denial(digest));
+                if content.is_referenced(digest) || !content.has_unread_lists() {
+                    answers.push(Answer::Denial(digest));
+                }
                 continue;
             }
             if !self.public_blobs.contains(&digest) && context.now >= self.next_listing_at {
@@ -53,7 +55,7 @@ impl BlobServer {
             }
             if let Some(data) = self.cache.get_blob(context.now, digest) {
                 answers.push(build_range(digest, offset, &data));
-            } else if self.public_blobs.contains(&digest) {
+            } else if self.public_blobs.contains(&digest) || content.is_list_chunk(digest) {
                 self.requests
                     .entry(digest)
                     .or_default()

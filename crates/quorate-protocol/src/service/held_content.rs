@@ -6,8 +6,14 @@
 use quorate_api::request::RequestBody;
 use quorate_transfer::content::Content;
 
+use crate::context::Context;
+
 /// Returns whether `body` proposes a definition with a blob that is not on this party's disk.
-pub(super) fn lacks_content(content: &Content, body: &RequestBody) -> bool {
+pub(super) fn lacks_content(
+    context: &mut Context,
+    content: &mut Content,
+    body: &RequestBody,
+) -> bool {
     let (definition, tables) = match body {
         RequestBody::CreateJob(definition) => (&**definition, &[][..]),
         RequestBody::AmendSeries { request, .. } => match &request.amendment {
@@ -19,5 +25,7 @@ pub(super) fn lacks_content(content: &Content, body: &RequestBody) -> bool {
     let specification = &definition.value.specification;
     let mut blobs = specification.iter_content().chain(tables.iter().copied());
     // A restatement uploads nothing, because its source keeps the same blobs.
-    specification.get_restatement().is_none() && !blobs.all(|blob| content.is_durable(blob.digest))
+    specification.get_restatement().is_none()
+        && !(blobs.all(|blob| content.is_durable(blob.digest))
+            && (specification.counterparties).is_none_or(|list| content.check_list(context, list)))
 }

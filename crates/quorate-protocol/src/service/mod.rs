@@ -396,7 +396,9 @@ impl Service {
         };
         let outcome = match body {
             _ if is_loaded != Ok(true) => is_loaded.map(|_| None),
-            _ if lacks_content(&resources.content, body) => Err(Refusal::ContentMissing),
+            _ if lacks_content(context, &mut resources.content, body) => {
+                Err(Refusal::ContentMissing)
+            }
             RequestBody::CreateJob(definition) => {
                 let reservations = &mut self.reservations;
                 create_job(
@@ -439,6 +441,10 @@ impl Service {
                     Ok(Some(data)) => {
                         send_chunks(context, requester, &data, indices.clone());
                         return;
+                    }
+                    // No change of the job would resume the request.
+                    Ok(None) if !*is_started && resources.content.has_unread_lists() => {
+                        Ok(Some(ResponseBody::Busy))
                     }
                     outcome => outcome.map(|_| None),
                 }

@@ -65,10 +65,11 @@ pub(super) fn load_content(
         (_, job) => job.map(|job| job.get_program_blob()),
     };
     if !(instance.get_specification().iter_content().chain(table)).any(|blob| blob.digest == digest)
+        && !resources.content.is_list_chunk(digest)
         && !directory.is_series_blob(id, digest)
     {
-        // The party may not have learned an amendment yet.
-        if !is_final {
+        // The party may not have learned an amendment or the chunks of a list yet.
+        if !is_final || resources.content.has_unread_lists() {
             return Ok(None);
         }
         let cause = format!("job {id} has no content {digest}");

@@ -189,8 +189,14 @@ impl Uploads {
             RequestBody::StoreContent(blobs) => self.verify_content(context, requester, blobs),
             RequestBody::OfferList(list, blobs) => {
                 let content = &mut resources.content;
-                match (self.list_uploads).handle_offer(context.now, list, content.is_durable(list))
-                {
+                let is_durable = content.is_durable(list);
+                let outcome = match blobs.is_empty() && is_durable && content.is_referenced(list) {
+                    true => OfferOutcome::Skip,
+                    false => self
+                        .list_uploads
+                        .handle_offer(context.now, list, is_durable),
+                };
+                match outcome {
                     OfferOutcome::Upload => Ok(Some(ResponseBody::ListNeeded)),
                     OfferOutcome::Wait => Ok(Some(ResponseBody::Busy)),
                     OfferOutcome::Skip => {
@@ -234,7 +240,8 @@ impl Uploads {
         let lists = (resources.directory.iter_open_jobs())
             .filter_map(|(_, job)| job.instance.get_specification().counterparties)
             .map(|list| list.digest);
-        let missing = lists
+        let missing = (BTreeSet::from_iter(lists).into_iter())
+            .flat_map(|list| resources.content.iter_list_blobs(list))
             .filter(|&list| !resources.content.is_durable(list))
             .collect();
         let prefetch = &mut self.list_prefetch;
@@ -316,8 +323,15 @@ impl Uploads {
         };
         let mut remaining_blobs = BTreeSet::new();
         for (digest, data) in upload.blobs {
-            content.store_blob_with_priority(context, digest, data, upload.pinned_until, priority);
+            content.store_blob_with_priority(
+                context,
+                digest,
+                data.clone(),
+                upload.pinned_until,
+                priority,
+            );
             if matches!(upload.uploader, Uploader::Client(_)) {
+                content.record_list(context.now, digest, &data);
                 content.pin_blob_durably(context, digest, upload.pinned_until);
             }
             remaining_blobs.insert(digest);

@@ -36,16 +36,20 @@ impl Content {
 
     /// Reverts one [`Self::add_reference`], and pins the blob until now.
     pub fn remove_reference(&mut self, context: &mut Context, digest: Digest) {
-        let Some(entry) = self.entries.get_mut(&digest) else {
-            return;
-        };
-        entry.pinned_until = entry.pinned_until.max(context.get_wall_time());
-        entry.reference_count = entry.reference_count.saturating_sub(1);
-        if entry.reference_count == 0 {
-            entry.load_priority = None;
-            self.sweep_candidates.insert(digest);
-            self.events.push_back(Event::Released(digest));
-            self.fetcher.remove_blob(context, digest);
+        let mut digests = vec![digest];
+        while let Some(digest) = digests.pop() {
+            let Some(entry) = self.entries.get_mut(&digest) else {
+                continue;
+            };
+            entry.pinned_until = entry.pinned_until.max(context.get_wall_time());
+            entry.reference_count = entry.reference_count.saturating_sub(1);
+            if entry.reference_count == 0 {
+                entry.load_priority = None;
+                self.sweep_candidates.insert(digest);
+                self.events.push_back(Event::Released(digest));
+                self.fetcher.remove_blob(context, digest);
+                digests.extend(self.lists.release_list(digest).iter().map(|id| id.digest));
+            }
         }
     }
 
@@ -138,6 +142,7 @@ impl Content {
         has_unknown_references: bool,
     ) {
         self.sweep_pins(context, horizon);
+        let has_unknown_references = has_unknown_references || self.has_unread_lists();
         self.sweep_candidates.retain(|digest| {
             let entry = self.entries.get(digest);
             let Some(entry) = entry.filter(|entry| entry.reference_count == 0 && !entry.is_private)
@@ -157,6 +162,7 @@ impl Content {
                 context.outbox.push_action(Action::DeleteBlob(name));
             }
             self.entries.remove(digest);
+            self.lists.remove_list(*digest);
             false
         });
     }

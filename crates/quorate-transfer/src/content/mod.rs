@@ -11,6 +11,7 @@ mod fetcher;
 mod inherited;
 mod lane;
 mod lifetime;
+mod lists;
 mod logged_copies;
 mod message;
 mod pins;
@@ -39,6 +40,7 @@ pub use self::cache::BlobCache;
 use self::check::FileCheck;
 use self::fetcher::Fetcher;
 use self::inherited::InheritedBlobs;
+use self::lists::Lists;
 use self::logged_copies::LoggedCopies;
 use self::message::PeerRequest;
 pub use self::message::{Message, Urgency, cancel_chunks};
@@ -107,6 +109,7 @@ pub struct Content {
     /// The private blobs that are not durable.
     missing_private_blobs: BTreeSet<Digest>,
     file_check: FileCheck,
+    lists: Lists,
     logged_copies: LoggedCopies,
     writes: BTreeMap<WriteId, Digest>,
     unwritten_bytes: usize,
@@ -143,6 +146,7 @@ impl Content {
             file_check: FileCheck::new(stored, entries.clone().map(|(digest, _)| digest)),
             entries: entries.collect(),
             missing_private_blobs: BTreeSet::new(),
+            lists: Lists::default(),
             logged_copies: LoggedCopies::new(),
             writes: BTreeMap::new(),
             unwritten_bytes: 0,
@@ -192,7 +196,8 @@ impl Content {
         self.missing_private_blobs.iter().copied()
     }
 
-    /// Returns the number of referenced blobs that are neither durable nor lost, and of unchecked files.
+    /// Returns the number of referenced blobs that are neither durable nor lost, and of unchecked files
+    /// and unread lists.
     pub fn get_missing_count(&self) -> usize {
         let written = self
             .writes
@@ -202,6 +207,7 @@ impl Content {
         (self.fetcher.get_missing_count()).saturating_sub(self.volatile_fetches.len())
             + unwritten.count()
             + self.file_check.count_files()
+            + self.iter_unread_lists().count()
     }
 
     /// Returns whether this party has no file of a referenced blob, and every other party has
@@ -274,6 +280,7 @@ impl Content {
         pinned_until: Timestamp,
         priority: u8,
     ) {
+        self.examine_written_blob(context.now, digest, &data);
         self.sweep_candidates.insert(digest);
         let entry = self.entries.entry(digest).or_default();
         entry.pinned_until = entry.pinned_until.max(pinned_until);
@@ -407,6 +414,12 @@ impl Content {
     /// Handles the result of a read. The party repeats a read that failed.
     pub fn handle_read(&mut self, context: &mut Context, digest: Digest, result: ReadResult) {
         self.finish_file_check(context, digest);
+        let data = result.as_ref().ok().cloned();
+        self.finish_read(context, digest, result);
+        self.finish_list_read(context, digest, data.as_deref());
+    }
+
+    fn finish_read(&mut self, context: &mut Context, digest: Digest, result: ReadResult) {
         let Some(entry) = self.entries.get_mut(&digest) else {
             return;
         };
@@ -453,6 +466,7 @@ impl Content {
             .set_paused_urgency(self.get_paused_urgency(context.now));
         self.fetcher.handle_tick(context);
         self.start_file_checks(context);
+        self.start_list_reads(context);
         if context.now < self.next_scrub_at {
             return;
         }

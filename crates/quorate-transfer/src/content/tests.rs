@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use quorate_api::stored_list::ListEncoder;
 use quorate_component::action::Outbox;
 use quorate_types::ids::PartySet;
 use quorate_types::time::TICK_INTERVAL;
@@ -444,4 +445,42 @@ fn a_request_is_replaced_once_when_its_job_becomes_due() {
         assert_eq!(harness.take_request(), (source, id.digest));
     }
     assert!(matches!(harness.messages[..], [(_, Message::Cancel(..))]));
+}
+
+#[test]
+fn chunks_are_kept_before_their_manifest_is_read_and_until_it_is_released() {
+    let name = "n".repeat(3 << 20);
+    let list = ListEncoder::new(3, |_| ("A", name.as_str(), None)).encode_list(None);
+    let mut stored = StoredState::default();
+    let names = list
+        .iter_blobs()
+        .map(|(id, _)| BlobName::Content(id.digest));
+    stored
+        .blobs
+        .extend(names.chain([BlobName::Content(Digest([1; 32]))]));
+    let (harness, (root, manifest)) = (&mut Harness::new(), list.root);
+    let sweep_blobs = |harness: &mut Harness| {
+        harness
+            .run_event(|content, context| content.sweep_blobs(context, Timestamp(u64::MAX), false));
+        (harness.deletion_count, harness.content.get_missing_count())
+    };
+    harness.content = Content::new(harness.now, &stored);
+    (0..2).for_each(|_| harness.content.add_public_reference(root, harness.now));
+    assert_eq!(sweep_blobs(harness), (0, 1));
+    harness.advance_time(TICK_INTERVAL);
+    assert_eq!(harness.read_count, 1);
+    for (result, expected) in [(Err(ReadError::Corrupted), (0, 1)), (Ok(manifest), (1, 0))] {
+        harness.run_event(|content, context| {
+            assert!(!content.check_list(context, root));
+            content.handle_read(context, root.digest, result)
+        });
+        assert_eq!(sweep_blobs(harness), expected);
+    }
+    for expected in [(1, 0), (4, 0)] {
+        harness.run_event(|content, context| {
+            assert!(content.check_list(context, root));
+            content.remove_reference(context, root.digest)
+        });
+        assert_eq!(sweep_blobs(harness), expected);
+    }
 }

@@ -1,6 +1,7 @@
 //! Amended series, jobs that wait for their deadlines, and restatements.
 
 mod changes;
+mod chunked_lists;
 mod floor;
 mod group_totals;
 mod kept_options;

@@ -58,7 +58,7 @@ async fn create_named_large_job(
 impl Cluster {
     /// Runs `steps`. The packets for which `get_size_bytes` returns a value share one link with this
     /// bandwidth. Returns the output of `steps`, its duration, and the bytes that were queued on the link.
-    async fn run_with_slow_link<T>(
+    pub async fn run_with_slow_link<T>(
         &self,
         bytes_per_second: usize,
         get_size_bytes: impl Fn(&Packet) -> Option<usize>,

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use quorate_api::policy::Policy;
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::{KeptOptions, Specification};
+use quorate_api::stored_list::StoredList;
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportParameters, SetReport};
 use quorate_files::{CounterpartyList, ListFile, ListFileOptions, ReportDefinition, TableSource};
@@ -14,6 +14,7 @@ use quorate_types::roster::Roster;
 
 use super::{AmendmentOptions, ListSource};
 
+use crate::definition::content::JobContent;
 use crate::definition::creation::JobParameters;
 use crate::definition::options::{build_error, parse_rounding_unit};
 use crate::error::ClientError;
@@ -27,7 +28,7 @@ pub(super) struct AmendedJob {
     pub(super) program: Program,
     pub(super) counterparties: Option<Arc<CounterpartyList>>,
     /// The content that `specification` names.
-    pub(super) blobs: Vec<Bytes>,
+    pub(super) content: JobContent,
 }
 
 impl AmendmentOptions {
@@ -36,14 +37,14 @@ impl AmendmentOptions {
         &self,
         roster: &Roster,
         policy: &Policy,
-        job: &Job,
+        (job, stored_list): (&Job, Option<&StoredList>),
         list: Option<&ListSource>,
     ) -> Result<AmendedJob, ClientError> {
         let (definition, old) = (&job.instance.definition, job.instance.get_specification());
         let parameters = self.build_parameters(roster, job, list)?;
         let counterparties = parameters.counterparties.clone();
-        let (mut specification, program, blobs) =
-            parameters.build_specification(roster, definition.signer, policy)?;
+        let (mut specification, program, content) =
+            parameters.build_specification(roster, definition.signer, policy, stored_list)?;
         specification.origin = old.origin.clone();
         // An option that is neither named nor known stays as it is.
         let (built, kept) = (specification.kept_options, old.kept_options.clone());
@@ -68,7 +69,7 @@ impl AmendmentOptions {
             specification,
             program,
             counterparties,
-            blobs,
+            content,
         })
     }
 
