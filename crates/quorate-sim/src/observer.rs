@@ -199,7 +199,7 @@ impl Simulation {
         let assembly =
             (self.observer.uploads.entry(key)).or_insert_with(|| Assembly::new(range.size_bytes));
         assembly.insert_range(Timestamp::default(), range.offset, range.data.clone());
-        let payload = assembly.join_ranges();
+        let payload = assembly.take_payload();
         if let Some(BundleData { header, part_lists }) =
             &payload.as_ref().and_then(BundleData::from_payload)
         {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{BankId, Digest, PartyId, PartySet, encode_value};
+use quorate_types::ids::{BankId, Digest, PartyId, PartySet, append_encoding};
 use serde::{Deserialize, Serialize};
 
 use super::packing::PackedPart;
@@ -209,7 +209,11 @@ type PartList<'a> = Vec<PackedPart<&'a [u8]>>;
 
 fn encode_lists<'a>(header: &Bytes, lists: impl IntoIterator<Item = &'a Vec<Bytes>>) -> Bytes {
     let pack_list = |list: &Vec<_>| Vec::from_iter(list.iter().map(PackedPart::from_part));
-    encode_value(&(header, Vec::from_iter(lists.into_iter().map(pack_list)))).into()
+    append_encoding(
+        &[],
+        &(header, Vec::from_iter(lists.into_iter().map(pack_list))),
+    )
+    .into()
 }
 
 /// Checks each count before it allocates, since an empty part has two bytes and its handle has 32.

@@ -11,7 +11,7 @@ mod units;
 use std::path::Path;
 use std::time::SystemTime;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use zeroize::Zeroize;
 
 use self::totals::GroupTotals;
@@ -189,33 +189,30 @@ impl Exposures {
                 .map(|counterparty| counterparty.id),
         )
         .map_err(|error| error.attach_file(&self.file_name))?;
-        let ids = list
+        let mut ids = list
             .iter_counterparties()
             .map(|counterparty| normalize_id(counterparty.id));
         self.group_totals
             .check_list(list)
             .map_err(|error| error.attach_file(&self.file_name))?;
         let table = &self.net_exposures;
-        let mut known_count = 0;
+        let mut is_known = vec![false; table.get_entries().len()];
         let mut amounts = Vec::with_capacity(list.len());
-        let mut remaining_ids = ids.clone();
         while amounts.len() < list.len() {
-            let batch = Vec::from_iter(remaining_ids.by_ref().take(BATCH_SIZE));
+            let batch = Vec::from_iter(ids.by_ref().take(BATCH_SIZE));
             for net in table.find_entries(&batch) {
-                known_count += usize::from(net.is_some());
+                if let Some(index) = net.and_then(|net| table.get_entries().element_offset(net)) {
+                    is_known[index] = true;
+                }
                 // `finish_rows` checked the range.
                 amounts.push(net.map_or(0, |net| *net.hundredths as i64));
             }
         }
-        let mut unknown_ids = Vec::new();
-        if known_count < table.get_entries().len() {
-            let known_ids: HashSet<_> = ids.collect();
-            unknown_ids.extend(
-                (table.get_entries().iter())
-                    .filter(|net| !known_ids.contains(&normalize_id(table.get_spelling(net))))
-                    .map(|net| (table.get_spelling(net).to_owned(), net.first_line as usize)),
-            );
-        }
+        let mut unknown_ids = Vec::from_iter(
+            (table.get_entries().iter().zip(is_known))
+                .filter(|(_, is_known)| !is_known)
+                .map(|(net, _)| (table.get_spelling(net).to_owned(), net.first_line as usize)),
+        );
         if is_skip_allowed || unknown_ids.is_empty() {
             return Ok((amounts, unknown_ids.into_iter().map(|(id, _)| id).collect()));
         }

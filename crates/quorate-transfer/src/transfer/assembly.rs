@@ -10,12 +10,15 @@ use quorate_types::time::Timestamp;
 /// A longer pause is an interruption, and says nothing about the link's rate.
 const MAX_SAMPLE_GAP: Duration = Duration::from_secs(2);
 const MAX_EARLY_RANGE_COUNT: usize = 1024;
+/// The buffer of a payload is at most this many times larger than what has arrived.
+const GROWTH_FACTOR: usize = 8;
 
 /// The received ranges of one payload.
 #[derive(Default)]
 pub struct Assembly {
     size_bytes: u64,
-    prefix: Vec<Bytes>,
+    /// A copy of the ranges before the first gap, so that the last range costs no more than the others.
+    prefix: Vec<u8>,
     prefix_bytes: u64,
     /// The ranges after a gap, by offset.
     early_ranges: BTreeMap<u64, Bytes>,
@@ -45,14 +48,9 @@ impl Assembly {
         while let Some(entry) = self.early_ranges.first_entry()
             && let Some(overlap_bytes) = self.prefix_bytes.checked_sub(*entry.key())
         {
-            let data = match entry.remove() {
-                data if overlap_bytes == 0 => data,
-                data if overlap_bytes >= data.len() as u64 => continue,
-                // A slice would keep the overlap in memory.
-                data => Bytes::copy_from_slice(&data[overlap_bytes as usize..]),
-            };
-            self.prefix_bytes += data.len() as u64;
-            self.prefix.push(data);
+            if let Some(data) = entry.remove().get(overlap_bytes as usize..) {
+                self.extend_prefix(data);
+            }
         }
         if self.prefix_bytes > previous_bytes {
             self.rate = match self.extended_at.replace(now) {
@@ -65,6 +63,16 @@ impl Assembly {
         }
     }
 
+    fn extend_prefix(&mut self, data: &[u8]) {
+        self.prefix_bytes += data.len() as u64;
+        let mut capacity = self.size_bytes as usize;
+        while capacity / GROWTH_FACTOR > self.prefix_bytes as usize {
+            capacity /= GROWTH_FACTOR;
+        }
+        (self.prefix).reserve_exact(capacity.saturating_sub(self.prefix.len()));
+        self.prefix.extend_from_slice(data);
+    }
+
     /// Returns the size of the prefix without a gap.
     pub(crate) fn get_received_bytes(&self) -> u64 {
         self.prefix_bytes
@@ -75,12 +83,10 @@ impl Assembly {
         self.rate
     }
 
-    /// Returns the payload if it is complete.
-    pub fn join_ranges(&self) -> Option<Bytes> {
-        (self.prefix_bytes == self.size_bytes).then(|| match &self.prefix[..] {
-            [payload] => payload.clone(),
-            ranges => ranges.concat().into(),
-        })
+    /// Returns the payload once, when it is complete.
+    pub fn take_payload(&mut self) -> Option<Bytes> {
+        (self.prefix.len() as u64 == self.size_bytes)
+            .then(|| std::mem::take(&mut self.prefix).into())
     }
 }
 
@@ -100,11 +106,11 @@ mod tests {
             (30..70, 100),
         ];
         for ((range, expected_bytes), time_us) in steps.into_iter().zip(0..) {
-            assert_eq!(assembly.join_ranges(), None);
+            assert_eq!(assembly.take_payload(), None);
             assembly.insert_range(Timestamp(time_us), range.start as u64, payload.slice(range));
             assert_eq!(assembly.get_received_bytes(), expected_bytes);
         }
-        assert_eq!(assembly.join_ranges(), Some(payload));
+        assert_eq!(assembly.take_payload(), Some(payload));
         let rate = assembly.get_rate();
         assert_eq!((rate.size_bytes, rate.duration.as_micros()), (80, 4));
     }

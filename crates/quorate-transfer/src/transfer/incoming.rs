@@ -229,7 +229,7 @@ impl Incoming {
         if assembly.get_received_bytes() > previous_bytes {
             (self.rate, self.progressed_at) = (assembly.get_rate(), now);
         }
-        if let Some(payload) = assembly.join_ranges() {
+        if let Some(payload) = assembly.take_payload() {
             self.state = State::Complete(payload);
         }
     }
