@@ -62,6 +62,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Members, banks, parties and shares](roster-identifiers.md)
 - [Submissions of banks without a party](banks-without-a-party.md)
 - [Adding up inputs as they arrive](input-sums.md)
+- [Storing and amending long lists](list-chunks.md)
 - [Changing the members that hold no shares](member-changes.md)
 - [Sealing an epoch and activating its successor](roster-seal.md)
 - [Changing the parties in one process](roster-epochs.md)
