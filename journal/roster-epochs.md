@@ -13,6 +13,9 @@
 | How is the copy agreed? | 2t+1 reports have its digest. Sealed parties keep exchanging decisions and start no removal, so their logs converge. | The union of 2t+1 logs transfers the history 2t+1 times, and lets one party add a decision. The catch-up's XOR digest lets a source forge a log. |
 | Whom do clients ask? | Only the latest epoch, which relays the progress of the old epoch's jobs. | Asking both keeps two sets of connections, and makes the retirement wait for clients. |
 | How does a submission avoid a sealed epoch? | A flag in the heartbeats. | A quorum read before each upload adds a round trip to every job. |
+| How do messages pass a cut link? | A mesh of all old and new parties with distance vectors, HPKE, and the replay window of forwarded frames. | The epochs' own routers: a party that has not started has none, two rosters may share no member, and 200 nodes exceed a `PartySet`. Without relays, 18 of 320 seeds stalled. |
+| What if the new parties never come? | The decision requires that they reach each other and can write, and clients learn it only at the seal. | Abandoning a signed link forks the chain. Signing only after the nonces needs stores for competing proposals, and moves the irrevocable step by just one register round. |
+| How does a cut-off party stop serving a replaced key? | The roster version in the heartbeats, at most 2 s old. | Evidence newer than the request adds a round trip to each read of a finished result. |
 | Who enforces consent before the decision? | Each old party, by the bank's signed approval. | The standing consent in a client's file is unknown to the parties. |
 
 In the simulator, the reports follow the decision within 1 s, and the new PRSS keys follow the reports within another.
@@ -23,16 +26,17 @@ The key setup ordered its contributions by member, and read them by party. The o
 
 A sealed party that restarts is synced a moment before it reports again. In between, it told a client with an old roster that a job of the next epoch did not exist.
 
+A sealed party ignores a proposal, but the directory recorded it as probable and served the job's requests again. A pending cancellation then kept the event loop busy for good (seed 125,000,002).
+
+The new parties reported a finished occurrence as running until its result had moved, so the client refused to restate it (seeds 125,000,087 and 125,000,157).
+
+An inherited plan was checked against the new threshold, so a finished job with t+2 inputs would have failed after t rose.
+
+New parties dial the old ones, so their copy of the log proved nothing about their own addresses.
+
 ## Left open
 
-`DirectoryConfig::allows_party_changes` is false outside the simulator until these are closed, and the handover and the resharing are reviewed.
-The seeds from 125,000,000 after the first of each kind change the parties. Of 320 such seeds, none had a wrong result or a leak.
-
-- 18 seeds stall with a link that stays cut. A third party sees enough ready parties and seals, while the two ends lack reports or dealings. The handover needs
-  end-to-end authenticated and encrypted relays, also for parties that have not started. `a_cut_link_within_a_bare_quorum_only_delays_a_change` shows it.
-- A restatement of a finished occurrence is refused during a change (seeds 125,000,087 and 125,000,157), and an occurrence ends 57 s late (375,000,009). The refusal probably comes from the client: the new parties report the occurrence as running until its result has moved. The delay is not diagnosed.
-- With the refusal disabled, real processes add, remove, rekey and re-add a party through `cluster change`, and keep their inputs and results. No committed test does that.
-- An inherited program is decoded under the new parameters. One that they do not permit fails, although the old epoch may have its result.
+- Seed 375,000,009 had an occurrence end 57 s after it was due. No handover step was slow: under its budget of 16 KiB, the old epoch ran eight reports one after another, at about 6 s each.
 - No option drops the input of a bank that does not approve. The change waits, or removes that bank.
 - A repetition of a submission needs `--replace` after its bank's key has changed.
-- Untested: a long history, and in the simulator a machine that the first roster lacks.
+- Untested: a long history. The random seeds use only the machines of the first roster.

@@ -70,7 +70,7 @@ impl Simulation {
         };
         // With dealt randomness, a snapshot is also deleted for a later one, or for a new epoch of its job.
         if let BlobName::Checkpoint(slot) = name
-            && self.config.parameters.is_dealt
+            && process.get_roster().get_parameters().is_dealt
             && (list_snapshot_names(slot)
                 .map(BlobName::Checkpoint)
                 .into_iter()

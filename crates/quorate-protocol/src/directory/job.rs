@@ -519,7 +519,11 @@ impl Job {
             }
             JobRegister::Closing if self.get_decided_closing().is_none() => {
                 let value = postcard::from_bytes(value)?;
-                self.closing = Some(Candidate { value, certainty });
+                let previous = self.closing.replace(Candidate { value, certainty });
+                // A pending cancellation repeats its proposal upon every change of the job.
+                return Ok(previous.is_none_or(|previous| {
+                    (previous.value, previous.certainty) != (value, certainty)
+                }));
             }
             JobRegister::Slot { bank, position } if self.get_plan().is_none() => {
                 let value: SlotValue = postcard::from_bytes(value)?;

@@ -196,6 +196,7 @@ impl Directory {
     }
 
     /// Treats this party's proposal of `value` as probable, unless the register `key` has a probable value.
+    /// A proposal that the seal has voided changes nothing, because its request would repeat it without end.
     pub(super) fn record_proposal(
         &mut self,
         context: &Context,
@@ -203,7 +204,7 @@ impl Directory {
         key: &RegisterKey,
         value: &[u8],
     ) {
-        if self.registers.get_probable(key).is_none() {
+        if self.registers.is_pending(key) && self.registers.get_probable(key).is_none() {
             self.record_value(context, content, key, value, Certainty::Probable);
         }
     }

@@ -233,3 +233,183 @@ fn a_cut_link_within_a_bare_quorum_only_delays_a_change() -> TestResult {
     simulation.start_party_changes(&[rekey_parties([2])]);
     wait_for_retirement(simulation, 1, PartySet::default())
 }
+
+/// Starts `party_count` parties, and returns the machines of `spare_count` further banks too.
+fn start_with_spares(
+    party_count: u8,
+    spare_count: u8,
+    seed: u64,
+) -> TestResult<(Simulation, PartySet)> {
+    let parameters = SharingParameters::with_default_threshold(party_count.into());
+    let config = ClusterConfig {
+        bank_count: (party_count + spare_count).into(),
+        has_spare_machines: true,
+        ..ClusterConfig::new(parameters.expect("the size is allowed"))
+    };
+    let spares = select_parties(party_count + 1..=party_count + spare_count);
+    Ok((start_cluster(config, seed)?, spares))
+}
+
+/// Creates a job to which all banks but the first submit now, and that one after `delay`.
+fn start_waiting_job(simulation: &mut Simulation, id: &str, delay: Duration) {
+    let mut script = JobScript::new(id, SHAPE, simulation.get_latest_roster().get_banks().iter());
+    script.submissions[0].delay = delay;
+    simulation.start_job(script);
+}
+
+fn replace_parties(removed: PartySet, added: PartySet) -> PartyChange {
+    PartyChange {
+        removed,
+        added,
+        ..PartyChange::default()
+    }
+}
+
+#[test]
+fn new_machines_replace_all_parties_although_one_reaches_a_single_old_party() -> TestResult {
+    let (mut simulation, spares) = start_with_spares(3, 3, 7)?;
+    start_job(&mut simulation, "finished", Duration::ZERO);
+    start_waiting_job(&mut simulation, "open", 25 * SECOND);
+    simulation.run_for(5 * SECOND);
+    for link in [[0, 4], [1, 4], [0, 5], [4, 5]] {
+        simulation.start_fault(FaultKind::LinkCut, select_parties(link));
+    }
+    simulation.start_party_changes(&[replace_parties(select_parties(0..3), spares)]);
+    wait_for_retirement(&mut simulation, 1, PartySet::default())?;
+    finish_run(&mut simulation, 2)
+}
+
+#[test]
+fn a_change_is_not_decided_while_its_new_parties_cannot_reach_each_other() -> TestResult {
+    let (mut simulation, spares) = start_with_spares(3, 3, 8)?;
+    let fault = simulation.start_fault(FaultKind::LinkCut, spares);
+    simulation.start_party_changes(&[replace_parties(select_parties(0..3), spares)]);
+    simulation.run_for(15 * SECOND);
+    assert_eq!(simulation.get_latest_roster().get_version(), 0);
+    simulation.end_fault(fault);
+    wait_for_retirement(&mut simulation, 1, PartySet::default())
+}
+
+#[test]
+fn the_old_parties_run_new_jobs_while_those_of_a_decided_change_are_absent() -> TestResult {
+    let (mut simulation, spares) = start_with_spares(3, 3, 9)?;
+    simulation.start_party_changes(&[replace_parties(select_parties(0..3), spares)]);
+    simulation.run_until("the change is decided", TIMEOUT, |simulation| {
+        simulation.get_latest_roster().get_version() == 1
+    })?;
+    let fault = simulation.start_fault(FaultKind::Kill, spares);
+    simulation.run_for(3 * SECOND);
+    start_job(&mut simulation, "meanwhile", Duration::ZERO);
+    simulation.run_until("the job ends", TIMEOUT, |simulation| {
+        simulation.count_results() == 1
+    })?;
+    simulation.end_fault(fault);
+    wait_for_retirement(&mut simulation, 1, PartySet::default())?;
+    finish_run(&mut simulation, 1)
+}
+
+#[test]
+fn a_cancellation_that_meets_the_seal_takes_effect_in_the_next_epoch() -> TestResult {
+    let simulation = &mut start_parties(4, 13)?;
+    for step in 0..40 {
+        let script = JobScript::new(&format!("job-{step}"), SHAPE, std::iter::empty());
+        simulation.start_job(JobScript {
+            cancel_delay: Some(SECOND + step * SECOND / 8),
+            ..script
+        });
+    }
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    wait_for_retirement(simulation, 1, PartySet::default())?;
+    finish_run(simulation, 0)
+}
+
+#[test]
+fn one_of_two_approved_changes_takes_effect() -> TestResult {
+    let (mut simulation, spares) = start_with_spares(4, 2, 10)?;
+    start_waiting_job(&mut simulation, "open", 15 * SECOND);
+    let changes = (spares.iter().zip(0..))
+        .map(|(spare, party)| replace_parties(select_parties([party]), select_parties([spare.0])));
+    simulation.start_competing_changes(&Vec::from_iter(changes));
+    wait_for_retirement(&mut simulation, 1, PartySet::default())?;
+    finish_run(&mut simulation, 1)?;
+    assert_eq!(simulation.get_latest_roster().get_version(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_result_with_the_fewest_inputs_outlasts_a_higher_threshold() -> TestResult {
+    let simulation = &mut start_parties(7, 11)?;
+    let script = JobScript::new("minimal", SHAPE, BankSet::with_all(4).iter());
+    simulation.start_job(JobScript {
+        deadline: 4 * SECOND,
+        ..script
+    });
+    simulation.run_until("the job ends", TIMEOUT, |simulation| {
+        simulation.count_results() == 1
+    })?;
+    simulation.start_party_changes(&[PartyChange {
+        threshold: Some(3),
+        ..PartyChange::default()
+    }]);
+    wait_for_retirement(simulation, 1, PartySet::default())?;
+    finish_run(simulation, 1)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn inputs_and_results_cross_13_parties_in_both_directions() -> TestResult {
+    let ((mut simulation, spare), none) = (start_with_spares(13, 1, 12)?, PartySet::default());
+    for (id, seconds) in [("prss", 0), ("dealt", 15), ("prss-again", 45)] {
+        start_waiting_job(&mut simulation, id, seconds * SECOND);
+    }
+    for (change, version) in [replace_parties(none, spare), replace_parties(spare, none)]
+        .into_iter()
+        .zip(1..)
+    {
+        simulation.run_until("a job ends", TIMEOUT, |simulation| {
+            simulation.count_results() == version as usize
+        })?;
+        simulation.start_party_changes(&[change]);
+        wait_for_retirement(&mut simulation, version, none)?;
+        assert_eq!(
+            simulation.get_latest_roster().get_parameters().is_dealt,
+            version == 1
+        );
+    }
+    finish_run(&mut simulation, 3)
+}
+
+#[test]
+#[ignore = "long search"]
+fn exhaustive_faults_at_each_step_of_replacing_all_parties_only_delay_it() -> TestResult {
+    let faults = [
+        (FaultKind::PowerLoss, select_parties(0..4)),
+        (FaultKind::PowerLoss, select_parties(5..9)),
+        (FaultKind::LostVolume, select_parties([1, 6])),
+        (FaultKind::Partition, select_parties(5..9)),
+    ];
+    for (step, (kind, machines)) in (0..50u32).flat_map(|step| faults.map(|fault| (step, fault))) {
+        let (mut simulation, spares) = start_with_spares(4, 4, step.into())?;
+        start_job(&mut simulation, "running", Duration::ZERO);
+        start_waiting_job(&mut simulation, "open", 30 * SECOND);
+        simulation.start_party_changes(&[replace_parties(select_parties(0..4), spares)]);
+        simulation.run_for(SECOND * step / 5);
+        let fault = simulation.start_fault(kind, machines);
+        simulation.run_for(SECOND * (step % 3) * 3);
+        simulation.end_fault(fault);
+        wait_for_retirement(&mut simulation, 1, PartySet::default())
+            .and_then(|()| finish_run(&mut simulation, 2))
+            .inspect_err(|_| eprintln!("{kind:?} of {machines:?} was at step {step}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "second tier"]
+fn an_occurrence_can_be_restated_before_its_result_has_moved() -> TestResult {
+    ([87, 157].into_iter()).try_for_each(|offset| {
+        Scenario::from_seed(FIRST_EPOCH_SEED + offset)
+            .run_simulation()
+            .map(drop)
+    })
+}
