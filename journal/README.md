@@ -28,6 +28,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [PRSS keys without a dealer](key-setup.md)
 - [Work before a report is due](preparation.md)
 - [A committee of 2t+1 for each preparation](preparation-committees.md)
+- [The conversion mask in a packed preparation](packed-preparation.md)
 - [Sealing seeds through a key tree](seed-tree.md)
 - [A compiler version in every label](compiler-versions.md)
 - [Who deals a report's randomness, and where it is kept](dealers.md)

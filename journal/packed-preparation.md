@@ -1,0 +1,56 @@
+# The conversion mask in a packed preparation
+
+## Problem
+
+With dealt randomness a gate costs each party about 1.54 bytes: 1.04 for its mask, 0.37 for its opening, and its zero. At 100 parties the conversion
+has 1,463 gates per row, about half of the job's traffic. About 1,150 of them only add up the dealers' integers.
+
+## Where the packed stage gets its randomness
+
+| option | outcome |
+| --- | --- |
+| Packed layers in the due job. | Not built: a layer would need 81 parties, and could not use the lead time. |
+| A pool of packed segments for the preparation. | Not built. It needs a second claim, epochs, and checkpoints with private packed masks. |
+| **In the dealers' bundles.** | Chosen. The one claim fixes every opened value and the result is public, so the stage runs like a preparation with PRSS. The price is a dealer for each member of the packed quorum. |
+
+The machine needs no notion of lanes: it gets the party's share of the opened lanes in place of an opened value. The compiler's second layer per round
+multiplies a sharing by such a value, which adds k-1 to the degree each time. So the stage takes 10 to 13 rounds.
+
+## Counts
+
+Gates per row of 40,000, from the compiled stages. The packed ones include the 122 unpacked bits.
+
+| parties, lanes | unpacked conversion | packed stage | bytes per packed gate | conversion after it |
+| --- | --- | --- | --- | --- |
+| 16, 2 | 585 | 494 | 0.82 | 226 |
+| 31, 4 | 925 | 783 | 0.46 | 226 |
+| 100, 8 | 1,463 | 1,145 | 0.33 | 226 |
+
+The conversion first had 311 gates, because it opened each total's bit in the adder and again to store it. The sample's indices take six rounds anyway,
+so the adder now takes five and opens each bit once. That alone took 31 parties from 94.7 to 90.9 MB.
+
+## Traffic
+
+`quorate-bench hourly --jobs 1 --parties N --seed 7 --set engine.packed_lane_count=K` at `ac2a2893`: single runs of a development build on a shared machine, so the waits are rough.
+
+| parties | lanes | received, MB | peak memory, MB | wait, s |
+| --- | --- | --- | --- | --- |
+| 16 | 1, 2, 3 | 102, 101, 92 | 236, 187, 178 | 4.5, 4.5, 4.5 |
+| 22 | 1, 3 | 111, 94 | 301, 176 | 5.6, 4.9 |
+| 31 | 1, 4 | 111, 91 | 255, 189 | 7.3, 6.4 |
+| 31, `hourly-cold` | 1, 4 | 110, 92 | 276, 191 | 7.4, **9.6** |
+
+At 16 parties two lanes save nothing, and three need 15 parties, so that size stays unpacked.
+
+## What failed
+
+- **A lone cold job on idle links waits longer**, for the 12 rounds of its preparation. The parties choose the generation at the job's creation, when they cannot know that it will be due at once.
+- In a simulated run, 12 due reports had memory for one preparation, and each waited for its packed rounds in turn. The first due job in the order no longer starts a packed generation.
+
+## Counted, not built
+
+| idea | gain at 100 parties | why not |
+| --- | --- | --- |
+| Propagate the carries in the packed stage, and unpack 61 bits. | about 2 MB | 7 to 10 more rounds. |
+| 11 lanes | about 3 MB | It leaves a slack of 13 parties instead of 19. |
+| A fixed timeout for the fallback | | Overload would make every queued job fall back, which adds load. The timer runs only while 2t+1 parties wait for the others. |
