@@ -223,10 +223,39 @@ pub(crate) fn add_packed_nibbles(output: &mut [u8], nibbles: &[u8]) {
     portable::add_packed_nibbles(&mut output[blocks.len() * VECTOR_BYTES..], tail);
 }
 
-/// The compiler vectorizes the portable loop.
 #[target_feature(enable = "avx2")]
 pub(crate) fn spread_bits(nibbles: &mut [u8], bits: &[u8]) {
-    portable::spread_bits(nibbles, bits);
+    let tables = [0, 2].map(|shift| {
+        std::array::from_fn(|index| (index as u8 >> shift & 1) | (index as u8 >> shift & 2) << 3)
+    });
+    let (blocks, tail) = nibbles.as_chunks_mut::<{ 4 * VECTOR_BYTES }>();
+    for (index, block) in blocks.iter_mut().enumerate() {
+        // Unpacking stays within each half of a vector, so the halves get alternate words.
+        let order = _mm256_setr_epi32(0, 2, 4, 6, 1, 3, 5, 7);
+        let words = _mm256_permutevar8x32_epi32(load_vector(bits, index * VECTOR_BYTES), order);
+        let [low, high] = split_nibbles(words);
+        let groups = [
+            _mm256_unpacklo_epi8(low, high),
+            _mm256_unpackhi_epi8(low, high),
+        ];
+        for half in 0..2 {
+            let (first, second) = (
+                look_up(&tables[0], groups[half]),
+                look_up(&tables[1], groups[half]),
+            );
+            store_vector(
+                block,
+                2 * half * VECTOR_BYTES,
+                _mm256_unpacklo_epi8(first, second),
+            );
+            store_vector(
+                block,
+                (2 * half + 1) * VECTOR_BYTES,
+                _mm256_unpackhi_epi8(first, second),
+            );
+        }
+    }
+    portable::spread_bits(tail, &bits[blocks.len() * VECTOR_BYTES..]);
 }
 
 #[inline]
