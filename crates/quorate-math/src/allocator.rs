@@ -39,6 +39,12 @@ static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 pub struct Allocator;
 
 impl Allocator {
+    /// Configures the buffers' heap for a short process, which spends much of its time in page faults.
+    /// Call it before the process starts other threads.
+    pub fn start_prefaulting() {
+        heap::prefault_growth();
+    }
+
     /// Configures both heaps for a long-running process, and starts the thread that returns free
     /// space to the operating system. Call it before the process starts other threads.
     pub fn start_retention() -> std::io::Result<()> {
@@ -180,7 +186,9 @@ mod heap {
         None
     }
 
-    pub(super) fn request_huge_pages() {}
+    pub(super) fn prefault_growth() {}
+
+    pub(super) fn advise_growth() {}
 }
 
 #[cfg(test)]

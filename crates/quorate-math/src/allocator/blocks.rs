@@ -4,7 +4,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 
 use mimalloc::MiMalloc;
 
-use super::heap::request_huge_pages;
+use super::heap::advise_growth;
 
 /// The smallest buffer, which is larger than a TLS record. It is also the smallest size of its class.
 pub(super) const MIN_BUFFER_BYTES: usize = (18 << 10) + 1;
@@ -27,7 +27,7 @@ pub(super) unsafe fn allocate_block(layout: Layout, is_zeroed: bool) -> *mut u8 
             (true, true) => System.alloc_zeroed(layout),
         }
     };
-    request_huge_pages();
+    advise_growth();
     block
 }
 
@@ -37,7 +37,7 @@ pub(super) unsafe fn allocate_block(layout: Layout, is_zeroed: bool) -> *mut u8 
 pub(super) unsafe fn resize_buffer(block: *mut u8, layout: Layout, size_bytes: usize) -> *mut u8 {
     // SAFETY: a buffer comes from this heap.
     let resized = unsafe { System.realloc(block, layout, size_bytes) };
-    request_huge_pages();
+    advise_growth();
     resized
 }
 

@@ -75,6 +75,9 @@ pub enum Command {
 impl Command {
     /// Runs the command to its end.
     pub fn run_command(self) -> anyhow::Result<()> {
+        if matches!(self, Self::Input(_) | Self::Job(_)) {
+            quorate_math::allocator::Allocator::start_prefaulting();
+        }
         output::initialize_logging(matches!(self, Self::Party(_) | Self::Serve(_)))?;
         match self {
             Self::Demo(command) => command.run_command(),
