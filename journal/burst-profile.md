@@ -1,7 +1,7 @@
 # The CPU time of a burst's wait
 
 Release build of `190bb18f`, 11 parties, 30 jobs of 40,000 rows, on a shared 32-core machine with a load average of 60 to 140.
-Each figure is from one run. **The load inflates the CPU times and makes the waits unusable.** No code or default changed as a result.
+Each figure is from one run. **The load inflates the CPU times and makes the waits unusable.**
 
 ## Problem
 
@@ -53,6 +53,33 @@ The same command with `--set`. Each pair ran side by side.
 More direct layers save four hops, but exceed the target of 19 MB and raise the byte floor from 2.4 to 2.9 s. The gain of fewer
 threads needs a confirmation on an idle machine, where they could leave cores unused.
 
+## A quiet machine
+
+Three runs of `184a4f78` on Zen 3, with seed 7 and a lead time of 10 s, waited 6.52, 5.51 and 5.33 s. About 27 of 32 threads were busy until the
+last second. The median plan was decided after 2.1 to 2.8 s, and the median job then took 2.8 to 3.2 s. That lead time is too short: some parties
+completed a preparation only after the submissions had started.
+
+Sleeping clients (below) together with 30 instead of 6 submission turns on a saturated host, timed alternately, gave 5.95, 5.57 and 5.23 s.
+**That is no gain in the wait**, so the turns were a wrong guess, and stay as they are. A client's CPU time fell from 105, 69 and 64 ms to 62, 62 and 59 ms.
+
+## Each change
+
+Unless a row says otherwise, the figures are `perf` samples in ms per party and job, from one run before and one after on the loaded machine.
+Unchanged functions differ by 10 to 20% between such runs. None of the rows after the first has a timed wait.
+
+| change | effect | kept |
+| --- | --- | --- |
+| Clients on emulated links sleep, instead of polling 50 times per second. | see above; no real link had this cost | yes |
+| `sum_rows` groups its rows by key, and sums them in registers. | 5.9 with `avx512` before, and 5.4 with `avx2-vaes` after: unresolved | yes |
+| A waiting stage frees its tiles. | up to 34 MB by count; the peak did not change | yes |
+| Each thread reuses the blocks that it has freed last. | the heaps from 43 to 35, while AES fell by 13% through noise. The first run had the next row | yes |
+| free lists for the buffers of shares alone | `_int_malloc` stayed near 10 | no |
+| huge pages for mimalloc, at 2 parties of one cluster against 7 | both heaps 39, against 40 | no |
+| the same, and mimalloc up to 80 KiB, at 1 party that kept up | 34, for about 70 MB | no |
+| A command has one heap, keeps buffers of up to 4 MiB in it, and maps its growth at once. | `input check` of 40,000 rows, three alternating means of 20 runs: 47, 46 and 43 ms to 38, 33 and 36 ms, and 3,240 page faults to 510. Without the last part: 37, 39 and 30 ms, and 2,430 faults | yes |
+| `spread_bits` with table lookups on AVX2 | 4.5 before; not measured alone | yes |
+| All parties derive a preparation's masks ahead, within 25% of the budget. | A job's masks take 16 to 19 MB, so about 14 jobs fit. The peak rose from 746 to 914 MB, and the compute threads fell from 243 to 215, with the previous row | no |
+
 ## Not built
 
 | change | most that it could save |
@@ -60,7 +87,6 @@ threads needs a confirmation on an idle machine, where they could leave cores un
 | completing the submissions job by job, so that early jobs run during later uploads | the hops of the early jobs; the last job still needs its own |
 | one client process for all jobs of a bank | part of the clients' 32 ms in the kernel; the benchmark prescribes a process per job |
 | fewer frames and wake-ups | part of 39 ms |
-| reusing buffers across stages and jobs | part of 26 ms |
 | sharing stages between jobs of one shape, and keeping the parsed reveals between stages | part of 18 ms |
-| [caching the masks of all jobs](allocator.md#with-the-prepared-filter) | 17 ms, for 90 MB |
-| a vector kernel for `sum_rows` | part of 6 ms |
+| no mask cache in a preparation whose masks the budget will refuse | 19 MB per running preparation |
+| input masks whose seeds are known before the submission, which needs a rule that each covers one input | 19 ms with `avx512`, and 45 ms with `avx2-vaes` |
