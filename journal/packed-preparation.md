@@ -42,6 +42,20 @@ so the adder now takes five and opens each bit once. That alone took 31 parties 
 
 At 16 parties two lanes save nothing, and three need 15 parties, so that size stays unpacked.
 
+## Release builds
+
+The same commit on an idle machine with 32 cores, alternately with and without packing. One job at 100 parties, three runs each:
+
+| lanes | wait, s | received, MB | CPU, s | peak memory, MB |
+| --- | --- | --- | --- | --- |
+| 1 | 19.2, 14.0, 14.3 | 193, 187, 187 | 7.2, 5.6, 5.7 | 356, 379, 379 |
+| 8 | 11.6, 11.7, 11.6 | 127, 127, 128 | 4.8, 4.8, 4.7 | 296, 288, 296 |
+
+The aim was 112 MB, 0.55 times the wait and 0.45 times the CPU time. All three are missed.
+
+Thirty jobs at 31 parties followed in each run, within a limit of 130 s for both. Only one packed run ended in time, with a wait of 42.7 s, 106 MB per job
+and a peak of 1,481 MB. The limit cut off the other five, so that load has no comparison. Why a job then takes 106 MB instead of 91 is not known.
+
 ## What failed
 
 - **A lone cold job on idle links waits longer**, for the 12 rounds of its preparation. The parties choose the generation at the job's creation, when they cannot know that it will be due at once.
