@@ -13,6 +13,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Fewer rounds for dealt randomness](filter-first.md)
 - [Filter first with PRSS](prepared-filter.md)
 - [From the filter's flags to the top k](survivors.md)
+- [Long lists in chunks](chunked-filter.md)
 - [Two layers per round](two-layers-per-round.md)
 - [Ring inputs](ring-inputs.md)
 - [Report sets](report-sets.md)

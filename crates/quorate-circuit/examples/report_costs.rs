@@ -1,7 +1,7 @@
 //! Runs one report in cleartext and prints what each stage opens.
 //!
 //! Arguments, all optional: counterparties, top count, banks, threshold, shuffle stages (0 for the
-//! default), rounding unit, 1 for a ranks view, 1 for the radix select or 2 to filter first, and 1 for a
+//! default), rounding unit, 1 for a ranks view, 1 for the radix select, 2 to filter first or 3 to filter chunks, and 1 for a
 //! preparation, which needs a filter. Over 13 banks make the randomness dealt.
 
 use std::time::Instant;
@@ -38,13 +38,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         algorithm: match algorithm {
             0 => TopKAlgorithm::Shuffle,
             1 => TopKAlgorithm::RadixSelect,
-            _ => TopKAlgorithm::FilterFirst,
+            2 => TopKAlgorithm::FilterFirst,
+            _ => TopKAlgorithm::ChunkedFilter,
         },
         ..ReportParameters::new(row_count, top_count)
     };
     let program = Program::Report(parameters.clone());
     let mut context = ProgramContext::with_banks(threshold, 0..bank_count);
-    if parameters.algorithm == TopKAlgorithm::FilterFirst {
+    if algorithm >= 2 {
         let cluster = SharingParameters::new(bank_count, threshold)?;
         context = program.create_context(cluster, cluster.party_count);
     }

@@ -382,17 +382,19 @@ impl Program {
         is_dealt: bool,
         rng: &mut impl CryptoRng,
     ) -> Vec<Zeroizing<Vec<u8>>> {
-        self.build_dealer_parts(threshold, is_dealt, rng, draw_integers)
+        self.build_dealer_parts(threshold, is_dealt, rng, |rng, _, integers| {
+            draw_integers(rng, integers)
+        })
     }
 
     /// Like [`Self::draw_dealer_parts`], but `fill_integers` writes the uniform elements of the prime
-    /// field with which the first part starts. Its output is zero before the call.
+    /// field with which the part with the given index starts. Its output is zero before the call.
     pub fn build_dealer_parts<Generator: CryptoRng>(
         &self,
         threshold: usize,
         is_dealt: bool,
         rng: &mut Generator,
-        fill_integers: impl FnOnce(&mut Generator, &mut [u8]),
+        fill_integers: impl FnMut(&mut Generator, usize, &mut [u8]),
     ) -> Vec<Zeroizing<Vec<u8>>> {
         let layout = self.find_bundle_layout(threshold, is_dealt);
         let mut parts = layout.map_or(Vec::new(), |layout| layout.build_parts(rng, fill_integers));
@@ -403,6 +405,12 @@ impl Program {
         parts
     }
 
+    /// Returns how much `fill_integers` of [`Self::build_dealer_parts`] writes in each of the first parts.
+    pub fn list_filled_sizes_bytes(&self, threshold: usize, is_dealt: bool) -> Vec<usize> {
+        (self.find_bundle_layout(threshold, is_dealt))
+            .map_or(Vec::new(), |layout| layout.list_filled_sizes_bytes())
+    }
+
     /// Returns whether a stage after those with the outputs `revealed` may read a dealer's part.
     pub fn needs_dealers(&self, context: &ProgramContext, revealed: &[Bytes]) -> bool {
         // Any stage of the report may read the derived inputs.
@@ -411,6 +419,11 @@ impl Program {
         }
         if let Self::Custom(program) = self {
             return program.needs_dealers(context, revealed);
+        }
+        if let Some(shape) =
+            (self.get_report()).and_then(|report| report.find_chunk_shape(context.is_dealt))
+        {
+            return revealed.len() < shape.count_stages();
         }
         if let Some(dimensions) = self.find_filter_dimensions() {
             return FilterFirst::new(dimensions, context)
@@ -423,7 +436,8 @@ impl Program {
 
     /// Returns whether the program can run as [`Phase::Preparation`] and [`Phase::Remainder`] with PRSS.
     pub fn has_phases(&self) -> bool {
-        self.get_filtered_plan().is_some() || self.get_filter_first_report().is_some()
+        self.get_filtered_plan().is_some()
+            || (self.get_filter_first_report()).is_some_and(|report| !report.is_chunked())
     }
 
     /// Returns the length of the conversion mask, if a [`PackedMask`] can replace the dealers' bundles.
@@ -438,12 +452,12 @@ impl Program {
         }
     }
 
-    /// Returns the dimensions of the selection, if the program filters first.
+    /// Returns the dimensions of the selection, if the program filters all rows at once.
     fn find_filter_dimensions(&self) -> Option<Dimensions> {
         match self.get_filtered_plan() {
             Some(plan) => Some(plan.dimensions),
-            None => self
-                .get_filter_first_report()?
+            None => (self.get_filter_first_report())
+                .filter(|report| !report.is_chunked())?
                 .get_filter_first_dimensions()
                 .ok(),
         }

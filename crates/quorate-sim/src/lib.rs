@@ -42,8 +42,8 @@ pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
 pub use rollback::Rollback;
 pub use scenario::{
-    FIRST_DEALT_SEED, FIRST_EPOCH_SEED, FIRST_MANY_BANKS_SEED, FIRST_PACKED_SEED,
-    FIRST_PROGRAM_SEED, Scenario,
+    FIRST_CHUNKED_SEED, FIRST_DEALT_SEED, FIRST_EPOCH_SEED, FIRST_MANY_BANKS_SEED,
+    FIRST_PACKED_SEED, FIRST_PROGRAM_SEED, Scenario,
 };
 pub use schedule::ScheduledFault;
 pub use script::{JobScript, SubmissionScript};

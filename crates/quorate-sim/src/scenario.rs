@@ -55,6 +55,8 @@ pub const FIRST_EPOCH_SEED: u64 = FIRST_MANY_BANKS_SEED / 2;
 pub const FIRST_PACKED_SEED: u64 = FIRST_EPOCH_SEED / 2;
 /// The sizes of those seeds. Their two lanes leave a slack of 0 to 2 parties.
 const PACKED_CLUSTER_SIZES: [(usize, usize); 5] = [(7, 2), (7, 2), (10, 3), (10, 3), (13, 4)];
+/// From this seed of each range to [`FIRST_PACKED_SEED`], a report that is in no set filters its rows in chunks.
+pub const FIRST_CHUNKED_SEED: u64 = FIRST_PACKED_SEED / 2;
 /// How long the jobs run after the last rollback and their deadlines.
 const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
 /// The jobs of one in this many seeds are report sets.
@@ -180,10 +182,7 @@ impl Scenario {
                 .for_each(|job| job.algorithm = TopKAlgorithm::FilterFirst);
         } else if parameters.is_dealt && job_count == 1 && random.random_bool(0.6) {
             jobs[0].algorithm = TopKAlgorithm::RadixSelect;
-            // It has three times as many layers, and P4 is checked by when the job ends.
-            config.latency = *config.latency.start() / 3..=*config.latency.end() / 3;
-            config.max_jitter /= 3;
-            config.max_evaluation_time /= 3;
+            shorten_layers(&mut config, 3);
         } else if parameters.is_dealt && seed % 2 == 1 {
             jobs[0].algorithm = TopKAlgorithm::FilterFirst;
         }
@@ -208,6 +207,16 @@ impl Scenario {
         }
         if seed % SET_SEED_INTERVAL == SET_SEED_INTERVAL - 1 && jobs[0].program.is_none() {
             jobs.iter_mut().for_each(|job| job.report_count = Some(4));
+        }
+        if (FIRST_CHUNKED_SEED..FIRST_PACKED_SEED).contains(&(seed % FIRST_EPOCH_SEED))
+            && jobs[0].report_count.is_none()
+        {
+            for job in &mut jobs {
+                job.algorithm = TopKAlgorithm::ChunkedFilter;
+                job.shape.counterparty_count += 1000;
+                job.shape.top_count = job.shape.top_count.min(5);
+            }
+            shorten_layers(&mut config, 5);
         }
         if focus == Focus::Mixed {
             add_corrections(&mut jobs, seed);
@@ -391,6 +400,13 @@ impl Scenario {
         };
         simulation.check_secrecy().and(completion)
     }
+}
+
+/// Compensates for jobs with `factor` times the usual layers, because P4 is checked by when a job ends.
+fn shorten_layers(config: &mut ClusterConfig, factor: u32) {
+    config.latency = *config.latency.start() / factor..=*config.latency.end() / factor;
+    config.max_jitter /= factor;
+    config.max_evaluation_time /= factor;
 }
 
 fn generate_config(

@@ -13,6 +13,9 @@ use crate::stage::{
     Term, Translation, VariableId,
 };
 
+/// The numbers of the variables of one scope have this many bits.
+const SCOPE_BIT_COUNT: u32 = 23;
+
 /// Records vector operations and compiles them.
 ///
 /// A [`NodeId`] from a builder is valid only as an argument to the same builder. The builder does
@@ -25,6 +28,8 @@ pub struct Builder {
     reveals: Vec<NodeId>,
     zero_assertions: Vec<NodeId>,
     retained: Vec<VariableId>,
+    /// What is added to the number of each variable.
+    variable_offset: u32,
 }
 
 impl Builder {
@@ -41,6 +46,7 @@ impl Builder {
             reveals: Vec::new(),
             zero_assertions: Vec::new(),
             retained: Vec::new(),
+            variable_offset: 0,
         }
     }
 
@@ -84,6 +90,17 @@ impl Builder {
         self.push_leaf(Operation::Input { source, offset }, length, false, true)
     }
 
+    /// Makes later calls name the variables of `scope`, so that a gadget can run several times in one stage.
+    /// The initial scope is 0.
+    pub(crate) fn set_variable_scope(&mut self, scope: usize) {
+        assert!(scope < 1 << (u32::BITS - SCOPE_BIT_COUNT));
+        self.variable_offset = (scope as u32) << SCOPE_BIT_COUNT;
+    }
+
+    fn resolve_variable(&self, variable: VariableId) -> VariableId {
+        VariableId(variable.0 + self.variable_offset)
+    }
+
     /// Returns a variable of the previous checkpoint that holds arbitrary field elements.
     pub fn read_elements(&mut self, variable: VariableId, length: usize) -> NodeId {
         self.read_variable(variable, length, false)
@@ -95,16 +112,19 @@ impl Builder {
     }
 
     fn read_variable(&mut self, id: VariableId, length: usize, is_bits: bool) -> NodeId {
+        let id = self.resolve_variable(id);
         self.push_leaf(Operation::Variable { id, is_bits }, length, false, is_bits)
     }
 
     /// Returns a variable of the previous checkpoint that holds a result of [`Self::publish_masked`].
     pub fn read_published(&mut self, variable: VariableId, length: usize) -> NodeId {
+        let variable = self.resolve_variable(variable);
         self.push_leaf(Operation::PublicVariable(variable), length, true, false)
     }
 
     /// Like [`Self::read_published`], for published bits.
     pub fn read_published_plane(&mut self, variable: VariableId, length: usize) -> NodeId {
+        let variable = self.resolve_variable(variable);
         self.push_leaf(Operation::PublicBits(variable), length, true, true)
     }
 
@@ -116,7 +136,8 @@ impl Builder {
         bit: usize,
         length: usize,
     ) -> NodeId {
-        let operation = Operation::PublicBitPlane { id: variable, bit };
+        let id = self.resolve_variable(variable);
+        let operation = Operation::PublicBitPlane { id, bit };
         self.push_leaf(operation, length, true, true)
     }
 
@@ -380,17 +401,19 @@ impl Builder {
     /// Keeps `value` in the next checkpoint.
     pub fn store_variable(&mut self, variable: VariableId, value: NodeId) {
         let opening = self.open_sum(value);
-        self.outputs.push((variable, opening));
+        self.outputs
+            .push((self.resolve_variable(variable), opening));
     }
 
     /// Keeps a result of [`Self::publish_masked`] in the next checkpoint, for [`Self::read_published`].
     pub fn store_published(&mut self, variable: VariableId, published: NodeId) {
-        self.outputs.push((variable, published));
+        self.outputs
+            .push((self.resolve_variable(variable), published));
     }
 
     /// Keeps a variable of the previous checkpoint in the next one.
     pub fn retain_variable(&mut self, variable: VariableId) {
-        self.retained.push(variable);
+        self.retained.push(self.resolve_variable(variable));
     }
 
     /// Appends `value` to the public output of the stage, which its last round opens.

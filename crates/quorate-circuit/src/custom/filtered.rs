@@ -67,6 +67,7 @@ impl FilteredPlan {
             total_bit_count: bit_count.max(1),
             first_stage_index: prefix.get_stage_count(),
             has_integer_result: true,
+            has_stored_keys: false,
         };
         (prefix.get_stage_count() <= MAX_PREFIX_STAGE_COUNT
             && suffix.get_stage_count() <= MAX_SUFFIX_STAGE_COUNT)

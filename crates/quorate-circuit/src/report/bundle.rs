@@ -4,7 +4,7 @@ use rand::CryptoRng;
 use rand::seq::SliceRandom;
 use zeroize::Zeroizing;
 
-use super::filter_first::PreparedRanking;
+use super::filter_first::{PreparedRanking, chunked};
 use super::layout::{Layout, ShuffleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
 use super::{contributors, filter_first};
@@ -19,6 +19,7 @@ impl ReportParameters {
             TopKAlgorithm::Shuffle => contributors::count_dealers(threshold, is_dealt),
             TopKAlgorithm::RadixSelect => 0,
             TopKAlgorithm::FilterFirst => filter_first::count_dealers(threshold, is_dealt),
+            TopKAlgorithm::ChunkedFilter => chunked::count_dealers(threshold, is_dealt),
         }
     }
 
@@ -30,13 +31,16 @@ impl ReportParameters {
     ) -> Option<BundleLayout> {
         match self.algorithm {
             TopKAlgorithm::RadixSelect => None,
+            TopKAlgorithm::ChunkedFilter => {
+                Some((self.find_chunk_shape(is_dealt)?).get_bundle_layout(threshold, is_dealt))
+            }
             _ if self.is_filtered_first() => (self.get_filter_first_dimensions().ok()?)
                 .get_bundle_layout(threshold, is_dealt)
                 .ok(),
             TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => {
                 let layout = Layout::new(self);
                 Some(BundleLayout {
-                    mask: layout.get_mask(),
+                    masks: vec![layout.get_mask()],
                     shuffle: layout.shuffle,
                     ranking: None,
                 })
@@ -47,7 +51,8 @@ impl ReportParameters {
 
 /// The contents of a dealer's bundle.
 pub(crate) struct BundleLayout {
-    mask: DealtMask,
+    /// The conversion mask, or one for each chunk of a long list.
+    masks: Vec<DealtMask>,
     /// The permutation of all rows.
     shuffle: Option<ShuffleLayout>,
     /// The permutations of a filter's survivors.
@@ -57,9 +62,16 @@ pub(crate) struct BundleLayout {
 impl BundleLayout {
     pub(super) fn new(mask: DealtMask, ranking: Option<PreparedRanking>) -> Self {
         Self {
-            mask,
-            shuffle: None,
             ranking,
+            ..Self::from_masks(vec![mask])
+        }
+    }
+
+    pub(super) fn from_masks(masks: Vec<DealtMask>) -> Self {
+        Self {
+            masks,
+            shuffle: None,
+            ranking: None,
         }
     }
 
@@ -70,24 +82,28 @@ impl BundleLayout {
             .iter()
             .flat_map(PreparedRanking::iter_dealer_parts);
         (self
-            .mask
-            .get_parts()
-            .into_iter()
+            .masks
+            .iter()
+            .flat_map(|mask| mask.get_parts())
             .chain(shuffle_parts)
             .chain(ranking_parts))
         .collect()
+    }
+
+    /// See [`crate::Program::list_filled_sizes_bytes`].
+    pub fn list_filled_sizes_bytes(&self) -> Vec<usize> {
+        Vec::from_iter((self.masks.iter()).flat_map(|mask| [size_of::<u64>() * mask.length, 0]))
     }
 
     /// See [`crate::Program::build_dealer_parts`].
     pub fn build_parts<Generator: CryptoRng>(
         &self,
         rng: &mut Generator,
-        fill_integers: impl FnOnce(&mut Generator, &mut [u8]),
+        mut fill_integers: impl FnMut(&mut Generator, usize, &mut [u8]),
     ) -> Vec<Zeroizing<Vec<u8>>> {
-        let mut parts = Vec::from(
-            self.mask
-                .build_parts(|integers| fill_integers(rng, integers)),
-        );
+        let mut parts = Vec::from_iter(self.masks.iter().flat_map(|mask| {
+            mask.build_parts(|integers| fill_integers(rng, mask.first_part, integers))
+        }));
         parts.extend(
             self.shuffle
                 .as_ref()

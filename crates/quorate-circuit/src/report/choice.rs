@@ -26,6 +26,9 @@ const MAX_STORED_BYTES_PER_ROW: usize = 28 << 10;
 const MIN_LIMITED_ROW_COUNT: usize = 40_000;
 /// Filter first converts all rows in one stage, whose segment has up to 6 times its opened bytes.
 const MAX_FILTER_FIRST_BYTES: u64 = 150 << 20;
+/// The longest lists that a party filters at once within the default memory budget.
+const MAX_UNCHUNKED_PRSS_ROW_COUNT: usize = 600_000;
+const MAX_UNCHUNKED_DEALT_ROW_COUNT: usize = 200_000;
 
 /// What a candidate costs with dealt randomness. The earlier field decides first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,17 +46,19 @@ impl ReportParameters {
         if !self.has_default_algorithm() {
             return;
         }
-        if self.should_filter_first(cluster, bank_count) {
-            self.algorithm = TopKAlgorithm::FilterFirst;
+        if let Some(algorithm) = self.choose_filter(cluster, bank_count) {
+            self.algorithm = algorithm;
             return;
         }
-        let costs =
-            (self.iter_algorithm_choices().filter(|_| cluster.is_dealt)).filter_map(|candidate| {
-                Some((
-                    candidate.estimate_dealt_cost(cluster, bank_count)?,
-                    candidate,
-                ))
-            });
+        let is_compared = |candidate: &Self| {
+            cluster.is_dealt && candidate.algorithm != TopKAlgorithm::ChunkedFilter
+        };
+        let costs = (self.iter_algorithm_choices().filter(is_compared)).filter_map(|candidate| {
+            Some((
+                candidate.estimate_dealt_cost(cluster, bank_count)?,
+                candidate,
+            ))
+        });
         if let Some((_, cheapest)) = costs.min_by_key(|&(cost, _)| cost) {
             *self = cheapest;
         }
@@ -69,9 +74,12 @@ impl ReportParameters {
             self.select_algorithm(cluster, bank_count);
         } else if self.validate_limits().is_err() {
             return;
-        } else if self.has_default_algorithm() && self.should_filter_first(cluster, bank_count) {
-            self.algorithm = TopKAlgorithm::FilterFirst;
+        } else if self.has_default_algorithm()
+            && let Some(algorithm) = self.choose_filter(cluster, bank_count)
+        {
+            self.algorithm = algorithm;
         } else if self.is_filtered_first()
+            && !self.is_chunked()
             && !cluster.is_dealt
             && !self.should_filter_first(cluster, bank_count)
         {
@@ -80,6 +88,35 @@ impl ReportParameters {
         if self.algorithm as u32 != stored_number {
             self.unavailable_algorithm_number = Some(stored_number);
         }
+    }
+
+    /// Returns the filter that suits the report, if any does.
+    fn choose_filter(
+        &self,
+        cluster: SharingParameters,
+        bank_count: usize,
+    ) -> Option<TopKAlgorithm> {
+        match self.should_filter_chunks(cluster) {
+            true => Some(TopKAlgorithm::ChunkedFilter),
+            false => (self.should_filter_first(cluster, bank_count))
+                .then_some(TopKAlgorithm::FilterFirst),
+        }
+    }
+
+    /// Chunks take more rounds, so they serve only lists that are too long for one stage, and that they halve at least.
+    fn should_filter_chunks(&self, cluster: SharingParameters) -> bool {
+        let max_row_count = match cluster.is_dealt {
+            true => MAX_UNCHUNKED_DEALT_ROW_COUNT,
+            false => MAX_UNCHUNKED_PRSS_ROW_COUNT,
+        };
+        let chunked = Self {
+            algorithm: TopKAlgorithm::ChunkedFilter,
+            ..self.clone()
+        };
+        self.counterparty_count > max_row_count
+            && chunked.validate_limits().is_ok()
+            && (chunked.find_chunk_shape(cluster.is_dealt))
+                .is_some_and(|shape| 2 * shape.get_candidate_count() <= self.counterparty_count)
     }
 
     /// With dealt randomness, another algorithm can be better if too many rows are shuffled or converted at once.
@@ -107,11 +144,16 @@ impl ReportParameters {
 
     /// Yields the same report with each algorithm and each shuffle network, the default first.
     pub fn iter_algorithm_choices(&self) -> impl Iterator<Item = Self> + use<> {
-        use TopKAlgorithm::{FilterFirst, RadixSelect, Shuffle};
+        use TopKAlgorithm::{ChunkedFilter, FilterFirst, RadixSelect, Shuffle};
         let networks = ClosNetwork::STAGE_COUNTS.map(|count| (Shuffle, Some(count)));
-        let choices = [(Shuffle, None), (RadixSelect, None), (FilterFirst, None)]
-            .into_iter()
-            .chain(networks);
+        let choices = [
+            (Shuffle, None),
+            (RadixSelect, None),
+            (FilterFirst, None),
+            (ChunkedFilter, None),
+        ]
+        .into_iter()
+        .chain(networks);
         let report = self.clone();
         choices.map(move |(algorithm, shuffle_stage_count)| Self {
             algorithm,
@@ -140,7 +182,9 @@ impl ReportParameters {
         let bundle_bytes = share_sizes.sum::<usize>() * program.get_dealer_count(cluster);
         let traffic_percent = match self.algorithm {
             TopKAlgorithm::Shuffle => SHUFFLE_TRAFFIC_PERCENT,
-            TopKAlgorithm::FilterFirst => FILTER_FIRST_TRAFFIC_PERCENT,
+            TopKAlgorithm::FilterFirst | TopKAlgorithm::ChunkedFilter => {
+                FILTER_FIRST_TRAFFIC_PERCENT
+            }
             TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_PERCENT,
         };
         let weighted_bytes =
@@ -239,7 +283,7 @@ mod tests {
         let half = ReportParameters::new(80_000, 50_000);
         assert_eq!(select_for(100, half).0, TopKAlgorithm::RadixSelect);
         let long = ReportParameters::new(1_000_000, 200);
-        assert_eq!(select_for(100, long).0, TopKAlgorithm::RadixSelect);
+        assert_eq!(select_for(100, long).0, TopKAlgorithm::ChunkedFilter);
     }
 
     #[test]

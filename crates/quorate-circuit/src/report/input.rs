@@ -1,5 +1,7 @@
 //! A bank's amounts: how they become an input, and how a stage reads them.
 
+use std::ops::Range;
+
 use zeroize::Zeroizing;
 
 use super::layout::AMOUNT_PART;
@@ -15,30 +17,33 @@ pub(super) fn list_read_banks(context: &ProgramContext) -> Vec<usize> {
     Vec::from_iter(banks.filter(|bank| context.summed_banks.binary_search(bank).is_err()))
 }
 
-/// Returns the input of `bank`, as amounts of the program's `row_count` input rows. Every circuit reads
+/// Returns the input of `bank`, as amounts of the program's input `rows`. Every circuit reads
 /// amounts through this function.
 pub(super) fn read_amounts(
     builder: &mut Builder,
     context: &ProgramContext,
     bank: usize,
-    row_count: usize,
+    rows: Range<usize>,
 ) -> NodeId {
     if let Some(input) = context.derived_inputs.get(&bank) {
-        let mut summands = vec![(1, builder.create_literal(input.masked.clone()))];
+        let masked =
+            (input.masked).slice(size_of::<u64>() * rows.start..size_of::<u64>() * rows.end);
+        let mut summands = vec![(1, builder.create_literal(masked))];
         summands.extend(
             input
                 .masks
                 .iter()
-                .map(|&id| (-1, builder.read_input(id, 0, row_count))),
+                .map(|&id| (-1, builder.read_input(id, rows.start, rows.len()))),
         );
         return combine_values(builder, &summands, 0);
     }
     let id = InputId::from_bank(bank, AMOUNT_PART);
     let Some(map) = context.input_maps.get(&bank) else {
-        return builder.read_input(id, 0, row_count);
+        return builder.read_input(id, rows.start, rows.len());
     };
     let amounts = builder.read_input(id, 0, map.get_input_row_count());
-    map.map_values(builder, amounts)
+    let mapped = map.map_values(builder, amounts);
+    builder.gather_strided(mapped, rows.start, &[(rows.len(), 1)])
 }
 
 impl ReportParameters {

@@ -3,6 +3,7 @@
 //! A key is the offset total above the complemented row index. So keys are distinct, and the
 //! earlier row wins a tie. Padding rows have the total zero and later indices, so they rank last.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::layout::Layout;
@@ -20,9 +21,19 @@ pub(super) fn pack_keys(
     totals: &[NodeId],
     row_count: usize,
 ) -> Vec<NodeId> {
-    let mut byte_planes = pack_totals(builder, layout, totals, row_count);
+    pack_key_range(builder, layout, totals, 0..row_count)
+}
+
+/// Like [`pack_keys`], for the `rows` of a longer list. The `totals` start with that of the first one.
+pub(super) fn pack_key_range(
+    builder: &mut Builder,
+    layout: &Layout,
+    totals: &[NodeId],
+    rows: Range<usize>,
+) -> Vec<NodeId> {
+    let mut byte_planes = pack_totals(builder, layout, totals, rows.len());
     for (byte, plane) in (0..layout.index_bit_count.div_ceil(8)).zip(&mut byte_planes) {
-        let indices = create_index_plane(builder, layout, byte, row_count);
+        let indices = create_index_plane(builder, layout, byte, rows.clone());
         *plane = builder.add_values(&[*plane, indices]);
     }
     byte_planes
@@ -49,9 +60,9 @@ pub(super) fn create_index_plane(
     builder: &mut Builder,
     layout: &Layout,
     byte: usize,
-    row_count: usize,
+    rows: Range<usize>,
 ) -> NodeId {
-    let indices = (0..row_count).map(|row| (layout.complement_index(row) >> (8 * byte)) as u8);
+    let indices = rows.map(|row| (layout.complement_index(row) >> (8 * byte)) as u8);
     builder.create_literal(indices.collect())
 }
 

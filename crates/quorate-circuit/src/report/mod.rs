@@ -63,7 +63,7 @@ pub(crate) fn build_step(
         _ if parameters.is_filtered_first() => {
             FilteredReport::new(parameters, context)?.build_step(revealed)
         }
-        TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => {
+        TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst | TopKAlgorithm::ChunkedFilter => {
             stages::build_step(parameters, context, revealed)
         }
         TopKAlgorithm::RadixSelect => {
@@ -86,7 +86,7 @@ pub(crate) fn estimate_cost(
         _ if parameters.is_filtered_first() => {
             FilteredReport::new(parameters, context)?.estimate_cost()
         }
-        TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => {
+        TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst | TopKAlgorithm::ChunkedFilter => {
             cost::estimate_cost(parameters, context)
         }
         TopKAlgorithm::RadixSelect => {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::clos::ClosNetwork;
 use super::encoding::EncodedParameters;
+use super::filter_first::chunked::ChunkShape;
 use super::filter_first::{MAX_SHUFFLED_ROW_COUNT, Shape};
 use super::mapping::ReportMapping;
 use crate::ProgramError;
@@ -61,11 +62,18 @@ pub enum TopKAlgorithm {
     RadixSelect = 1,
     /// Bits: a filter by a secret pivot, then revealed comparisons of the rows above it, which are shuffled.
     FilterFirst = 2,
+    /// Bits: such a filter for each chunk of a long list, then [`Self::FilterFirst`] among their survivors.
+    ChunkedFilter = 3,
 }
 
 impl TopKAlgorithm {
     /// The algorithms of this compiler.
-    pub const ALL: [Self; 3] = [Self::Shuffle, Self::RadixSelect, Self::FilterFirst];
+    pub const ALL: [Self; 4] = [
+        Self::Shuffle,
+        Self::RadixSelect,
+        Self::FilterFirst,
+        Self::ChunkedFilter,
+    ];
 }
 
 /// What one recipient gets.
@@ -148,9 +156,22 @@ impl ReportParameters {
         !self.has_all_rows() || self.is_sorted_by_parties()
     }
 
-    /// Returns whether the parties run [`TopKAlgorithm::FilterFirst`]. All exact totals need no top-k.
+    /// Returns whether the parties filter first, with or without chunks. All exact totals need no top-k.
     pub(crate) fn is_filtered_first(&self) -> bool {
-        self.algorithm == TopKAlgorithm::FilterFirst && self.has_comparisons()
+        use TopKAlgorithm::{ChunkedFilter, FilterFirst};
+        matches!(self.algorithm, FilterFirst | ChunkedFilter) && self.has_comparisons()
+    }
+
+    /// Returns whether the parties run [`TopKAlgorithm::ChunkedFilter`].
+    pub(crate) fn is_chunked(&self) -> bool {
+        self.algorithm == TopKAlgorithm::ChunkedFilter && self.has_comparisons()
+    }
+
+    /// Returns `None` if the report has no chunks, or `top_count` is too large for them.
+    pub(crate) fn find_chunk_shape(&self, is_dealt: bool) -> Option<ChunkShape> {
+        let (row_count, is_sorted) = (self.counterparty_count, self.is_sorted_by_parties());
+        (self.is_chunked())
+            .then(|| ChunkShape::new(row_count, self.top_count, is_sorted, is_dealt))?
     }
 
     pub(super) fn get_filter_first_shape(&self) -> Result<Shape, ProgramError> {
@@ -199,7 +220,15 @@ impl ReportParameters {
                  a radix select with rounded totals or a ranks view"
             ));
         }
-        if self.is_filtered_first() {
+        if self.is_chunked() {
+            if ([false, true].into_iter()).any(|is_dealt| self.find_chunk_shape(is_dealt).is_none())
+            {
+                return refuse(format!(
+                    "top_count {} is too large for ChunkedFilter with {row_count} counterparties",
+                    self.top_count
+                ));
+            }
+        } else if self.is_filtered_first() {
             self.get_filter_first_shape()?;
         }
         let Some(stage_count) = self.shuffle_stage_count else {

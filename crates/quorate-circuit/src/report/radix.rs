@@ -187,7 +187,7 @@ fn sum_amounts(planner: &mut Planner, banks: &[usize], length: usize) -> Vector 
             summands.push((
                 1,
                 planner.add_source(length, false, move |builder, context| {
-                    read_amounts(builder, context, bank, length)
+                    read_amounts(builder, context, bank, 0..length)
                 }),
             ));
         }

@@ -6,6 +6,8 @@
 //! so the keys have a total order. A total has all bits of its field element, so one that is too large or
 //! negative ranks above every total in range.
 
+use std::ops::Range;
+
 use super::contributors::{ContributedMask, Contributor};
 use super::input::{list_read_banks, read_amounts};
 use super::layout::Layout;
@@ -43,11 +45,20 @@ impl<'a> Totals<'a> {
 
     /// Returns the mapped sum of the ring inputs plus `offset`, in the prime field.
     pub fn sum_ring_inputs(&self, builder: &mut Builder, offset: u64) -> NodeId {
+        self.sum_ring_range(builder, offset, 0..self.layout.counterparty_count)
+    }
+
+    /// Returns the `rows` of [`Self::sum_ring_inputs`].
+    pub fn sum_ring_range(&self, builder: &mut Builder, offset: u64, rows: Range<usize>) -> NodeId {
+        let input_rows = match self.layout.mapping {
+            Some(_) => 0..self.layout.input_row_count,
+            None => rows.clone(),
+        };
         let amounts: Vec<_> = (list_read_banks(self.context).iter())
             .map(|&bank| {
                 (
                     1,
-                    read_amounts(builder, self.context, bank, self.layout.input_row_count),
+                    read_amounts(builder, self.context, bank, input_rows.clone()),
                 )
             })
             .collect();
@@ -56,6 +67,7 @@ impl<'a> Totals<'a> {
         };
         let totals = combine_values(builder, &amounts, 0);
         let mapped = mapping.map_totals(builder, totals);
+        let mapped = builder.gather_strided(mapped, rows.start, &[(rows.len(), 1)]);
         combine_values(builder, &[(1, mapped)], offset as i64)
     }
 

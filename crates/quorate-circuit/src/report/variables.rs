@@ -22,6 +22,8 @@ pub(super) const MASKED_SUM: VariableId = VariableId(12);
 pub(super) const RING_TOTALS: VariableId = VariableId(13);
 /// Filter first: the planes `[bit][summand]` of the masks under which the top rows return to the prime field.
 pub(super) const RESULT_MASK: VariableId = VariableId(14);
+/// Chunked filter: the bytes `[survivor][byte]` of the keys that one chunk leaves.
+pub(super) const SURVIVOR_KEYS: VariableId = VariableId(1);
 
 /// A numbered sequence of variables.
 #[derive(Clone, Copy)]

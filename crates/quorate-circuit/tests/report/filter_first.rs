@@ -45,7 +45,7 @@ fn create_job(
 }
 
 /// Returns the outputs of all stages, with the parties' own randomness from `seed`.
-fn collect_outputs(job: &Job, seed: u32) -> TestResult<Vec<Bytes>> {
+pub fn collect_outputs(job: &Job, seed: u32) -> TestResult<Vec<Bytes>> {
     let (program, mut evaluator) = (job.get_program(), job.create_evaluator());
     evaluator.set_mask_seed(seed);
     while let Step::Stage(stage) = program.build_step(&job.context, evaluator.get_revealed())? {
@@ -253,7 +253,10 @@ pub fn assert_steps_are_valid(job: &Job, outputs: &[Bytes]) -> TestResult {
                 match job.get_program().build_step(&job.context, &revealed[..end]) {
                     Ok(Step::Stage(stage)) => stage.validate_graph()?,
                     Ok(Step::Release(release)) => release.validate_graph()?,
-                    Err(ProgramError::UnusableSample { .. }) => assert!(!job.context.is_dealt),
+                    Err(ProgramError::UnusableSample { .. }) => assert!(
+                        !job.context.is_dealt
+                            || job.parameters.algorithm == TopKAlgorithm::ChunkedFilter
+                    ),
                     Err(error) => assert!(matches!(error, ProgramError::InconsistentReveal { .. })),
                 }
             }

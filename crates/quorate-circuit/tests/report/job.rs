@@ -76,7 +76,8 @@ impl Job {
         self.draw_bundles(dealers, seed);
     }
 
-    fn draw_bundles(&mut self, dealers: Vec<usize>, seed: u64) {
+    /// Like [`Self::set_dealers`], in the current randomness mode.
+    pub fn draw_bundles(&mut self, dealers: Vec<usize>, seed: u64) {
         self.preparation_seed = seed as u32;
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         for &dealer in &dealers {

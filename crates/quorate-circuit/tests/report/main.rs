@@ -1,5 +1,6 @@
 //! The report against a cleartext sort.
 
+mod chunked_filter;
 mod dealers;
 mod filter_first;
 mod job;
@@ -141,7 +142,8 @@ fn bit_inputs_count_in_each_algorithm_that_can_replace_the_shuffle() -> TestResu
                 .get_program()
                 .get_dealer_count(cluster)
                 .max(2 + usize::from(cluster.is_dealt));
-            job.set_dealers((0..dealer_count).collect(), 1);
+            job.context.is_dealt = cluster.is_dealt;
+            job.draw_bundles((0..dealer_count).collect(), 1);
             for banks in [3..4, 2..5, 0..11] {
                 job.set_bit_input_banks(banks.collect())?;
                 job.verify_result()?;

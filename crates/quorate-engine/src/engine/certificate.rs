@@ -113,7 +113,7 @@ impl Certificate {
     }
 
     /// Returns whether the state shares of the votes, with `own` in place of its party's, lie on one
-    /// polynomial of degree t.
+    /// polynomial of degree t. Its field is that of the snapshot's masks, which the claim does not name.
     pub(crate) fn has_consistent_states(
         &self,
         parameters: SharingParameters,
@@ -129,7 +129,9 @@ impl Certificate {
             .map(|(party, share)| (party.to_share_index(), &share[..]))
             .collect();
         shares.len() >= parameters.get_quorum_size()
-            && check_degree(self.claim.field, parameters.threshold, &shares).is_ok()
+            && [Field::Binary, Field::Prime]
+                .into_iter()
+                .any(|field| check_degree(field, parameters.threshold, &shares).is_ok())
     }
 
     /// Verifies a certificate that was assembled elsewhere.

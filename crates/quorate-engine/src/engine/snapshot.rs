@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_circuit::stage::VariableId;
 use quorate_evaluation::evaluation::{Checkpoint, MaskShares};
+use quorate_math::Field;
 use quorate_types::ids::{Digest, append_encoding, encode_value};
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
@@ -146,6 +147,11 @@ impl CertifiedSnapshot {
         self.disk_form = (self.snapshot.is_persisted())
             .then(|| randomness.append_masks(self.encode_for_peer(false), &self.snapshot));
         Some(self)
+    }
+
+    /// Returns the field of the dealt masks.
+    pub(crate) fn get_mask_field(&self) -> Field {
+        (self.snapshot.checkpoint).get_mask_field(self.certificate.claim.field)
     }
 
     /// Returns the encoding for a peer, without the prepared variables if it `has_preparation`.

@@ -130,15 +130,13 @@ impl BundleScheme for MaskedBundles {
         let layout = &codec
             .program
             .get_dealer_layout(parameters.threshold, parameters.is_dealt);
-        let mut omitted_bytes = 0;
         let derive_values = |keys: &PrssDealer, random: &mut _| {
             codec.program.build_dealer_parts(
                 parameters.threshold,
                 parameters.is_dealt,
                 random,
-                |_, integers| {
-                    keys.add_secret_elements(Field::Prime, 0, 0, integers);
-                    omitted_bytes = integers.len();
+                |_, part, integers| {
+                    keys.add_secret_elements(Field::Prime, part as u64, 0, integers);
                 },
             )
         };
@@ -151,7 +149,9 @@ impl BundleScheme for MaskedBundles {
             random,
             derive_values,
         )?;
-        bundle.parts[0].advance(omitted_bytes);
+        for (part, size_bytes) in bundle.parts.iter_mut().zip(list_omitted_sizes_bytes(codec)) {
+            part.advance(size_bytes);
+        }
         let (id, blob) = join_blob(&bundle.encode_header(), &bundle.parts);
         Ok((id, vec![(id, blob)]))
     }
@@ -178,16 +178,13 @@ impl BundleScheme for MaskedBundles {
             &layout,
         )?
         .open_seeds(&codec.roster, &codec.identity, codec.party)?;
-        let size_bytes: usize = layout.iter().map(InputPart::get_size_bytes).sum();
+        let omitted_sizes_bytes = list_omitted_sizes_bytes(codec);
         Result::from_iter(layout.iter().enumerate().map(|(index, part)| {
-            let masked = match index {
-                0 => {
-                    let zeros =
-                        vec![0; (size_bytes.saturating_sub(body.len())).min(part.get_size_bytes())];
-                    let rest = take_bytes(&mut body, part.get_size_bytes() - zeros.len())?;
-                    [&zeros[..], &rest].concat().into()
-                }
-                _ => take_bytes(&mut body, part.get_size_bytes())?,
+            let omitted_bytes = omitted_sizes_bytes.get(index).copied().unwrap_or(0);
+            let rest = take_bytes(&mut body, part.get_size_bytes() - omitted_bytes)?;
+            let masked = match omitted_bytes {
+                0 => rest,
+                _ => [&vec![0; omitted_bytes][..], &rest].concat().into(),
             };
             Ok(Arc::new(bundle.open_part(index, masked)?.expand_integers()))
         }))
@@ -263,6 +260,11 @@ impl BundleScheme for DealtBundles {
             Ok(Arc::new(InputShares::from_explicit(share)))
         }))
     }
+}
+
+/// Returns the size of the zeros with which each of the first masked parts starts.
+fn list_omitted_sizes_bytes(codec: &BundleCodec) -> Vec<usize> {
+    (codec.program).list_filled_sizes_bytes(codec.roster.get_parameters().threshold, false)
 }
 
 fn take_bytes(blob: &mut Bytes, size_bytes: usize) -> Result<Bytes, BundleError> {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use quorate_circuit::machine::WireVector;
 use quorate_circuit::stage::VariableId;
+use quorate_math::Field;
 use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -77,11 +78,50 @@ impl Checkpoint {
     }
 
     /// Returns the digest of the variable that the mask with `label` covers. A mask without a variable
-    /// belongs to this checkpoint alone, and has its digest.
+    /// covers a hash of all secret variables, and has their digest.
     pub fn get_masked_digest(&self, label: Label) -> Digest {
         (self.variables.values())
             .find(|variable| variable.label == label)
-            .map_or_else(|| self.get_digest(), |variable| variable.get_digest())
+            .map_or_else(
+                || self.compute_secret_digest(),
+                |variable| variable.get_digest(),
+            )
+    }
+
+    /// Yields the variables that are not published.
+    pub(super) fn iter_secret_variables(&self) -> impl Iterator<Item = &Arc<MaskedVariable>> {
+        (self.variables.values())
+            .filter(|variable| variable.label.opening_index != Label::PUBLISHED_INDEX)
+    }
+
+    pub(super) fn compute_secret_digest(&self) -> Digest {
+        let digests = Vec::from_iter(
+            self.iter_secret_variables()
+                .map(|variable| variable.get_digest()),
+        );
+        match digests.is_empty() {
+            true => self.get_digest(),
+            false => Digest::from_value("quorate v4 secret variables", &digests),
+        }
+    }
+
+    /// Returns the field of the dealt masks, after a stage of `stage_field`.
+    pub fn get_mask_field(&self, stage_field: Field) -> Field {
+        (self.iter_secret_variables().next()).map_or(stage_field, |variable| variable.masked.field)
+    }
+
+    /// Returns the label of the latest secret variable, if the last stage has only published values of the other field.
+    pub(super) fn find_carried_label(&self) -> Option<Label> {
+        let secret =
+            (self.iter_secret_variables()).max_by_key(|variable| variable.label.stage_index)?;
+        let is_foreign = |variable: &Arc<MaskedVariable>| {
+            variable.label.stage_index as usize + 1 == self.revealed.len()
+                && variable.masked.field != secret.masked.field
+        };
+        self.variables
+            .values()
+            .any(is_foreign)
+            .then_some(secret.label)
     }
 
     /// Converts the result of a preparation to the state before the first stage of its plan.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quorate_circuit::machine::BitShares;
 use quorate_circuit::stage::{Encoding, Masking, Stage};
 use quorate_math::{Field, LinearHash, PrssKeys};
-use quorate_types::ids::{Attempt, Digest, encode_value};
+use quorate_types::ids::{Attempt, encode_value};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Checkpoint;
@@ -30,25 +30,42 @@ pub struct MaskShares(pub BTreeMap<Label, Bytes>);
 
 impl MaskShares {
     /// Returns the label and the size of each mask of `checkpoint`, which `attempt` produced.
+    ///
+    /// A segment has one field. So a stage that carries secret variables of the other field also keeps the mask of
+    /// their hash, and its votes repeat the previous [`StateShare`].
     pub fn list_masks(checkpoint: &Checkpoint, attempt: Attempt) -> BTreeMap<Label, usize> {
-        let variables = checkpoint.variables.values().map(|variable| {
+        let variables = checkpoint.iter_secret_variables().map(|variable| {
             let masked = &variable.masked;
             (
                 variable.label,
                 masked.length * masked.field.get_element_size_bytes(),
             )
         });
+        let (attempt, stage_index) = match checkpoint.find_carried_label() {
+            Some(label) => (label.attempt, label.stage_index),
+            None => (
+                attempt,
+                (checkpoint.revealed.len() as u32).saturating_sub(1),
+            ),
+        };
         let state_label = Label {
             attempt,
-            stage_index: (checkpoint.revealed.len() as u32).saturating_sub(1),
+            stage_index,
             opening_index: STATE_MASK_INDEX,
         };
         variables.chain([(state_label, HASH_BYTES)]).collect()
     }
 
     /// Returns the share of the hash, or `None` if there are no masks.
-    pub fn compute_state_share(&self, field: Field, snapshot_digest: Digest) -> Option<StateShare> {
-        let mut hash = LinearHash::new(field, &encode_value(&("state", snapshot_digest)));
+    pub fn compute_state_share(
+        &self,
+        checkpoint: &Checkpoint,
+        stage_field: Field,
+    ) -> Option<StateShare> {
+        self.0.first_key_value()?;
+        let field = checkpoint.get_mask_field(stage_field);
+        let seed = encode_value(&("state", checkpoint.compute_secret_digest()));
+        let mut hash = LinearHash::new(field, &seed);
         let mut state_share = None;
         for (stream, (label, share)) in (0..).zip(&self.0) {
             match label.opening_index {
@@ -207,7 +224,11 @@ impl ShareSource for DealtShares {
                 retained.or_else(|| layout.copy_mask(segment, label))?,
             ))
         };
-        let labels = MaskShares::list_masks(checkpoint, attempt).into_keys();
-        MaskShares(labels.filter_map(select).collect())
+        let sizes = MaskShares::list_masks(checkpoint, attempt);
+        // The kept mask of the hash must not cover that of other variables. Without masks, the stage gets no certificate.
+        if checkpoint.find_carried_label().is_some() && !sizes.keys().eq(self.masks.0.keys()) {
+            return MaskShares::default();
+        }
+        MaskShares(sizes.into_keys().filter_map(select).collect())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_api::input_shares::InputShares;
 use quorate_circuit::machine::{Machine, ScheduledStage, StageError, evaluate_view};
-use quorate_circuit::stage::{InputId, Operation, Release};
+use quorate_circuit::stage::{InputId, Masking, Operation, Release};
 use quorate_types::ids::PartyId;
 
 use super::backend::{CheckpointShares, StageBackend};
@@ -167,7 +167,11 @@ impl StageEvaluator {
                 masked.data = lanes.copy_result(&self.backend.stage, opening);
                 masked.length *= self.backend.randomness.lane_count;
             }
-            let variable = MaskedVariable::new(self.backend.get_label(opening), masked);
+            let mut label = self.backend.get_label(opening);
+            if self.backend.stage.openings[opening.0 as usize].masking == Masking::Published {
+                label.opening_index = Label::PUBLISHED_INDEX;
+            }
+            let variable = MaskedVariable::new(label, masked);
             checkpoint.variables.insert(id, Arc::new(variable));
         }
         checkpoint.revealed.push(self.machine.get_revealed());

@@ -28,6 +28,8 @@ pub(super) enum Purpose {
 impl Label {
     /// Stands for the attempt in the labels of the variables that a plan takes from its preparation.
     pub(super) const PREPARATION_ATTEMPT: Attempt = Attempt(u32::MAX);
+    /// The opening index of a published variable, which no stage reads with a mask.
+    pub(super) const PUBLISHED_INDEX: u32 = u32::MAX - 1;
     /// The stage index has 30 bits in a stream number.
     pub(crate) const MAX_STAGE_COUNT: usize = 1 << 30;
 

@@ -94,7 +94,7 @@ impl DealtParties {
                     .map(select_mask)
                     .collect(),
             );
-            state_shares.extend(masks.compute_state_share(stage.field, plan.0));
+            state_shares.extend(masks.compute_state_share(&party.checkpoint, stage.field));
             party.randomness = Arc::new(JobRandomness::with_dealt_shares(
                 plan,
                 Attempt(0),

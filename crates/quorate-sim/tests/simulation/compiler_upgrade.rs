@@ -34,6 +34,8 @@ fn list_scripts(is_dealt: bool) -> Vec<JobScript> {
     };
     let create_script = |id| JobScript::new(id, shape, BankSet::with_all(PARTY_COUNT).iter());
     let algorithms = (TopKAlgorithm::ALL.into_iter())
+        // The list is too short for chunks.
+        .filter(|&algorithm| algorithm != TopKAlgorithm::ChunkedFilter)
         .filter(|&algorithm| is_dealt || algorithm != TopKAlgorithm::FilterFirst);
     let mut scripts = Vec::from_iter(algorithms.map(|algorithm| JobScript {
         algorithm,

@@ -2,6 +2,7 @@
 
 mod altered_clients;
 mod checker;
+mod chunked_filter;
 mod clocks;
 mod common;
 mod compiler_upgrade;

@@ -1,7 +1,9 @@
 //! Random scenarios. `quorate-sim run` covers many more seeds.
 
 use quorate_sim::history::{DealingFault, EventKind};
-use quorate_sim::{FIRST_DEALT_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario};
+use quorate_sim::{
+    FIRST_CHUNKED_SEED, FIRST_DEALT_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario,
+};
 use rayon::prelude::*;
 
 use crate::common::{SERIAL_REPORTS_SEED, expect_only_a_late_job};
@@ -92,6 +94,13 @@ fn banks_without_a_party_get_every_promise() {
         .chain(FIRST_PROGRAM_SEED..FIRST_PROGRAM_SEED + 3);
     (seeds.flat_map(|seed| [seed, FIRST_DEALT_SEED + seed]))
         .for_each(|seed| drop(run_seed(FIRST_MANY_BANKS_SEED + seed)));
+}
+
+#[test]
+#[ignore = "second tier"]
+fn seeds_with_chunks_keep_the_promises() {
+    let seeds = [0, 1, FIRST_DEALT_SEED, FIRST_DEALT_SEED + 1];
+    (seeds.into_par_iter()).for_each(|seed| drop(run_seed(FIRST_CHUNKED_SEED + seed)));
 }
 
 /// The seed has 5 Mbit/s links, and a cut link whose corrections are requested several times.

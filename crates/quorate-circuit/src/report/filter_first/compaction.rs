@@ -86,6 +86,14 @@ impl Compaction {
         }
     }
 
+    /// Keeps the variables of [`Self::count_flags`] for a later stage.
+    pub fn retain_ordinals(&self, builder: &mut Builder) {
+        for index in 0..MEMBER_COUNT / 2 * (MEMBER_COUNT / 2 + 1) {
+            builder.retain_variable(VariableArray::Ordinals.get_id(index));
+        }
+        self.counter.retain_mask_digits(builder);
+    }
+
     /// Returns the flagged keys `[slot][byte]` in layer 3, in the stage after [`Self::count_flags`].
     /// There is one of the `byte_planes` per byte of the keys of all rows, padding included.
     pub fn compact_keys(

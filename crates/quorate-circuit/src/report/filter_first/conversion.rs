@@ -17,6 +17,14 @@ pub(in crate::report) fn get_bundle_mask(row_count: usize, threshold: usize) -> 
     }
 }
 
+/// Returns the two parts of a dealer's bundle for the chunk with index `chunk`, which has `row_count` rows.
+pub(super) fn get_chunk_mask(extraction: Extraction, chunk: usize, row_count: usize) -> DealtMask {
+    DealtMask {
+        length: extraction.count_dealer_rows(row_count),
+        first_part: 2 * chunk,
+    }
+}
+
 /// The circuits that read the dealers' bundles.
 pub(super) struct Conversion<'a> {
     row_count: usize,
@@ -48,6 +56,23 @@ impl<'a> Conversion<'a> {
             dealers,
             packed_mask: packing.map(|packing| PackedMask::new(row_count + spare_count, packing)),
         })
+    }
+
+    /// Returns the conversion under the mask of [`get_chunk_mask`].
+    pub fn for_chunk(
+        dealers: &'a [usize],
+        extraction: Extraction,
+        chunk: usize,
+        row_count: usize,
+    ) -> Self {
+        Self {
+            row_count,
+            mask_length: row_count,
+            extraction,
+            bundle_mask: get_chunk_mask(extraction, chunk, row_count),
+            dealers,
+            packed_mask: None,
+        }
     }
 
     /// Publishes `totals` minus the mask, if the dealers' integers match their checksums.

@@ -70,6 +70,21 @@ impl PrefixCounter {
         builder.retain_variable(COFACTORS);
     }
 
+    /// Keeps the variable of [`Self::reveal_counts`] for a later stage.
+    pub fn retain_mask_digits(&self, builder: &mut Builder) {
+        builder.retain_variable(MASK_DIGITS);
+    }
+
+    /// Returns the size of the output of [`Self::draw_masks`].
+    pub fn get_products_size_bytes(&self) -> usize {
+        size_of::<Element>() * self.get_draw_count()
+    }
+
+    /// Returns the size of the output of [`Self::reveal_counts`].
+    pub fn get_counts_size_bytes(&self) -> usize {
+        size_of::<Element>() * self.get_length()
+    }
+
     /// Parses the `output` of [`Self::draw_masks`]. Returns `None` if too few products are nonzero.
     pub fn parse_products(&self, output: &[u8]) -> Option<MaskProducts> {
         let draws = ((0..).zip(parse_logarithms(output, self.get_draw_count())?))

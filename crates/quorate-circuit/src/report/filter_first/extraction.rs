@@ -80,6 +80,11 @@ impl Extraction {
             })
     }
 
+    /// Returns the extraction with the most dealers that [`Self::new`] considers.
+    pub fn with_smallest_bundles(threshold: usize) -> Self {
+        Self::with_mask_count(threshold, threshold / 2 + 1)
+    }
+
     fn with_mask_count(threshold: usize, mask_count: usize) -> Self {
         let mut extraction = Self {
             threshold,

@@ -1,9 +1,10 @@
 //! The top k without a shuffle of all rows. `docs/filter-first.md` describes the algorithm.
 //!
 //! The parties compare all rows with a secret pivot, and shuffle only those above it. `prepared` has the
-//! stages for PRSS, and `dealt` those for dealt randomness.
+//! stages for PRSS, and `dealt` those for dealt randomness. `chunked` reduces a long list first.
 
 mod cells;
+pub(crate) mod chunked;
 mod compaction;
 mod conversion;
 mod counter;
@@ -18,6 +19,7 @@ mod progress;
 mod report;
 mod shape;
 mod survivors;
+mod total_planes;
 
 use bytes::Bytes;
 use quorate_math::Field;
@@ -31,6 +33,7 @@ use self::progress::{NextStep, PendingStage, SelectedRows};
 pub(crate) use self::report::FilteredReport;
 pub(crate) use self::shape::{MAX_SHUFFLED_ROW_COUNT, Shape};
 pub(super) use self::survivors::PreparedRanking;
+use self::total_planes::TotalPlanes;
 use super::bundle::BundleLayout;
 use super::contributors;
 use super::keys::pack_keys;
@@ -59,6 +62,8 @@ pub(crate) struct Dimensions {
     pub first_stage_index: usize,
     /// Whether the top rows are converted back to the prime field.
     pub has_integer_result: bool,
+    /// Whether earlier stages have stored the bits of the totals, which are whole keys. Only zeros may repeat.
+    pub has_stored_keys: bool,
 }
 
 impl Dimensions {
@@ -107,7 +112,14 @@ impl Dimensions {
     }
 
     fn count_index_bits(&self) -> usize {
-        count_bits(self.shape.row_count as u128)
+        count_bits(self.shape.row_count as u128) * usize::from(!self.has_stored_keys)
+    }
+
+    fn get_total_planes(&self) -> TotalPlanes {
+        TotalPlanes {
+            row_count: self.shape.row_count,
+            bit_count: self.total_bit_count,
+        }
     }
 
     /// Returns one plane per byte of the keys of `padded_count` rows, from the bit planes of the `totals`.
@@ -117,10 +129,9 @@ impl Dimensions {
         totals: &[NodeId],
         padded_count: usize,
     ) -> Vec<NodeId> {
-        let layout = Layout::new(&ReportParameters::new(
-            self.shape.row_count,
-            self.shape.row_count,
-        ));
+        let row_count = self.shape.row_count;
+        let mut layout = Layout::new(&ReportParameters::new(row_count, row_count));
+        layout.index_bit_count = self.count_index_bits();
         pack_keys(builder, &layout, totals, padded_count)
     }
 }
@@ -143,10 +154,10 @@ impl<'a> FilterFirst<'a> {
         if phase != Phase::Preparation {
             context.validate_banks()?;
         }
-        let stages = match context.is_dealt {
+        let stages = match context.is_dealt || dimensions.has_stored_keys {
             true if phase != Phase::Whole => {
                 return Err(ProgramError::InvalidContext(format!(
-                    "phase is {phase:?}, expected Whole with dealt randomness"
+                    "phase is {phase:?}, expected Whole with dealt randomness or chunks"
                 )));
             }
             true => Stages::Dealt(DealtStages::new(dimensions, context).into()),

@@ -190,6 +190,30 @@ impl Sample {
         builder.store_variable(SAMPLE_CANDIDATES, candidates);
     }
 
+    /// Keeps the variables of [`Self::draw_candidates`] for a later stage.
+    pub fn retain_candidates(&self, builder: &mut Builder) {
+        self.retain_digits(builder);
+        builder.retain_variable(SAMPLE_LOW_RESULTS);
+        builder.retain_variable(SAMPLE_CANDIDATES);
+    }
+
+    /// Keeps the variables of [`Self::reveal_order`] for a later stage.
+    pub fn retain_draws(&self, builder: &mut Builder) {
+        self.retain_digits(builder);
+        builder.retain_variable(SAMPLE_BITS);
+    }
+
+    fn retain_digits(&self, builder: &mut Builder) {
+        for index in 0..self.digits.len() {
+            builder.retain_variable(VariableArray::SampleDigits.get_id(index));
+        }
+    }
+
+    /// Returns the size of the output of [`Self::reveal_order`].
+    pub fn get_order_size_bytes(&self) -> usize {
+        count_pairs(self.draw_count).div_ceil(8)
+    }
+
     /// Completes the draws of the previous stage, and reveals the results of all their pairs.
     pub fn reveal_order(&self, builder: &mut Builder, total_bit_count: usize) {
         let (draw_count, table) = (self.draw_count, self.get_table(total_bit_count));
@@ -215,9 +239,7 @@ impl Sample {
         let totals = builder.sum_terms(table.get_length(), terms);
         let totals = builder.open_sum(totals);
         builder.store_variable(SAMPLE_BITS, totals);
-        for index in 0..self.digits.len() {
-            builder.retain_variable(VariableArray::SampleDigits.get_id(index));
-        }
+        self.retain_digits(builder);
 
         let planes = table.load_all_rows(builder, totals);
         let low_results = builder.read_bits(SAMPLE_LOW_RESULTS, count_pairs(draw_count));

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use quorate_math::Field;
 
+use super::chunked::{ChunkPipeline, ChunkShape};
 use super::{Dimensions, FilterFirst, Progress, SelectedRows};
 use crate::report::layout::Layout;
 use crate::report::output_stage::OutputStage;
@@ -16,6 +17,9 @@ use crate::{Builder, CostEstimate, ProgramContext, ProgramError};
 /// The first stage publishes the masked totals.
 const CONVERSION_STAGE_INDEX: usize = 1;
 
+/// The most stages of chunks that are predicted at a time. Their segments are too large to be dealt further ahead.
+const MAX_PREDICTED_CHUNK_STAGE_COUNT: usize = 2;
+
 impl ReportParameters {
     pub(crate) fn get_filter_first_dimensions(&self) -> Result<Dimensions, ProgramError> {
         Ok(Dimensions {
@@ -23,6 +27,7 @@ impl ReportParameters {
             total_bit_count: PRIME_BIT_COUNT,
             first_stage_index: CONVERSION_STAGE_INDEX,
             has_integer_result: false,
+            has_stored_keys: false,
         })
     }
 }
@@ -32,6 +37,8 @@ pub(crate) struct FilteredReport<'a> {
     parameters: &'a ReportParameters,
     context: &'a ProgramContext,
     layout: Layout,
+    /// If present, `selection` ranks the candidates that the chunks leave.
+    chunks: Option<ChunkShape>,
     selection: FilterFirst<'a>,
 }
 
@@ -40,11 +47,17 @@ impl<'a> FilteredReport<'a> {
         parameters: &'a ReportParameters,
         context: &'a ProgramContext,
     ) -> Result<Self, ProgramError> {
+        let chunks = parameters.find_chunk_shape(context.is_dealt);
+        let dimensions = match chunks {
+            Some(shape) => shape.get_dimensions(),
+            None => parameters.get_filter_first_dimensions()?,
+        };
         Ok(Self {
             parameters,
             context,
             layout: Layout::new(parameters),
-            selection: FilterFirst::new(parameters.get_filter_first_dimensions()?, context)?,
+            chunks,
+            selection: FilterFirst::new(dimensions, context)?,
         })
     }
 
@@ -54,7 +67,7 @@ impl<'a> FilteredReport<'a> {
             return Ok(step);
         }
         Ok(match self.selection.find_progress(revealed)? {
-            Progress::Unpublished => Step::Stage(self.build_publication_stage()?),
+            Progress::Unpublished => Step::Stage(self.build_input_stage(revealed.len(), revealed)?),
             Progress::Pending(step) => Step::Stage(self.selection.build_stage(&step)?),
             Progress::Selected(rows, []) if self.parameters.has_output_stage() => {
                 Step::Stage(self.build_output_stage(&rows))
@@ -69,6 +82,20 @@ impl<'a> FilteredReport<'a> {
 
     /// Builds the stages that usually follow that of [`Self::build_step`].
     pub fn predict_stages(&self, revealed: &[Bytes]) -> Result<Vec<Stage>, ProgramError> {
+        let indices = revealed.len() + 1..self.selection.dimensions.first_stage_index;
+        let predict_stage = |index| self.build_input_stage(index, revealed);
+        let stages = indices
+            .take(MAX_PREDICTED_CHUNK_STAGE_COUNT)
+            .map(predict_stage);
+        let mut stages = stages.collect::<Result<Vec<_>, _>>()?;
+        if stages.len() < MAX_PREDICTED_CHUNK_STAGE_COUNT {
+            stages.extend(self.predict_selection(revealed)?);
+        }
+        Ok(stages)
+    }
+
+    /// Like [`Self::predict_stages`], without the stages before the selection.
+    fn predict_selection(&self, revealed: &[Bytes]) -> Result<Vec<Stage>, ProgramError> {
         let progress = self.selection.find_progress(revealed)?;
         let mut stages = self.selection.predict_stages(&progress, revealed.len())?;
         if self.parameters.has_output_stage() && !matches!(progress, Progress::Selected(..)) {
@@ -82,11 +109,24 @@ impl<'a> FilteredReport<'a> {
         if let Some(Step::Stage(stage)) = self.selection.build_preparation_step(0) {
             return Ok(CostEstimate::from_iter([stage]));
         }
-        let stages = std::iter::once(self.build_publication_stage()?);
-        Ok(stages.chain(self.predict_stages(&[])?).collect())
+        let mut cost = CostEstimate::from_iter(self.predict_selection(&[])?);
+        for index in 0..self.selection.dimensions.first_stage_index {
+            cost.add_stage(&self.build_input_stage(index, &[])?);
+        }
+        Ok(cost)
     }
 
-    fn build_publication_stage(&self) -> Result<Stage, ProgramError> {
+    /// Builds a stage before the selection: one of the chunks, or the only one, which publishes the totals.
+    fn build_input_stage(&self, index: usize, revealed: &[Bytes]) -> Result<Stage, ProgramError> {
+        if let Some(shape) = self.chunks {
+            let (layout, context) = (&self.layout, self.context);
+            let pipeline = ChunkPipeline {
+                shape,
+                layout,
+                context,
+            };
+            return pipeline.build_stage(index, revealed);
+        }
         let mut builder = Builder::new(Field::Prime);
         let totals = Totals::new(&self.layout, self.context, &[]);
         let totals = totals.sum_ring_inputs(&mut builder, totals.get_ring_offset());

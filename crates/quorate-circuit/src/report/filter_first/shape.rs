@@ -21,7 +21,7 @@ pub(crate) const MAX_SHUFFLED_ROW_COUNT: usize = 1 << 16;
 
 /// The rounds of the sample, the filter and the compaction.
 const FILTER_ROUND_COUNT: usize = 10;
-const SAMPLE_SIZES: [usize; 10] = [64, 96, 128, 160, 192, 224, 256, 384, 512, 768];
+pub(super) const SAMPLE_SIZES: [usize; 10] = [64, 96, 128, 160, 192, 224, 256, 384, 512, 768];
 /// The limit of the probability of too few survivors, and of that of too many.
 const RESAMPLING_PROBABILITY: f64 = 0.002;
 

@@ -84,7 +84,7 @@ impl Handoff {
 
     /// Returns the field of the masks of the pending snapshot.
     pub(crate) fn get_pending_field(&self) -> Option<Field> {
-        Some(self.pending.as_ref()?.certified.certificate.claim.field)
+        Some(self.pending.as_ref()?.certified.get_mask_field())
     }
 
     /// Returns the peers to ask for the public part of the target.

@@ -346,7 +346,7 @@ impl MaskServer {
             let MaskRequest { chunk, helpers } = request;
             if let Some(certified) = &certified
                 && let Some(share) = certified.snapshot.masks.0.get(&chunk.label)
-                && let field = certified.certificate.claim.field
+                && let field = certified.get_mask_field()
                 && let Some(recovery) = request.create_helper_recovery(
                     context.parameters,
                     (plan, &certified.snapshot.checkpoint),

@@ -43,7 +43,8 @@ impl RandomnessSource for DealtSource {
         let is_consistent =
             |share| certificate.has_consistent_states(keys.parameters, Some((keys.party, share)));
         sizes.eq(expected)
-            && (masks.compute_state_share(claim.field, claim.digest)).is_some_and(is_consistent)
+            && (masks.compute_state_share(&snapshot.checkpoint, claim.field))
+                .is_some_and(is_consistent)
     }
 
     fn append_masks(&self, public: Bytes, snapshot: &Snapshot) -> Bytes {

@@ -99,15 +99,14 @@ impl Certifier {
             digest: stage.snapshot.get_digest(job.assignment),
             field: stage.field,
         };
-        let (roster, identity, masks) = (
+        let (roster, identity) = (
             context.engine.roster.clone(),
             context.engine.identity.clone(),
-            stage.snapshot.masks.clone(),
         );
         if claim.layer < self.get_certified_layer() {
             return;
         }
-        let size_bytes = self.track_stage(stage.size_bytes);
+        let (size_bytes, snapshot) = (self.track_stage(stage.size_bytes), stage.snapshot.clone());
         let own_stage = OwnStage {
             first_layer: stage.first_layer,
             snapshot: stage.snapshot,
@@ -118,7 +117,8 @@ impl Certifier {
         self.own_stages.insert(claim.layer, own_stage);
         if claim.layer > self.get_certified_layer() {
             job.channel.spawn_task(context, move || {
-                let state_share = masks.compute_state_share(claim.field, claim.digest);
+                let state_share =
+                    (snapshot.masks).compute_state_share(&snapshot.checkpoint, claim.field);
                 let share = stage.evaluator.finish_check();
                 drop(size_bytes);
                 let vote = CheckVote::sign_share(

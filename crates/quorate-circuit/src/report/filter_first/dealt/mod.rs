@@ -1,4 +1,5 @@
-//! The stages with dealt randomness, where a prepared product costs as much as one of the due job.
+//! The stages with dealt randomness, where a prepared product costs as much as one of the due job. They also
+//! select among the candidates of a long list, in both modes.
 
 mod steps;
 
@@ -6,13 +7,13 @@ pub(super) use self::steps::DealtStep;
 use self::steps::Survivors;
 use super::Dimensions;
 use super::conversion::Conversion;
-use super::shape::{Filter, Shape};
+use super::shape::Shape;
 use crate::gadgets::{SumReader, sum_columns_modulo_prime};
 use crate::report::digits::DigitTable;
 use crate::report::keys::{KeyTable, compare_rows};
 use crate::report::query::Partitions;
-use crate::report::variables::{DIGITS, KEY_BITS, RESULT_MASK, VariableArray};
-use crate::stage::{NodeId, VariableId};
+use crate::report::variables::{DIGITS, KEY_BITS, RESULT_MASK};
+use crate::stage::NodeId;
 use crate::{Builder, ProgramContext, ProgramError};
 
 /// The stages of one plan.
@@ -35,26 +36,30 @@ impl<'a> DealtStages<'a> {
         if self.dimensions.has_integer_result && !matches!(step, DealtStep::Convert) {
             builder.retain_variable(RESULT_MASK);
         }
+        let planes = self.dimensions.get_total_planes();
         match step {
-            DealtStep::Convert => self.convert_totals(builder)?,
+            DealtStep::Convert => {
+                let totals = match self.dimensions.has_stored_keys {
+                    true => planes.retain_planes(builder),
+                    false => self.convert_totals(builder)?,
+                };
+                match &self.shape.filter {
+                    Some(filter) => filter.draw_sample(builder, &totals),
+                    None => self.shape.shuffle.draw_cells(builder),
+                }
+            }
             DealtStep::Resample(filter) => {
-                let totals = self.retain_totals(builder);
-                draw_sample(builder, filter, &totals);
+                let totals = planes.retain_planes(builder);
+                filter.draw_sample(builder, &totals);
             }
-            DealtStep::OrderSample(filter) => {
-                let totals = self.retain_totals(builder);
-                filter.sample.reveal_order(builder, totals.len());
-                filter.compaction.counter.retain_masks(builder);
-            }
+            DealtStep::OrderSample(filter) => filter.order_sample(builder, planes),
             DealtStep::CountSurvivors {
                 filter,
                 pivot,
                 products,
             } => {
                 self.shape.shuffle.draw_cells(builder);
-                let totals = self.retain_totals(builder);
-                let flags = (filter.sample).flag_greater_rows(builder, &totals, *pivot);
-                filter.compaction.count_flags(builder, flags, products);
+                filter.count_survivors(builder, planes, *pivot, products);
             }
             DealtStep::Shuffle { survivors, draws } => {
                 let keys = self.compute_keys(builder, survivors.as_ref());
@@ -69,7 +74,7 @@ impl<'a> DealtStages<'a> {
         Ok(())
     }
 
-    fn convert_totals(&self, builder: &mut Builder) -> Result<(), ProgramError> {
+    fn convert_totals(&self, builder: &mut Builder) -> Result<Vec<NodeId>, ProgramError> {
         let is_packed = self.context.find_packed_parameters().is_some();
         let reader = match self.shape.filter {
             // Without the dealers' additions, the sample's indices take longer than the totals.
@@ -99,19 +104,15 @@ impl<'a> DealtStages<'a> {
                 .iter_mut()
                 .for_each(|plane| *plane = builder.open_sum(*plane));
         }
-        for (variable, &plane) in self.iter_total_variables().zip(&totals) {
-            builder.store_variable(variable, plane);
-        }
-        match &self.shape.filter {
-            Some(filter) => draw_sample(builder, filter, &totals),
-            None => self.shape.shuffle.draw_cells(builder),
-        }
-        Ok(())
+        self.dimensions
+            .get_total_planes()
+            .store_planes(builder, &totals);
+        Ok(totals)
     }
 
     /// Returns the keys `[row][byte]` of the `survivors`, or else of all rows.
     fn compute_keys(&self, builder: &mut Builder, survivors: Option<&Survivors>) -> NodeId {
-        let totals = self.read_totals(builder);
+        let totals = self.dimensions.get_total_planes().read_planes(builder);
         if let Some(survivors) = survivors {
             let compaction = survivors.filter.compaction;
             let planes = self
@@ -165,27 +166,12 @@ impl<'a> DealtStages<'a> {
         builder.retain_variable(KEY_BITS);
     }
 
-    fn read_totals(&self, builder: &mut Builder) -> Vec<NodeId> {
-        let read_plane = |variable| builder.read_bits(variable, self.shape.row_count);
-        self.iter_total_variables().map(read_plane).collect()
-    }
-
-    /// Returns the bit planes of the totals, and keeps them for the next stage.
-    fn retain_totals(&self, builder: &mut Builder) -> Vec<NodeId> {
-        (self.iter_total_variables()).for_each(|variable| builder.retain_variable(variable));
-        self.read_totals(builder)
-    }
-
     pub fn get_conversion(&self) -> Result<Conversion<'_>, ProgramError> {
         Conversion::new(
             self.context,
             self.shape.row_count,
             self.dimensions.count_results(),
         )
-    }
-
-    fn iter_total_variables(&self) -> impl Iterator<Item = VariableId> + use<> {
-        (0..self.dimensions.total_bit_count).map(|bit| VariableArray::TotalBits.get_id(bit))
     }
 
     /// Returns the shape of the shuffled keys.
@@ -200,9 +186,4 @@ impl<'a> DealtStages<'a> {
         let bits = builder.read_bits(KEY_BITS, table.get_length());
         table.load_rows(builder, bits, rows)
     }
-}
-
-fn draw_sample(builder: &mut Builder, filter: &Filter, totals: &[NodeId]) {
-    filter.sample.draw_candidates(builder, totals);
-    filter.compaction.counter.draw_masks(builder);
 }

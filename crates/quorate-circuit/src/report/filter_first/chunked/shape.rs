@@ -1,0 +1,171 @@
+//! The sizes of the chunks and of their filters. They depend only on the program and the randomness mode.
+
+use std::ops::Range;
+
+use crate::report::filter_first::compaction::{Compaction, MAX_SLOT_COUNT};
+use crate::report::filter_first::pivot::{CANDIDATE_BIT_COUNT, Sample};
+use crate::report::filter_first::shape::{COMPARISON_COST, Filter, SAMPLE_SIZES, Shape};
+
+/// The most rows of a chunk with PRSS.
+const MAX_PRSS_ROW_COUNT: usize = 1 << 19;
+/// The same with dealt randomness, where a party also holds the segments of two stages.
+const MAX_DEALT_ROW_COUNT: usize = 1 << 16;
+
+/// A stage has four chunks, so fewer would not shrink the checkpoints.
+const MIN_CHUNK_COUNT: usize = 5;
+
+/// The limit of the probability that any chunk has too few survivors, and of that of too many.
+const RETRY_PROBABILITY: f64 = 3e-7;
+/// The survivors of all chunks exceed their bound with probability `e^-TAIL_EXPONENT` at most.
+const TAIL_EXPONENT: usize = 15;
+
+/// A row of the final selection is stored, compared and compacted, and none of that overlaps other work.
+const CANDIDATE_COST: usize = 6 * COMPARISON_COST;
+
+/// How a long list is reduced to *candidates*: the survivors of all chunks, followed by zeros.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ChunkShape {
+    pub(super) row_count: usize,
+    pub(super) chunk_count: usize,
+    pub(super) filter: Filter,
+    /// The most survivors of one chunk.
+    pub(super) capacity: usize,
+    /// The selection among the candidates.
+    pub(super) selection: Shape,
+}
+
+impl ChunkShape {
+    /// Returns the cheapest shape, or `None` if no filter of a chunk can bound its survivors.
+    pub fn new(
+        row_count: usize,
+        top_count: usize,
+        is_sorted: bool,
+        is_dealt: bool,
+    ) -> Option<Self> {
+        let max_row_count = match is_dealt {
+            true => MAX_DEALT_ROW_COUNT,
+            false => MAX_PRSS_ROW_COUNT,
+        };
+        let chunk_count = row_count.div_ceil(max_row_count).max(MIN_CHUNK_COUNT);
+        let bounds = SAMPLE_SIZES
+            .map(|draw_count| Bounds::new(row_count, chunk_count, top_count, draw_count));
+        let bounds = (bounds.into_iter().flatten()).min_by_key(|bounds| {
+            let Filter {
+                sample, compaction, ..
+            } = bounds.filter;
+            let chunk_cost = sample.estimate_cost()
+                + compaction.estimate_cost(bounds.candidate_count / chunk_count);
+            chunk_count * chunk_cost + bounds.candidate_count * CANDIDATE_COST
+        })?;
+        Some(Self {
+            row_count,
+            chunk_count,
+            filter: bounds.filter,
+            capacity: bounds.capacity,
+            selection: Shape::new(bounds.candidate_count, top_count, is_sorted)?,
+        })
+    }
+
+    /// Returns the length of the list that the chunks leave.
+    pub fn get_candidate_count(&self) -> usize {
+        self.selection.row_count
+    }
+
+    /// Returns the rows of `chunks`. The lengths of two chunks differ by one at most.
+    pub(super) fn get_rows(&self, chunks: Range<usize>) -> Range<usize> {
+        let get_start = |chunk: usize| chunk * self.row_count / self.chunk_count;
+        get_start(chunks.start)..get_start(chunks.end)
+    }
+}
+
+/// A filter, with the bounds of its survivors in one chunk and in all.
+struct Bounds {
+    filter: Filter,
+    capacity: usize,
+    candidate_count: usize,
+}
+
+impl Bounds {
+    fn new(
+        row_count: usize,
+        chunk_count: usize,
+        top_count: usize,
+        draw_count: usize,
+    ) -> Option<Self> {
+        let chunk_row_count = row_count.div_ceil(chunk_count);
+        let sample = Sample::new(chunk_row_count, draw_count, CANDIDATE_BIT_COUNT);
+        let counts = top_count..=MAX_SLOT_COUNT.min(row_count / chunk_count * 3 / 5);
+        let probability = RETRY_PROBABILITY / chunk_count as f64;
+        let pivot_rank = sample.find_pivot_rank(counts.clone(), probability)?;
+        let capacity = sample.bound_survivors(pivot_rank, counts, probability)?;
+        // The share of a chunk between two draws above the pivot is at most an exponential variable divided
+        // by `draw_count - pivot_rank`. Bernstein's inequality bounds the sum of those variables.
+        let gap_count = chunk_count * (pivot_rank + 1);
+        let sum = gap_count + (2 * gap_count * TAIL_EXPONENT).isqrt() + 1 + TAIL_EXPONENT;
+        let rate = (draw_count - pivot_rank) as f64 * sample.get_row_probability();
+        Some(Self {
+            filter: Filter {
+                sample,
+                pivot_rank,
+                compaction: Compaction::new(chunk_row_count),
+            },
+            capacity,
+            candidate_count: ((sum as f64 / rate) as usize).min(chunk_count * capacity),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the probability that at most `pivot_rank` draws hit the top `row_count` rows, all of which
+    /// then survive.
+    fn compute_survival_probability(filter: Filter, row_count: usize) -> f64 {
+        let probability = (row_count as f64 * filter.sample.get_row_probability()).min(1.0);
+        let draw_count = filter.sample.draw_count as i32;
+        let compute_mass = |count: i32| {
+            let factors =
+                (0..count).map(|index| f64::from(draw_count - index) / f64::from(index + 1));
+            factors.map(|factor| factor * probability).product::<f64>()
+                * (1.0 - probability).powi(draw_count - count)
+        };
+        (0..=filter.pivot_rank as i32).map(compute_mass).sum()
+    }
+
+    #[test]
+    fn one_job_in_a_million_at_most_needs_other_samples() {
+        for (row_count, top_count) in [
+            (3000, 20),
+            (300_000, 1),
+            (1_000_000, 200),
+            (5_000_000, 1000),
+        ] {
+            for is_dealt in [false, true] {
+                let shape = ChunkShape::new(row_count, top_count, false, is_dealt).unwrap();
+                let survive = |count| compute_survival_probability(shape.filter, count);
+                let chunk_probability = 1.0 - survive(top_count) + survive(shape.capacity + 1);
+                // The distribution of the sum, with each chunk's survivors rounded up to a multiple of `unit`.
+                let unit = shape.capacity.div_ceil(400);
+                let masses = Vec::from_iter((0..=400).map(|index: usize| {
+                    survive((index * unit + 1).saturating_sub(unit)) - survive(index * unit + 1)
+                }));
+                let sums = (0..shape.chunk_count).fold(vec![1.0], |sums, _| {
+                    let mut next_sums = vec![0.0; sums.len() + masses.len()];
+                    for (offset, sum) in sums.iter().enumerate() {
+                        (next_sums[offset..].iter_mut().zip(&masses))
+                            .for_each(|(next_sum, mass)| *next_sum += sum * mass);
+                    }
+                    next_sums
+                });
+                let sum_probability: f64 =
+                    sums[shape.get_candidate_count() / unit + 1..].iter().sum();
+                let probability = shape.chunk_count as f64 * chunk_probability + sum_probability;
+                assert!(
+                    (2e-7..1e-6).contains(&probability),
+                    "{probability}: {shape:?}"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Faults during a report that filters its rows in chunks.
+
+use std::time::Duration;
+
+use quorate_circuit::report::TopKAlgorithm;
+use quorate_math::SharingParameters;
+use quorate_sim::history::{EventKind, FaultKind};
+use quorate_sim::oracle::ReportShape;
+use quorate_sim::{ClusterConfig, JobScript};
+use quorate_types::ids::BankSet;
+use rayon::prelude::*;
+
+use crate::common::{TestResult, select_parties, start_cluster};
+
+const PARTY_COUNT: usize = 4;
+
+/// Replaces one party of a bare quorum by another, `delay` after the last submission.
+fn run_handoff(is_dealt: bool, seed: u64, delay: Duration) -> TestResult {
+    let parameters = SharingParameters::new(PARTY_COUNT, 1).and_then(|parameters| match is_dealt {
+        true => parameters.with_dealt_randomness(),
+        false => Ok(parameters),
+    });
+    let config = ClusterConfig::new(parameters.expect("the parameters are allowed"));
+    let mut simulation = start_cluster(config, seed)?;
+    let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..1));
+    let shape = ReportShape {
+        counterparty_count: 1000,
+        top_count: 5,
+    };
+    simulation.start_job(JobScript {
+        algorithm: TopKAlgorithm::ChunkedFilter,
+        ..JobScript::new("job", shape, BankSet::with_all(PARTY_COUNT).iter())
+    });
+    simulation.run_until("the banks submit", Duration::from_secs(60), |simulation| {
+        simulation.count_events(|kind| matches!(kind, EventKind::SubmitEnded(..))) == PARTY_COUNT
+    })?;
+    simulation.run_for(delay);
+    simulation.start_fault(FaultKind::PowerLoss, select_parties(1..2));
+    simulation.end_fault(outage);
+    simulation.finish_run()?;
+    assert_eq!(
+        simulation.count_events(|kind| matches!(kind, EventKind::JobFailed { .. })),
+        0
+    );
+    Ok(())
+}
+
+#[test]
+#[ignore = "second tier"]
+fn another_quorum_takes_over_between_the_chunks() {
+    (0..6u64).into_par_iter().for_each(|seed| {
+        let delay = Duration::from_millis(1000 + 1500 * (seed / 2));
+        run_handoff(seed % 2 == 1, seed, delay)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    });
+}
