@@ -58,6 +58,25 @@ impl Builder {
         get_index(self.0.take_indices(Array(operand), axis, indices))
     }
 
+    fn find_top_k(
+        &mut self,
+        operand: usize,
+        count: usize,
+        axis: isize,
+    ) -> PyResult<(usize, usize)> {
+        let (values, indices) = (self.0.find_top_k_along_axis(Array(operand), count, axis))
+            .map_err(convert_program_error)?;
+        Ok((values.0, indices.0))
+    }
+
+    fn take_along_axis(&mut self, operand: usize, indices: usize, axis: isize) -> PyResult<usize> {
+        get_index(self.0.take_along_axis(Array(operand), Array(indices), axis))
+    }
+
+    fn select_ranks(&mut self, operand: usize, ranks: Vec<usize>, axis: isize) -> PyResult<usize> {
+        get_index(self.0.select_ranks(Array(operand), ranks, axis))
+    }
+
     fn apply_bristol_circuit(&mut self, text: &str, operands: Vec<usize>) -> PyResult<Vec<usize>> {
         let circuit = BooleanCircuit::from_bristol(text).map_err(convert_program_error)?;
         let operands: Vec<_> = operands.into_iter().map(Array).collect();

@@ -90,6 +90,13 @@ impl ArrayType {
         length.ok_or_else(|| format!("the shape {:?} has no axis {axis}", self.shape))
     }
 
+    /// Returns the other axes and the length of the last one.
+    pub(super) fn split_last_axis(&self) -> Result<(&[usize], usize), String> {
+        let (&length, batch) = (self.shape.split_last())
+            .ok_or("an operand is a scalar, expected at least one axis")?;
+        Ok((batch, length))
+    }
+
     pub(super) fn require_comparable(&self, other: &Self) -> Result<(), String> {
         let difference = self.get_max_difference(other);
         check_condition(difference <= MAX_DIFFERENCE, || {

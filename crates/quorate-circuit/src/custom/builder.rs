@@ -170,6 +170,28 @@ impl ProgramBuilder {
         self.push_operation(Operation::Remainder { operand, divisor })
     }
 
+    /// Returns `floor(dividend * factor / divisor)`, exactly, and 0 where `divisor` is 0. `factor` sets
+    /// the precision: 10,000 gives basis points. The result saturates at plus and minus `limit`.
+    pub fn divide_arrays(
+        &mut self,
+        dividend: Array,
+        divisor: Array,
+        factor: i64,
+        limit: Option<i64>,
+    ) -> Outcome {
+        self.push_operation(Operation::Quotient {
+            dividend,
+            divisor,
+            factor,
+            limit,
+        })
+    }
+
+    /// Returns `dividend` modulo `divisor`, with the sign of `divisor`, and 0 where `divisor` is 0.
+    pub fn compute_modulo(&mut self, dividend: Array, divisor: Array) -> Outcome {
+        self.push_operation(Operation::Modulo { dividend, divisor })
+    }
+
     /// Returns `left @ right`. For two vectors that is their inner product. It costs as much
     /// communication as one multiplication per element of the result.
     pub fn multiply_matrices(&mut self, left: Array, right: Array) -> Outcome {
@@ -212,6 +234,78 @@ impl ProgramBuilder {
             values,
             self.push_operation(Operation::TopKIndices { operand, count })?,
         ))
+    }
+
+    /// Like [`Self::find_top_k`], along `axis`. [`Self::take_along_axis`] fetches a payload by the indices.
+    pub fn find_top_k_along_axis(
+        &mut self,
+        operand: Array,
+        count: usize,
+        axis: isize,
+    ) -> Outcome<(Array, Array)> {
+        self.push_atomically(|builder| {
+            let operand = builder.swap_with_last_axis(operand, axis)?;
+            // Only the operations on vectors can filter first.
+            if builder.get_type(operand)?.shape.len() == 1 {
+                return builder.find_top_k(operand, count);
+            }
+            let values = builder.push_operation(Operation::RowTopKValues { operand, count })?;
+            let indices = builder.push_operation(Operation::RowTopKIndices { operand, count })?;
+            Ok((
+                builder.swap_with_last_axis(values, axis)?,
+                builder.swap_with_last_axis(indices, axis)?,
+            ))
+        })
+    }
+
+    /// Returns the elements of `operand` at the secret `indices` along its `axis`. The other axes are broadcast.
+    pub fn take_along_axis(&mut self, operand: Array, indices: Array, axis: isize) -> Outcome {
+        self.push_atomically(|builder| {
+            let operand = builder.swap_with_last_axis(operand, axis)?;
+            // Broadcasting aligns the last axes.
+            let axis = builder.resolve_axis(operand, axis)? as isize
+                - builder.get_type(operand)?.shape.len() as isize;
+            let indices = builder.swap_with_last_axis(indices, axis)?;
+            let elements = builder.push_operation(Operation::TakeAlongAxis { operand, indices })?;
+            builder.swap_with_last_axis(elements, axis)
+        })
+    }
+
+    /// Returns the elements at the zero-based `ranks` if `axis` were in ascending order.
+    pub fn select_ranks(
+        &mut self,
+        operand: Array,
+        ranks: impl Into<Arc<[usize]>>,
+        axis: isize,
+    ) -> Outcome {
+        let ranks = ranks.into();
+        self.push_atomically(|builder| {
+            let operand = builder.swap_with_last_axis(operand, axis)?;
+            let elements = builder.push_operation(Operation::OrderStatistics { operand, ranks })?;
+            builder.swap_with_last_axis(elements, axis)
+        })
+    }
+
+    /// Returns the nearest-rank quantile along `axis`, which the result lacks: the smallest element that
+    /// at least `numerator / denominator` of the elements do not exceed.
+    pub fn compute_quantile(
+        &mut self,
+        operand: Array,
+        [numerator, denominator]: [u32; 2],
+        axis: isize,
+    ) -> Outcome {
+        if denominator == 0 || numerator > denominator {
+            return Err(ProgramError::InvalidParameters(format!(
+                "the quantile is {numerator}/{denominator}, expected 0 to 1"
+            )));
+        }
+        let mut shape = self.get_type(operand)?.shape.clone();
+        let length = shape.remove(self.require_axis(operand, axis)?) as u64;
+        let rank = (length * u64::from(numerator))
+            .div_ceil(denominator.into())
+            .saturating_sub(1);
+        let elements = self.select_ranks(operand, [rank as usize], axis)?;
+        self.reshape_array(elements, shape)
     }
 
     /// Returns the same elements with another `shape`.
@@ -298,6 +392,36 @@ impl ProgramBuilder {
             self.slice_array(bits, -1, end - width..end, 1)
         };
         widths.into_iter().map(slice_output).collect()
+    }
+
+    /// Removes the operations of `push_operations` again if it fails.
+    fn push_atomically<T>(
+        &mut self,
+        push_operations: impl FnOnce(&mut Self) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let operation_count = self.operations.len();
+        push_operations(self).inspect_err(|_| {
+            self.operations.truncate(operation_count);
+            self.table.types.truncate(operation_count);
+        })
+    }
+
+    fn swap_with_last_axis(&mut self, operand: Array, axis: isize) -> Outcome {
+        let axis = self.require_axis(operand, axis)?;
+        let last_axis = self.get_type(operand)?.shape.len() - 1;
+        if axis == last_axis {
+            return Ok(operand);
+        }
+        let mut axes = Vec::from_iter(0..=last_axis);
+        axes.swap(axis, last_axis);
+        self.push_operation(Operation::Transpose { operand, axes })
+    }
+
+    /// Like [`Self::resolve_axis`], for an axis that no operation will check.
+    fn require_axis(&self, operand: Array, axis: isize) -> Outcome<usize> {
+        let axis = self.resolve_axis(operand, axis)?;
+        (self.get_type(operand)?.get_axis_length(axis)).map_err(ProgramError::InvalidParameters)?;
+        Ok(axis)
     }
 
     fn resolve_axes(&self, operand: Array, axes: &[isize]) -> Outcome<Vec<usize>> {

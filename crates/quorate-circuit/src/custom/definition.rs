@@ -265,6 +265,24 @@ pub enum Operation {
     },
     /// What [`Self::Divide`] leaves: from 0 to `divisor - 1`.
     Remainder { operand: Array, divisor: i64 },
+    /// `dividend * factor / divisor`, rounded toward negative infinity, and 0 where `divisor` is 0. The
+    /// product with the positive `factor` cannot overflow. The result saturates at plus and minus `limit`.
+    Quotient {
+        dividend: Array,
+        divisor: Array,
+        factor: i64,
+        limit: Option<i64>,
+    },
+    /// `dividend` modulo `divisor`, with the sign of `divisor`, and 0 where `divisor` is 0.
+    Modulo { dividend: Array, divisor: Array },
+    /// [`Self::TopKValues`] along the last axis of `operand`.
+    RowTopKValues { operand: Array, count: usize },
+    /// [`Self::TopKIndices`] along the last axis of `operand`.
+    RowTopKIndices { operand: Array, count: usize },
+    /// The elements at the zero-based `ranks` if the last axis of `operand` were in ascending order.
+    OrderStatistics { operand: Array, ranks: Arc<[usize]> },
+    /// The elements at the secret `indices` along the last axis of `operand`. The other axes are broadcast.
+    TakeAlongAxis { operand: Array, indices: Array },
 }
 
 impl Operation {
@@ -306,6 +324,12 @@ impl Operation {
             Self::Take { .. } => "take",
             Self::Concatenate { .. } => "concatenate",
             Self::Circuit { .. } => "circuit",
+            Self::Quotient { .. } => "quotient",
+            Self::Modulo { .. } => "modulo",
+            Self::RowTopKValues { .. } => "row_top_k_values",
+            Self::RowTopKIndices { .. } => "row_top_k_indices",
+            Self::OrderStatistics { .. } => "order_statistics",
+            Self::TakeAlongAxis { .. } => "take_along_axis",
         }
     }
 
@@ -321,7 +345,15 @@ impl Operation {
                 if_true,
                 if_false,
             } => vec![condition, if_true, if_false],
+            Self::Quotient {
+                dividend, divisor, ..
+            }
+            | Self::Modulo { dividend, divisor } => vec![dividend, divisor],
+            Self::TakeAlongAxis { operand, indices } => vec![operand, indices],
             Self::Divide { operand, .. }
+            | Self::RowTopKValues { operand, .. }
+            | Self::RowTopKIndices { operand, .. }
+            | Self::OrderStatistics { operand, .. }
             | Self::Remainder { operand, .. }
             | Self::Reduce { operand, .. }
             | Self::TopKMask { operand, .. }
@@ -351,6 +383,12 @@ impl Operation {
                 | Self::TopKMask { .. }
                 | Self::TopKValues { .. }
                 | Self::TopKIndices { .. }
+                | Self::Quotient { .. }
+                | Self::Modulo { .. }
+                | Self::RowTopKValues { .. }
+                | Self::RowTopKIndices { .. }
+                | Self::OrderStatistics { .. }
+                | Self::TakeAlongAxis { .. }
         )
     }
 }

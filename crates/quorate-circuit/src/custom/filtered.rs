@@ -249,6 +249,12 @@ fn is_polynomial(operation: &Operation) -> bool {
         | Operation::TopKMask { .. }
         | Operation::TopKValues { .. }
         | Operation::TopKIndices { .. }
+        | Operation::Quotient { .. }
+        | Operation::Modulo { .. }
+        | Operation::RowTopKValues { .. }
+        | Operation::RowTopKIndices { .. }
+        | Operation::OrderStatistics { .. }
+        | Operation::TakeAlongAxis { .. }
         | Operation::Circuit { .. } => false,
     }
 }

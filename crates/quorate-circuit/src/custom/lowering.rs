@@ -11,7 +11,7 @@ use super::program::Interface;
 use super::shape::{MatrixProductShape, count_elements, list_axes, list_broadcast_axes};
 use super::{Array, ArrayType, BinaryOperator, BooleanCircuit, Input, Operation, Reduction};
 use crate::ProgramError;
-use crate::integer::encode_integer;
+use crate::integer::{Division, Rows, encode_integer};
 use crate::planner::{Planner, StagePlan, Vector};
 use crate::stage::InputId;
 
@@ -164,6 +164,15 @@ impl<'a> Lowering<'a> {
                 self.planner
                     .combine_vectors(&[(1, self.vectors[operand.0]), (-divisor, quotient)], 0)
             }
+            Operation::Quotient {
+                dividend,
+                divisor,
+                factor,
+                limit,
+            } => self.lower_division([dividend, divisor], factor, limit, shape)[0],
+            Operation::Modulo { dividend, divisor } => {
+                self.lower_division([dividend, divisor], 1, None, shape)[1]
+            }
             Operation::MatrixProduct { left, right } => self.lower_matrix_product([left, right]),
             Operation::Reduce {
                 reduction,
@@ -177,6 +186,18 @@ impl<'a> Lowering<'a> {
             ),
             Operation::TopKValues { operand, count } => self.sort_largest(operand, count)[0],
             Operation::TopKIndices { operand, count } => self.sort_largest(operand, count)[1],
+            Operation::RowTopKValues { operand, count } => self.sort_rows(operand, count)[0],
+            Operation::RowTopKIndices { operand, count } => self.sort_rows(operand, count)[1],
+            Operation::OrderStatistics { operand, ref ranks } => {
+                self.planner.select_ranks(self.get_rows(operand), ranks)
+            }
+            Operation::TakeAlongAxis { operand, indices } => {
+                let row_length = self.get_rows(operand).row_length;
+                let table_shape = [&shape[..shape.len() - 1], &[row_length]].concat();
+                let table = self.broadcast_array(operand, &table_shape);
+                let indices = self.broadcast_array(indices, shape);
+                self.planner.look_up_elements(table, row_length, indices)
+            }
             Operation::Reshape { operand, .. } => self.vectors[operand.0],
             Operation::Broadcast { operand, .. } => self.broadcast_array(operand, shape),
             Operation::Transpose { operand, ref axes } => {
@@ -364,6 +385,47 @@ impl<'a> Lowering<'a> {
                 .rank_largest(self.vectors[operand.0], range, count, false);
             self.planner.sort_ranking(ranking)
         })
+    }
+
+    fn sort_rows(&mut self, operand: Array, count: usize) -> [Vector; 2] {
+        let rows = self.get_rows(operand);
+        *(self.sorted.entry((operand, count)))
+            .or_insert_with(|| self.planner.sort_largest_in_rows(rows, count))
+    }
+
+    fn get_rows(&self, array: Array) -> Rows {
+        let array_type = self.get_type(array);
+        Rows {
+            values: self.vectors[array.0],
+            row_length: array_type.shape[array_type.shape.len() - 1],
+            range: array_type.get_range(),
+        }
+    }
+
+    /// Returns the quotient and the remainder. The divisor is inverted before it is broadcast.
+    fn lower_division(
+        &mut self,
+        [dividend, divisor]: [Array; 2],
+        factor: i64,
+        limit: Option<i64>,
+        shape: &[usize],
+    ) -> [Vector; 2] {
+        let division = Division {
+            dividend_range: self.get_type(dividend).get_range(),
+            divisor_range: self.get_type(divisor).get_range(),
+            factor,
+            limit,
+        };
+        let inverted = match &self.interface.definition.operations[divisor.0] {
+            Operation::Constant { values, .. } => self.planner.invert_public(values, division),
+            _ => self
+                .planner
+                .invert_secret(self.vectors[divisor.0], division),
+        };
+        let axes = list_broadcast_axes(&self.get_type(divisor).shape, shape);
+        let inverted = inverted.map_vectors(|vector| self.planner.gather_strided(vector, 0, &axes));
+        let dividend = self.broadcast_array(dividend, shape);
+        self.planner.divide_elements(dividend, inverted, division)
     }
 
     fn lower_circuit(

@@ -31,6 +31,7 @@ mod boolean_lowering;
 mod bristol;
 mod builder;
 mod definition;
+mod division_typing;
 mod exchange;
 mod file;
 mod filtered;

@@ -106,6 +106,19 @@ impl Evaluator<'_> {
             Operation::Remainder { operand, divisor } => {
                 build_array(shape, |index| read(operand, index).rem_euclid(divisor))
             }
+            Operation::Quotient {
+                dividend,
+                divisor,
+                factor,
+                limit,
+            } => build_array(shape, |index| {
+                let product = i128::from(read(dividend, index)) * i128::from(factor);
+                let limit = i128::from(limit.unwrap_or(i64::MAX));
+                divide_floor(product, read(divisor, index).into())[0].clamp(-limit, limit) as i64
+            }),
+            Operation::Modulo { dividend, divisor } => build_array(shape, |index| {
+                divide_floor(read(dividend, index).into(), read(divisor, index).into())[1] as i64
+            }),
             Operation::MatrixProduct { left, right } => self.multiply_matrices(left, right),
             Operation::Reduce {
                 reduction,
@@ -114,19 +127,32 @@ impl Evaluator<'_> {
             } => self.reduce_axes(reduction, operand, axes, shape),
             Operation::TopKMask { operand, count } => {
                 let mut flags = vec![0; shape[0]];
-                self.sort_indices(operand)[..count]
+                sort_indices(&self.arrays[operand.0])[..count]
                     .iter()
                     .for_each(|&index| flags[index] = 1);
                 flags
             }
-            Operation::TopKValues { operand, .. } => {
-                let indices = self.sort_indices(operand);
-                build_array(shape, |rank| read(operand, &[indices[rank[0]]]))
+            Operation::TopKValues { operand, count }
+            | Operation::RowTopKValues { operand, count } => {
+                self.map_sorted_rows(operand, count, |row, order, rank| row[order[rank]])
             }
-            Operation::TopKIndices { operand, .. } => {
-                let indices = self.sort_indices(operand);
-                build_array(shape, |rank| indices[rank[0]] as i64)
+            Operation::TopKIndices { operand, count }
+            | Operation::RowTopKIndices { operand, count } => {
+                self.map_sorted_rows(operand, count, |_, order, rank| order[rank] as i64)
             }
+            Operation::OrderStatistics { operand, ref ranks } => {
+                self.map_sorted_rows(operand, ranks.len(), |row, order, index| {
+                    row[order[row.len() - 1 - ranks[index]]]
+                })
+            }
+            Operation::TakeAlongAxis { operand, indices } => build_array(shape, |index| {
+                read_along(
+                    operand,
+                    shape.len() - 1,
+                    read(indices, index) as usize,
+                    index,
+                )
+            }),
             Operation::Reshape { operand, .. } => self.arrays[operand.0].clone(),
             Operation::Broadcast { operand, .. } => {
                 build_array(shape, |index| read(operand, index))
@@ -252,12 +278,37 @@ impl Evaluator<'_> {
         values
     }
 
-    fn sort_indices(&self, operand: Array) -> Vec<usize> {
-        let values = &self.arrays[operand.0];
-        let mut indices = Vec::from_iter(0..values.len());
-        indices.sort_by_key(|&index| Reverse(values[index]));
-        indices
+    /// Returns `count` elements per row of `operand`, each from the row, its [`sort_indices`] and an index.
+    fn map_sorted_rows(
+        &self,
+        operand: Array,
+        count: usize,
+        get_element: impl Fn(&[i64], &[usize], usize) -> i64,
+    ) -> Vec<i64> {
+        let shape = &self.types[operand.0].shape;
+        let mut values = Vec::new();
+        for row in self.arrays[operand.0].chunks(shape[shape.len() - 1]) {
+            let order = sort_indices(row);
+            values.extend((0..count).map(|index| get_element(row, &order, index)));
+        }
+        values
     }
+}
+
+/// Returns the indices of `values` in stable descending order.
+fn sort_indices(values: &[i64]) -> Vec<usize> {
+    let mut indices = Vec::from_iter(0..values.len());
+    indices.sort_by_key(|&index| Reverse(values[index]));
+    indices
+}
+
+/// Returns the quotient toward negative infinity and the remainder, or zeros if `divisor` is zero.
+fn divide_floor(dividend: i128, divisor: i128) -> [i128; 2] {
+    if divisor == 0 {
+        return [0, 0];
+    }
+    let quotient = dividend / divisor - i128::from(dividend % divisor * divisor < 0);
+    [quotient, dividend - quotient * divisor]
 }
 
 fn apply_operator(operator: BinaryOperator, left: i64, right: i64) -> i64 {

@@ -11,15 +11,19 @@ pub(super) fn count_elements(shape: &[usize]) -> usize {
 }
 
 pub(super) fn validate_shape(shape: &[usize]) -> Result<(), String> {
+    validate_size(shape, MAX_ELEMENT_COUNT)
+}
+
+pub(super) fn validate_size(shape: &[usize], max_element_count: usize) -> Result<(), String> {
     if shape.len() > MAX_AXIS_COUNT {
         return Err(format!(
             "a shape has {} axes, expected at most {MAX_AXIS_COUNT}",
             shape.len()
         ));
     }
-    if !(1..=MAX_ELEMENT_COUNT).contains(&count_elements(shape)) {
+    if !(1..=max_element_count).contains(&count_elements(shape)) {
         return Err(format!(
-            "the shape is {shape:?}, expected 1 to {MAX_ELEMENT_COUNT} elements"
+            "the shape is {shape:?}, expected 1 to {max_element_count} elements"
         ));
     }
     Ok(())

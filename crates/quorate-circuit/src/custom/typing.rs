@@ -1,13 +1,18 @@
 //! Infers the shape and the range of each array, and refuses an operation that could overflow.
 
 use super::array_type::{ArrayType, Bounds};
-use super::shape::{MatrixProductShape, broadcast_shapes, count_elements, validate_shape};
+use super::division_typing::{infer_division, infer_modulo, infer_quotient};
+use super::shape::{
+    MatrixProductShape, broadcast_shapes, count_elements, validate_shape, validate_size,
+};
 use super::{Array, BinaryOperator, BooleanCircuit, Input, Operation, Reduction};
 use crate::ProgramError;
-use crate::integer::{MAX_RANKED_COUNT, MAX_SPAN};
+use crate::integer::MAX_RANKED_COUNT;
 
 const MAX_NAME_BYTES: usize = 64;
-const MAX_DIVISOR: i64 = 1 << 59;
+
+/// The most elements of an input over all banks. It is never stored as one array.
+const MAX_STACKED_ELEMENT_COUNT: usize = 1 << 26;
 
 const BIT_BOUNDS: Bounds = [0, 1];
 
@@ -94,6 +99,20 @@ impl TypeTable {
                 };
                 ArrayType::new(quotient.shape, bounds.map(i128::from))
             }
+            Operation::Quotient {
+                dividend,
+                divisor,
+                factor,
+                limit,
+            } => infer_quotient(
+                self.get_type(dividend)?,
+                self.get_type(divisor)?,
+                factor,
+                limit,
+            ),
+            Operation::Modulo { dividend, divisor } => {
+                infer_modulo(self.get_type(dividend)?, self.get_type(divisor)?)
+            }
             Operation::MatrixProduct { left, right } => {
                 let (left_type, right_type) = (self.get_type(left)?, self.get_type(right)?);
                 let shape = MatrixProductShape::new(&left_type.shape, &right_type.shape)?;
@@ -120,6 +139,44 @@ impl TypeTable {
             Operation::TopKIndices { operand, count } => {
                 let length = validate_top_k(self.get_type(operand)?, count, MAX_RANKED_COUNT)?;
                 ArrayType::new(vec![count], [0, length as i128 - 1])
+            }
+            Operation::RowTopKValues { operand, count }
+            | Operation::RowTopKIndices { operand, count } => {
+                let operand = self.get_type(operand)?;
+                let (batch, length) = operand.split_last_axis()?;
+                validate_top_k(&operand.with_shape(vec![length])?, count, MAX_RANKED_COUNT)?;
+                let bounds = match operation {
+                    Operation::RowTopKValues { .. } => operand.get_bounds(),
+                    _ => [0, length as i128 - 1],
+                };
+                ArrayType::new([batch, &[count]].concat(), bounds)
+            }
+            Operation::OrderStatistics { operand, ref ranks } => {
+                let operand = self.get_type(operand)?;
+                let (batch, length) = operand.split_last_axis()?;
+                operand.require_comparable(operand)?;
+                match ranks.iter().find(|&&rank| rank >= length) {
+                    Some(rank) => Err(format!("a rank is {rank}, expected less than {length}")),
+                    None => operand.with_axis_length(batch.len(), ranks.len()),
+                }
+            }
+            Operation::TakeAlongAxis { operand, indices } => {
+                let (operand, indices) = (self.get_type(operand)?, self.get_type(indices)?);
+                let (batch, length) = operand.split_last_axis()?;
+                let (index_batch, count) = indices.split_last_axis()?;
+                check_condition(
+                    indices.minimum >= 0 && indices.maximum < length as i64,
+                    || {
+                        format!(
+                            "the indices range over {:?}, expected 0 to {}",
+                            indices.get_range(),
+                            length - 1
+                        )
+                    },
+                )?;
+                let batch = broadcast_shapes(batch, index_batch)?;
+                validate_shape(&[&batch[..], &[length]].concat())?;
+                operand.with_shape([&batch[..], &[count]].concat())
             }
             Operation::Reshape { operand, ref shape } => {
                 let operand = self.get_type(operand)?;
@@ -218,7 +275,11 @@ impl TypeTable {
         match bank {
             Some(bank) if self.banks.contains(bank) => Ok(supplied),
             Some(bank) => Err(format!("{bank:?} is not one of the program's banks")),
-            None => supplied.with_shape([&[self.banks.len()], &input.shape[..]].concat()),
+            None => {
+                let shape = [&[self.banks.len()], &input.shape[..]].concat();
+                validate_size(&shape, MAX_STACKED_ELEMENT_COUNT)?;
+                Ok(ArrayType { shape, ..supplied })
+            }
         }
     }
 
@@ -331,26 +392,6 @@ fn infer_binary(
         }
     };
     ArrayType::new(broadcast_shapes(&left.shape, &right.shape)?, bounds)
-}
-
-fn infer_division(operand: &ArrayType, divisor: i64) -> Result<ArrayType, String> {
-    check_condition((1..=MAX_DIVISOR).contains(&divisor), || {
-        format!("the divisor is {divisor}, expected 1 to 2^59")
-    })?;
-    let span = operand.maximum.abs_diff(operand.minimum)
-        + operand.minimum.rem_euclid(divisor).unsigned_abs();
-    check_condition(span <= MAX_SPAN, || {
-        format!(
-            "the division could overflow: the operand ranges over {:?}, expected a range narrower than 2^60",
-            operand.get_range()
-        )
-    })?;
-    ArrayType::new(
-        operand.shape.clone(),
-        operand
-            .get_bounds()
-            .map(|bound| bound.div_euclid(divisor.into())),
-    )
 }
 
 fn infer_reduction(

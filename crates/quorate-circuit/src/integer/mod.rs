@@ -3,10 +3,12 @@
 
 mod arithmetic;
 mod counting;
+mod division;
 mod masking;
 mod radix_select;
 mod range_test;
 mod ranking;
+mod row_order;
 mod search;
 
 use quorate_math::{MatrixShape, PRIME_MODULUS};
@@ -16,8 +18,10 @@ use crate::gadgets::compute_monomials;
 use crate::stage::{NodeId, Term};
 
 pub(crate) use arithmetic::{MAX_DIFFERENCE, MAX_SPAN};
+pub(crate) use division::{Division, MAX_ARRAY_DIVISOR, MAX_DIVIDEND};
 pub(crate) use range_test::test_outside_range;
 pub(crate) use ranking::MAX_RANKED_COUNT;
+pub(crate) use row_order::Rows;
 
 /// The largest absolute value of an integer. The field has one element for each such integer.
 pub const MAX_MAGNITUDE: i64 = (1 << 60) - 1;

@@ -36,16 +36,36 @@ impl Planner {
     /// Returns 1 for the `count` largest elements of `value` and 0 for the others. Of equal
     /// elements, the earlier ones are selected. `count` must be from 1 to the length, and the
     /// elements from `minimum` to `maximum`, at most [`super::MAX_SPAN`] apart.
-    pub fn mark_largest(
+    pub fn mark_largest(&mut self, value: Vector, range: [i64; 2], count: usize) -> Vector {
+        if count == value.length {
+            return self.create_constant(1, count);
+        }
+        let [is_tied, is_above, remaining_count] = self.compare_with_threshold(value, range, count);
+        let is_selected_tie = self.keep_first_flags(is_tied, remaining_count);
+        self.combine_vectors(&[(1, is_above), (1, is_selected_tie)], 0)
+    }
+
+    /// Returns one element: the smallest of those that [`Self::mark_largest`] selects.
+    pub(super) fn select_threshold(
+        &mut self,
+        value: Vector,
+        range: [i64; 2],
+        count: usize,
+    ) -> Vector {
+        let [is_tied, ..] = self.compare_with_threshold(value, range, count);
+        let one = self.create_constant(1, 1);
+        let is_first_tie = self.keep_first_flags(is_tied, one);
+        self.multiply_matrices(is_first_tie, value, [1, 1, value.length, 1])
+    }
+
+    /// Returns the fields of the [`Selection`] after the last digit.
+    fn compare_with_threshold(
         &mut self,
         value: Vector,
         [minimum, maximum]: [i64; 2],
         count: usize,
-    ) -> Vector {
+    ) -> [Vector; 3] {
         let length = value.length;
-        if count == length {
-            return self.create_constant(1, length);
-        }
         let bits = self.decompose_bits(value, -minimum, maximum.abs_diff(minimum));
         let mut state = vec![
             self.create_constant(1, length),
@@ -81,8 +101,7 @@ impl Planner {
                 ]
             });
         }
-        let is_selected_tie = self.keep_first_flags(state[0], state[2]);
-        self.combine_vectors(&[(1, state[1]), (1, is_selected_tie)], 0)
+        [state[0], state[1], state[2]]
     }
 }
 

@@ -58,14 +58,39 @@ impl Planner {
 
     /// Returns `length` flags, of which those at the distinct `indices` are set.
     pub fn mark_indices(&mut self, indices: Vector, length: usize) -> Vector {
-        let ones = self.create_constant(1, indices.length);
-        let bits = self.decompose_bits(indices, 0, length as u64 - 1);
-        let digits: [_; 2] = bits.split_at(bits.len() / 2).into();
-        let [low, high] = digits.map(|bits| self.encode_one_hot(ones, bits));
-        let [low_radix, high_radix] = digits.map(|bits| 1 << bits.len());
+        let [(low, low_radix), (high, high_radix)] = self.encode_digits(indices, length);
         let low = self.transpose_matrix(low, low_radix);
         let flags = self.multiply_matrices(high, low, [1, high_radix, indices.length, low_radix]);
         self.slice_vector(flags, 0..length)
+    }
+
+    /// Returns `[row][count]`: the elements of each row of `table` at that row's secret `indices`, which
+    /// must be below `row_length`.
+    ///
+    /// A row is a grid. The high digit of an index selects a line of it, and the low digit an element.
+    pub fn look_up_elements(
+        &mut self,
+        table: Vector,
+        row_length: usize,
+        indices: Vector,
+    ) -> Vector {
+        let row_count = table.length / row_length;
+        let [(low, low_radix), (high, high_radix)] = (self.encode_digits(indices, row_length))
+            .map(|(flags, radix)| (self.transpose_matrix(flags, radix), radix));
+        let columns = self.transpose_matrix(table, row_count);
+        let columns = self.pad_vector(columns, high_radix * low_radix * row_count);
+        let grids = self.transpose_matrix(columns, high_radix * low_radix);
+        let counts = [row_count, indices.length / row_count, high_radix, low_radix];
+        let lines = self.multiply_matrices(high, grids, counts);
+        self.multiply_matrices(lines, low, [indices.length, 1, low_radix, 1])
+    }
+
+    /// Returns the one-hot form and the radix of the low and of the high digit of `indices` below `length`.
+    fn encode_digits(&mut self, indices: Vector, length: usize) -> [(Vector, usize); 2] {
+        let ones = self.create_constant(1, indices.length);
+        let bits = self.decompose_bits(indices, 0, length as u64 - 1);
+        let digits: [_; 2] = bits.split_at(bits.len() / 2).into();
+        digits.map(|bits| (self.encode_one_hot(ones, bits), 1 << bits.len()))
     }
 
     /// Returns `[value][element]`: whether the element with these `bits` has that value. `ones` has a 1

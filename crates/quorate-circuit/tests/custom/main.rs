@@ -2,10 +2,12 @@
 
 mod arithmetic;
 mod bristol;
+mod division;
 mod filtered;
 mod format;
 mod limits;
 mod refusals;
+mod row_order;
 mod unproven_inputs;
 
 use std::collections::BTreeMap;
