@@ -1,44 +1,47 @@
-"""Computes the Herfindahl index of the combined exposures: the sum of the squared shares.
+"""Computes the Herfindahl index of each sector: the sum of its counterparties' squared shares.
 
-The risk desk learns the grand total and the sum of the squared totals, and divides them itself.
+The risk desk learns one index per sector, and no total.
 """
 
 import numpy as np
+import numpy.typing as npt
 from consortium import RISK_DESK, Consortium
 
 import quorate
 
-COUNTERPARTY_COUNT = 5000
-# In millions. Exposures in cents would be refused, because the sum of squares could overflow.
-MAX_EXPOSURE = 10_000
+SECTOR_COUNT = 11
 
 
-def build_program(banks: list[str]) -> quorate.Program:
-    """Returns the program. The inner product costs as much as one multiplication."""
+def build_program(banks: list[str], sectors: npt.NDArray[np.int64]) -> quorate.Program:
+    """Returns the program. Shares are rounded down, which lowers an index by less than 2e-6."""
     builder = quorate.ProgramBuilder(banks)
-    exposures = builder.declare_input(
-        "exposure", COUNTERPARTY_COUNT, minimum=0, maximum=MAX_EXPOSURE, decimal_places=1
-    )
+    exposures = builder.declare_input("exposure", len(sectors), minimum=0, maximum=5 * 10**11)
     totals = exposures.sum(axis=0)
-    builder.declare_output("sum_of_squares", totals @ totals, RISK_DESK)
-    builder.declare_output("grand_total", totals.sum(), RISK_DESK)
+    indices = []
+    for sector in np.unique(sectors):
+        members = totals[sectors == sector]
+        shares = quorate.divide(members, members.sum(), decimal_places=6, limit=1)
+        indices.append(shares @ shares)
+    builder.declare_output("herfindahl_index", quorate.stack(indices).rescale(4), RISK_DESK)
     return builder.build_program()
 
 
 def run_example() -> None:
     """Runs the program on generated data, and compares the result with NumPy's."""
-    consortium = Consortium(__doc__)
+    consortium = Consortium(__doc__, counterparty_count=40_000)
     generator = np.random.default_rng(2)
-    shape = (len(consortium.banks), COUNTERPARTY_COUNT)
-    exposures = generator.pareto(1.1, shape).clip(max=MAX_EXPOSURE).round(1)
+    shape = (len(consortium.banks), consortium.counterparty_count)
+    sectors = generator.permutation(consortium.counterparty_count) % SECTOR_COUNT
+    exposures = (1e6 * generator.pareto(1.1, shape)).clip(max=5e11).astype(np.int64)
     inputs = {bank: {"exposure": exposures[index]} for index, bank in enumerate(consortium.banks)}
 
-    outputs = consortium.run_program(build_program(consortium.banks), inputs)
+    outputs = consortium.run_program(build_program(consortium.banks, sectors), inputs)
 
-    index = outputs["sum_of_squares"].item() / outputs["grand_total"].item() ** 2
-    shares = exposures.sum(0) / exposures.sum()
-    np.testing.assert_allclose(float(index), shares @ shares, rtol=1e-12)
-    print(f"Herfindahl index: {index:.6f}, as for {1 / index:.0f} equal counterparties")
+    for sector, index in zip(np.unique(sectors), outputs["herfindahl_index"], strict=True):
+        members = exposures.sum(axis=0)[sectors == sector].astype(object)
+        shares = members * 10**6 // members.sum()
+        np.testing.assert_equal(int(index * 10**4), shares @ shares // 10**8)
+        print(f"Herfindahl index of sector {sector}: {index}")
 
 
 if __name__ == "__main__":

@@ -18,8 +18,7 @@ from quorate.errors import (
 from quorate.functions import (
     broadcast_to,
     concatenate,
-    find_top_k,
-    mark_top_k,
+    divide,
     maximum,
     minimum,
     stack,
@@ -39,6 +38,7 @@ from quorate.records import (
     RosterStatus,
     RowChange,
 )
+from quorate.selection import compute_quantile, find_top_k, mark_top_k, take_along_axis
 from quorate.tokens import TokenSummary, create_token, list_tokens, revoke_token
 
 _shutdown.register_shutdown()
@@ -72,8 +72,10 @@ __all__ = [
     "TokenSummary",
     "UnfinishedError",
     "broadcast_to",
+    "compute_quantile",
     "concatenate",
     "create_token",
+    "divide",
     "find_top_k",
     "list_tokens",
     "mark_top_k",
@@ -81,6 +83,7 @@ __all__ = [
     "minimum",
     "revoke_token",
     "stack",
+    "take_along_axis",
     "verify_documents",
     "where",
 ]

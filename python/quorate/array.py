@@ -14,19 +14,28 @@ import numpy.typing as npt
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from quorate import _native
-from quorate._fixed_point import Numbers, scale_constant, unscale_value
+from quorate._fixed_point import (
+    MAX_DECIMAL_PLACES,
+    Number,
+    Numbers,
+    scale_constant,
+    scale_values,
+    unscale_value,
+)
 from quorate._labels import require_positional
 from quorate.errors import ProgramError
 
 Shape: TypeAlias = int | Sequence[int]
 Axes: TypeAlias = int | tuple[int, ...] | None
 
+DEFAULT_QUOTIENT_DECIMAL_PLACES = 6
+
 
 class Array:
     """A fixed-point array whose shape and range are known, and whose elements are secret.
 
     Operands are broadcast, and numbers and NumPy arrays become public constants. A sum or a
-    comparison aligns the decimal places, and a product adds them, so all results are exact.
+    comparison aligns the decimal places, and a product adds them, so only a quotient is rounded.
     """
 
     # Makes NumPy and pandas hand `values + Array` to the reflected operators.
@@ -104,13 +113,28 @@ class Array:
     def __rmatmul__(self, other: Operand) -> Array:
         return convert_operands(other, self)[0] @ self
 
-    def __floordiv__(self, divisor: int) -> Array:
-        scaled_divisor = operator.index(divisor) * 10**self.decimal_places
-        return self._derive("divide", 0, operand=self, divisor=scaled_divisor)
+    def __truediv__(self, divisor: Operand) -> Array:
+        return divide_arrays(self, divisor)
 
-    def __mod__(self, divisor: int) -> Array:
-        scaled_divisor = operator.index(divisor) * 10**self.decimal_places
-        return self._derive("remainder", operand=self, divisor=scaled_divisor)
+    def __rtruediv__(self, dividend: Operand) -> Array:
+        return divide_arrays(dividend, self)
+
+    def __floordiv__(self, divisor: Operand) -> Array:
+        return divide_arrays(self, divisor, decimal_places=0)
+
+    def __rfloordiv__(self, dividend: Operand) -> Array:
+        return divide_arrays(dividend, self, decimal_places=0)
+
+    def __mod__(self, divisor: Operand) -> Array:
+        scalar = _convert_scalar_divisor(divisor, self.decimal_places)
+        if scalar is not None:
+            return self._derive("remainder", operand=self, divisor=scalar)
+        divisor = _convert_divisor(self._builder, divisor, self.decimal_places)
+        dividend = self.rescale(divisor.decimal_places)
+        return dividend._derive("modulo", dividend=dividend, divisor=divisor)
+
+    def __rmod__(self, dividend: Operand) -> Array:
+        return convert_operands(dividend, self)[0] % self
 
     def __pow__(self, exponent: int) -> Array:
         if operator.index(exponent) < 1:
@@ -160,7 +184,7 @@ class Array:
         """Takes public integers, slices, `None`, `...`, or one list of indices or booleans."""
         items = list(key) if isinstance(key, tuple) else [key]
         if any(isinstance(item, Array) for item in items):
-            raise TypeError("an index cannot be secret; use quorate.where")
+            raise TypeError("an index cannot be secret; use quorate.where or take_along_axis")
         require_positional("the index", items)
         is_basic = [item is None or item is ... or isinstance(item, slice) for item in items]
         if is_basic.count(False) > 1 and any(np.ndim(item) for item in items):
@@ -309,6 +333,64 @@ def apply_binary(name: str, left: Operand, right: Operand) -> Array:
     """Applies an operator of the program format whose operands need equal decimal places."""
     left, right = align_arrays(convert_operands(left, right))
     return left._derive("binary", operator=name, left=left, right=right)
+
+
+def divide_arrays(
+    dividend: Operand,
+    divisor: Operand,
+    decimal_places: int | None = None,
+    *,
+    limit: Number | None = None,
+) -> Array:
+    """Returns the exact quotient, rounded toward negative infinity, and 0 where `divisor` is 0.
+
+    Args:
+        dividend: Public or secret values.
+        divisor: Public or secret values. The public scalar 0 is refused.
+        decimal_places: The precision of the result: by default 6, or that of `dividend` if higher.
+        limit: The result saturates at `limit` and `-limit`, which also narrows its `bounds`.
+    """
+    if not isinstance(dividend, Array):
+        dividend = convert_operands(dividend, divisor)[0]
+    if decimal_places is None:
+        decimal_places = max(dividend.decimal_places, DEFAULT_QUOTIENT_DECIMAL_PLACES)
+    places = operator.index(decimal_places)
+    if not 0 <= places <= MAX_DECIMAL_PLACES:
+        raise ProgramError(f"decimal_places is {places}, expected 0 to {MAX_DECIMAL_PLACES}")
+    excess_places = dividend.decimal_places - places
+    scalar = _convert_scalar_divisor(divisor, excess_places)
+    if scalar is not None and limit is None:
+        return dividend._derive("divide", places, operand=dividend, divisor=scalar)
+    divisor = _convert_divisor(dividend._builder, divisor, excess_places)
+    return dividend._derive(
+        "quotient",
+        places,
+        dividend=dividend,
+        divisor=divisor,
+        factor=10 ** (divisor.decimal_places - excess_places),
+        limit=None if limit is None else scale_values("limit", limit, places).item(),
+    )
+
+
+def _convert_scalar_divisor(divisor: Operand, decimal_places: int) -> int | None:
+    """Returns the integer of a public, positive scalar with at most `decimal_places`, or `None`."""
+    if isinstance(divisor, Array):
+        return None
+    values, places = scale_constant(divisor)
+    if values.ndim == 0 and values == 0:
+        raise ProgramError("the divisor is 0")
+    if values.ndim > 0 or values < 0 or places > decimal_places:
+        return None
+    return int(values.item() * 10 ** (decimal_places - places))
+
+
+def _convert_divisor(builder: _native.Builder, divisor: Operand, min_places: int) -> Array:
+    """Returns `divisor` with at least `min_places`. A public one stays a constant."""
+    if isinstance(divisor, Array):
+        return convert_operand(builder, divisor).rescale(max(divisor.decimal_places, min_places))
+    places = max(scale_constant(divisor)[1], min_places)
+    values = scale_values("the divisor", divisor, places)
+    return Array(builder, builder.create_constant(values.shape, values.tobytes()), places)
 
 
 def select_elements(condition: Operand, if_true: Operand, if_false: Operand) -> Array:

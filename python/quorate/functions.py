@@ -12,9 +12,11 @@ from quorate.array import (
     apply_binary,
     convert_operands,
     convert_shape,
+    divide_arrays,
     select_elements,
 )
 
+divide = divide_arrays
 where = select_elements
 
 
@@ -45,17 +47,3 @@ def stack(arrays: Sequence[Operand], axis: int = 0) -> Array:
     operands = convert_operands(*arrays)
     axis = normalize_axis_index(axis, operands[0].ndim + 1)
     return concatenate([operand[(*[slice(None)] * axis, None)] for operand in operands], axis)
-
-
-def find_top_k(vector: Array, count: int) -> tuple[Array, Array]:
-    """Returns the `count` largest elements in descending order, and their indices.
-
-    Of equal elements, the earlier ones come first.
-    """
-    values = vector._derive("top_k_values", operand=vector, count=count)
-    return values, vector._derive("top_k_indices", 0, operand=vector, count=count)
-
-
-def mark_top_k(vector: Array, count: int) -> Array:
-    """Returns 1 for the `count` largest elements, and 0 for the others."""
-    return vector._derive("top_k_mask", 0, operand=vector, count=count)

@@ -18,6 +18,10 @@ EXPRESSIONS = [
     lambda x, _: (x + 1) * (2 - x[0]) - 3 * x,
     lambda x, _: -(x**5) + x**2 + abs(x),
     lambda x, _: x // 7 * 100 + x % 4,
+    lambda x, _: x // (2 * x[0] + 1) * 100 + x % (2 * x[1] + 1),
+    lambda x, _: x // -3 * 100 + x % (2 * PUBLIC_MATRIX.T + 1),
+    lambda x, _: 50 // (2 * x + 1) * 100 + 50 % (2 * x + 1),
+    lambda x, module: module.take_along_axis(x, x[:, :2] % 4, axis=1),
     lambda x, _: x @ PUBLIC_MATRIX,
     lambda x, _: PUBLIC_MATRIX @ x[1] + np.int64(2) * x[0, 0],
     lambda x, _: x[0, 0] @ x[1].T,
@@ -62,6 +66,13 @@ def test_an_expression_agrees_with_numpy(expression):
         (lambda x: (x * x).rescale(1), ["0.0", "2.2", "399.6"]),
         (lambda x: x // 2, ["0", "-1", "9"]),
         (lambda x: x % 2, ["0.07", "0.50", "1.99"]),
+        (lambda x: x % 0.004, ["0.002", "0.000", "0.002"]),
+        (lambda x: x // [2, 0, -3], ["0", "0", "-7"]),
+        (lambda x: x / 3, ["0.023333", "-0.500000", "6.663333"]),
+        (lambda x: 1 / x, ["14.285714", "-0.666667", "0.050025"]),
+        (lambda x: quorate.divide(x, x + 1.5, 3, limit=0.9), ["0.044", "0.000", "0.900"]),
+        (lambda x: quorate.compute_quantile(x, [0.25, 1]), ["-0.7150", "19.9900"]),
+        (lambda x: quorate.find_top_k(x, 2, payload=[0.1, 0.2, 0.3])[2], ["0.3", "0.1"]),
         (lambda x: x > Decimal("0.069"), ["1", "0", "1"]),
         (lambda x: quorate.where(x < 1, 3, x), ["3.00", "3.00", "19.99"]),
         (lambda x: quorate.find_top_k(x, 2)[0], ["19.99", "0.07"]),
@@ -102,6 +113,10 @@ def test_an_input_is_never_rounded_or_wrapped(value, cause):
         (lambda x: x + np.zeros(3, int), ProgramError, "do not broadcast"),
         (lambda x: x.reshape(7, -1), ProgramError, "differ in size"),
         (lambda x: x // 0, ProgramError, "divisor"),
+        (lambda x: x**12 / x, ProgramError, "give the division a limit"),
+        (lambda x: quorate.compute_quantile(x, 1.5), ProgramError, "from 0 to 1"),
+        (lambda x: quorate.compute_quantile(x, 1, method="mean"), ProgramError, "method is"),
+        (lambda x: quorate.find_top_k(x, 2, payload=np.arange(6)), ProgramError, "expected 5"),
         (lambda x: ~x, ProgramError, "expected a condition"),
         (lambda x: (x > 0) & x, ProgramError, "expected a condition"),
         (lambda x: x + quorate.ProgramBuilder(BANKS).read_presence(), ProgramError, "another"),
@@ -117,6 +132,38 @@ def test_an_input_is_never_rounded_or_wrapped(value, cause):
 def test_an_invalid_operation_names_its_cause(expression, error, cause):
     with pytest.raises(error, match=cause):
         evaluate_expression(expression, VALUES)
+
+
+@pytest.mark.parametrize("method", ["linear", "lower", "higher", "inverted_cdf"])
+@pytest.mark.parametrize(("quantile", "axis"), [(0.5, None), ([0, 0.125, 0.75, 1], 1), (0.25, -1)])
+def test_a_quantile_agrees_with_numpy(method, quantile, axis):
+    actual = evaluate_expression(
+        lambda array: quorate.compute_quantile(array, quantile, axis, method=method), VALUES
+    )
+    expected = np.quantile(VALUES, quantile, axis, method=method)
+    np.testing.assert_array_equal(actual.astype(float), expected.astype(float), strict=True)
+
+
+def test_a_top_k_along_an_axis_carries_a_broadcast_payload():
+    indices = np.argsort(-VALUES, axis=1, kind="stable")[:, :2]
+    values, payload = (np.take_along_axis(x, indices, 1) for x in (VALUES, PUBLIC_MATRIX.T[None]))
+    actual = evaluate_expression(
+        lambda x: quorate.stack(quorate.find_top_k(x, 2, axis=1, payload=PUBLIC_MATRIX.T)), VALUES
+    )
+    np.testing.assert_array_equal(actual, [values, indices, payload])
+
+
+def test_a_scalar_division_and_the_top_k_of_a_vector_keep_the_operations_of_release_0_3(tmp_path):
+    builder = quorate.ProgramBuilder(BANKS)
+    array = builder.declare_input("x", minimum=0, maximum=20, decimal_places=1)
+    builder.declare_output("y", quorate.find_top_k(array % 7 // 2, 2)[0], "risk-desk")
+    builder.build_program().save_file(tmp_path / "program.json")
+    assert json.loads((tmp_path / "program.json").read_text())["program"]["operations"][1:] == [
+        {"remainder": {"operand": 0, "divisor": 70}},
+        {"divide": {"operand": 1, "divisor": 20}},
+        {"top_k_values": {"operand": 2, "count": 2}},
+        {"top_k_indices": {"operand": 2, "count": 2}},
+    ]
 
 
 def test_inputs_need_the_declared_names_and_shapes():

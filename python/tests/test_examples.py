@@ -10,15 +10,17 @@ EXAMPLES_DIRECTORY = Path(__file__).parents[1] / "examples"
 
 
 @pytest.mark.parametrize(
-    ("name", "expected_text"),
+    ("name", "options", "expected_text"),
     [
-        ("limit_breaches", "Counterparties over their limit: ["),
-        ("herfindahl_index", "Herfindahl index: 0.0"),
-        ("stress_scenario", "Worst scenario: "),
+        ("limit_breaches", [], "Counterparties over their limit: ["),
+        ("herfindahl_index", ["--counterparties=60"], "Herfindahl index of sector 0: 0."),
+        ("capital_ratios", ["--counterparties=60"], "Largest percentages of capital: "),
+        ("worst_scenarios", ["--counterparties=70"], "Most frequent worst scenario: "),
+        ("stress_scenario", [], "Worst scenario: "),
     ],
 )
-def test_an_example_agrees_with_numpy(cluster, name, expected_text):
-    command = [sys.executable, EXAMPLES_DIRECTORY / f"{name}.py", cluster.directory]
+def test_an_example_agrees_with_numpy(cluster, name, options, expected_text):
+    command = [sys.executable, EXAMPLES_DIRECTORY / f"{name}.py", cluster.directory, *options]
     process = subprocess.run(command, capture_output=True, text=True, check=False)
     assert process.returncode == 0, process.stderr
     assert process.stdout.startswith(expected_text)
