@@ -19,6 +19,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Report sets](report-sets.md)
 - [Users' programs over the integers](integer-programs.md)
 - [A cheaper top-k in users' programs](program-top-k.md)
+- [Division and selection along an axis](program-division.md)
 - [Programs that cannot fit](program-limits.md)
 - [The vector machine](evaluation.md)
 - [The field for shared bits, and its representation](field.md)
