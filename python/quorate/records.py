@@ -95,6 +95,8 @@ class JobStatus(TypedDict):
     state: Literal["collecting", "running", "paused", "finished", "failed"]
     failure: str | None
     is_cancelled: bool
+    is_end_of_series: bool
+    restated_job: str | None
     layer: int
     committed_layer: int
     committee: list[str]

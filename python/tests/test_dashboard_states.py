@@ -5,7 +5,7 @@ import re
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from dashboard_page import sign_in
+from dashboard_page import get_detail, get_own_input, open_job, sign_in
 from local_cluster import RISK_DESK, TIMEOUT_SECONDS, start_cluster
 from playwright.sync_api import expect
 
@@ -15,21 +15,6 @@ JOB_LIST_URL = re.compile(r"/v1/jobs\?")
 RESULT_URL = re.compile(r"/result\?")
 REPORTS = [{"name": f"top-{count}", "top": count} for count in range(1, 7)]
 AMOUNTS = {"A": 2, "B": 1}
-
-
-def open_job(page, server, job_id):
-    sign_in(page, server)
-    expect(page.locator("main")).to_be_visible()
-    page.goto(f"{server.url}#{job_id}")
-
-
-def get_own_input(page, job_id):
-    link = page.get_by_role("link", name=job_id, exact=True)
-    return page.locator("#own-inputs tr", has=link).locator(".badge")
-
-
-def get_detail(page, label):
-    return page.locator("#details dl div", has_text=label).locator("dd")
 
 
 def submit_inputs(banks, job_id, amounts=AMOUNTS):
@@ -178,7 +163,7 @@ def test_cancelled_and_future_occurrences_await_no_input(page, cluster, clients)
         open_job(page, server, "stopped@1")
         expect(get_own_input(page, "stopped@1")).to_have_text("cancelled")
         expect(get_own_input(page, "future@1")).to_have_text("not open yet")
-        expect(get_detail(page, "Failure")).to_have_text("the job was cancelled")
+        expect(page.locator("#details .badge.neutral")).to_have_text("cancelled")
         expect(get_detail(page, "Absent")).to_have_count(0)
 
 
@@ -296,7 +281,7 @@ def test_slow_pages_stay_small_and_still_list_every_job(page, executable, tmp_pa
         expect(page.locator("#jobs tbody tr")).to_have_count(job_count)
         desk.cancel_job("oldest")
         page.get_by_label("Search jobs").fill("oldest")
-        expect(page.locator("#jobs tbody tr")).to_contain_text("failed")
+        expect(page.locator("#jobs tbody tr")).to_contain_text("cancelled")
         page.unroute_all(behavior="ignoreErrors")
         assert max(page_sizes) < job_count / 2
 

@@ -376,6 +376,10 @@ pub struct JobView {
     pub state: JobState,
     /// Why it failed.
     pub failure: Option<JobFailure>,
+    /// Whether its cancellation has ended its series.
+    pub is_end_of_series: bool,
+    /// The occurrence that it restates.
+    pub restated_job: Option<JobId>,
     /// The digest of the decided plan.
     pub plan: Option<PlanDigest>,
     /// The number of layers that the party has computed.

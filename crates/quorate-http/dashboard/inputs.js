@@ -4,11 +4,17 @@ import { createBadge, createElement, createJobLink, createTable, formatTime, rep
 import { isAwaitingOpening } from "./jobs.js";
 import { getSeriesName } from "./selection.js";
 
-/** Returns the jobs that collect inputs, and the newest occurrence of each series. */
+/** The single jobs that this page has shown as collecting. */
+const openedIds = new Set();
+
+/** Returns the jobs that collect inputs or have done so since the page was loaded, and the newest occurrence of each series. */
 function listCurrentJobs(jobs) {
   const series = Map.groupBy(jobs, (job) => getSeriesName(job.id));
   const isNewestOccurrence = (job) => job.id.includes("@") && series.get(getSeriesName(job.id))[0] === job;
-  return jobs.filter((job) => job.state === "collecting" || isNewestOccurrence(job));
+  for (const job of jobs) {
+    if (job.state === "collecting" && !job.id.includes("@")) openedIds.add(job.id);
+  }
+  return jobs.filter((job) => job.state === "collecting" || openedIds.has(job.id) || isNewestOccurrence(job));
 }
 
 function createInputBadge(job, bank) {

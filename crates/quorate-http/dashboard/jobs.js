@@ -8,6 +8,7 @@ const STATE_TONES = { collecting: "neutral", running: "active", paused: "warning
 export const isAwaitingOpening = (job) => job.state === "collecting" && Date.parse(job.opened_at) > Date.now();
 
 export function createStateBadge(job) {
+  if (job.is_cancelled) return createBadge("neutral", job.is_end_of_series ? "ended" : "cancelled");
   return createBadge(STATE_TONES[job.state], job.state);
 }
 
@@ -47,13 +48,16 @@ export function renderJobs(jobs, selectedId, { banks, parties }) {
   const largestLayer = Math.max(...jobs.map((job) => job.layer));
   const query = document.getElementById("job-search").value.trim().toLowerCase();
   const matches = jobs.filter((job) => job.id.toLowerCase().includes(query));
+  const restatedIds = new Set(jobs.filter((job) => job.state === "finished").map((job) => job.restated_job));
+  const createRestatementBadge = ({ id, restated_job: source }) =>
+    source ? createBadge("neutral", `restates ${source}`) : restatedIds.has(id) && createBadge("warning", "restated");
   const rows = matches.map((job) =>
     createElement(
       job.id === selectedId ? "tr.selected" : "tr",
       { key: job.id },
       createElement("td.name", {}, createJobLink(job.id)),
-      createElement("td", {}, createStateBadge(job)),
-      createBankCell(banks, job.submitted_banks, job.stale_banks),
+      createElement("td", {}, createStateBadge(job), createRestatementBadge(job)),
+      job.is_cancelled ? createElement("td.muted", {}, "–") : createBankCell(banks, job.submitted_banks, job.stale_banks),
       createLayerCell(job, largestLayer),
       createBankCell(parties, job.committee),
       createElement("td.number", {}, job.handoff_count),

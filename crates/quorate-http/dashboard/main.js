@@ -6,7 +6,7 @@ import { setText } from "./dom.js";
 import { renderOwnInputs } from "./inputs.js";
 import { JobHistory } from "./job_history.js";
 import { renderJobs } from "./jobs.js";
-import { renderSelectedJob, renderUnknownJob } from "./report.js";
+import { clearSelectedJob, renderSelectedJob, renderUnknownJob } from "./report.js";
 import { renderRoster, renderRosterHeading } from "./roster.js";
 import { JobSelection } from "./selection.js";
 
@@ -64,7 +64,7 @@ function pollJobs(organization) {
       const job = await current.findJob(knownJobs, jobHistory.isComplete);
       if (!job || current !== selection) return;
       renderJobs(jobs, job.id, organization);
-      await renderSelectedJob(job, current.findNewerJob(knownJobs, job), organization);
+      await renderSelectedJob(job, current.findRelatedJobs(knownJobs, job), organization);
     } catch (error) {
       if (current.id && current === selection) renderUnknownJob(current.id, error.message);
     }
@@ -83,6 +83,7 @@ function pollJobs(organization) {
     }
   };
   window.addEventListener("hashchange", () => {
+    clearSelectedJob();
     selection = new JobSelection();
     shouldScroll = true;
     showJobs();

@@ -4,6 +4,7 @@ import { buildJobPath, fetchJson, fetchResponse } from "./api.js";
 import { MAX_LISTED_BANK_COUNT, renderBanks, summarizeBanks } from "./banks.js";
 import { createBadge, createElement, createJobLink, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
 import { createStateBadge, isAwaitingOpening } from "./jobs.js";
+import { readFragment, writeFragment } from "./selection.js";
 
 const CHART_ROW_COUNT = 12;
 const TABLE_ROW_COUNT = 1000;
@@ -19,6 +20,8 @@ const CAUSE_LABELS = {
   amended_rounding: "amended rounding",
   amended_other_rows: "amended rows above",
 };
+/** Letters that Unicode does not decompose. */
+const PLAIN_LETTERS = { ø: "o", æ: "ae", œ: "oe", ß: "ss", ł: "l", đ: "d", ð: "d", þ: "th", ı: "i", ħ: "h" };
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** Stores the report of a set that was chosen last. Another occurrence, or a reload, opens with the same one. */
@@ -26,6 +29,8 @@ const REPORT_NAME_KEY = "quorate-report-name";
 
 /** The selected job's ID, what has been loaded for it, and the `controller` that aborts its requests. */
 let selection = {};
+/** By the ID of a restatement, its bank, or null during the request. */
+const correctingBanks = new Map();
 
 /** Groups the digits of an exact decimal without converting it to floating point. */
 function formatAmount(amount) {
@@ -36,7 +41,23 @@ function createNote(text, className = "note") {
   return createElement(`p.${className}`, {}, text);
 }
 
-function renderDetails({ job, newerJob, specification }) {
+function createCorrectionLink(id, bank) {
+  return createElement("p", {}, createJobLink(id), bank ? `, with a correction by ${bank}` : "");
+}
+
+/** Returns the bank of the restatement `id` once its specification has arrived. */
+function findCorrectingBank(id) {
+  if (!correctingBanks.has(id)) {
+    correctingBanks.set(id, null);
+    fetchJson(buildJobPath(id, "specification"), DOWNLOAD_TIMEOUT_SECONDS).then(
+      ({ job }) => correctingBanks.set(id, job.correcting_bank),
+      () => correctingBanks.delete(id),
+    );
+  }
+  return correctingBanks.get(id);
+}
+
+function renderDetails({ job, newerJob, lastResult, restatements, specification }) {
   if (!job) return;
   const summary = specification?.job;
   const bankFields = [
@@ -57,7 +78,10 @@ function renderDetails({ job, newerJob, specification }) {
     ["Deadline (UTC)", formatTime(job.deadline_at)],
     ...(job.is_cancelled || isAwaitingOpening(job) ? [] : bankFields),
     ["Plan", job.plan_digest?.slice(0, 16)],
-    ["Failure", job.failure],
+    ["Failure", !job.is_cancelled && job.failure],
+    ["Last result", lastResult && createJobLink(lastResult.id)],
+    ["Restates", summary?.restated_job && createCorrectionLink(summary.restated_job, summary.correcting_bank)],
+    ["Restated by", restatements.length > 0 && restatements.map(({ id }) => createCorrectionLink(id, findCorrectingBank(id)))],
     ["Status", job.has_quorum === false && "may be outdated: no quorum answered"],
     ["Newer result", newerJob && createJobLink(newerJob.id)],
   ];
@@ -84,9 +108,10 @@ function createChart(rows) {
   return createElement("div.chart", {}, bars);
 }
 
-async function downloadCsv(id, report) {
+async function downloadCsv(id, report, signal) {
+  if (selection.job?.has_quorum === false) throw new Error("there is no quorum");
   const query = new URLSearchParams({ format: "csv", names: true, ...(report && { report }) });
-  const response = await fetchResponse(buildJobPath(id, `result?${query}`), DOWNLOAD_TIMEOUT_SECONDS);
+  const response = await fetchResponse(buildJobPath(id, `result?${query}`), DOWNLOAD_TIMEOUT_SECONDS, signal);
   const href = URL.createObjectURL(await response.blob());
   createElement("a", { href, download: report ? `${id}-${report}.csv` : `${id}.csv` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60000);
@@ -132,7 +157,8 @@ function listQualifiers(result, options) {
 
 /** Ignores letter case and accents. */
 function normalizeText(text) {
-  return text.normalize("NFD").replace(/\p{Mark}/gu, "").toLowerCase();
+  const unmarked = text.normalize("NFKD").replace(/\p{Mark}/gu, "").toLowerCase();
+  return unmarked.replace(/\P{ASCII}/gu, (letter) => PLAIN_LETTERS[letter] ?? letter);
 }
 
 function createChangeTable({ previous_job_id: previousId, rows, ...banks }) {
@@ -171,7 +197,12 @@ function createChangeTable({ previous_job_id: previousId, rows, ...banks }) {
   ];
 }
 
-/** Returns an area that loads the changes of the occurrence `id`, or of its `report`. */
+/** Returns whether the selected job `id` is an occurrence or a restatement. */
+function hasPredecessor(id) {
+  return id.includes("@") || Boolean(selection.specification?.job.restated_job);
+}
+
+/** Returns an area that loads the changes of the job `id`, or of its `report`. */
 function createChanges(id, report, signal) {
   const area = createElement("div", { id: "changes" });
   const showChanges = async () => {
@@ -215,7 +246,12 @@ function createReport(id, result, options, signal) {
   const searchLabel = "Search by name or ID";
   const error = createNote("", "error");
   const showError = ({ message }) => (error.textContent = `The export failed: ${message}.`);
-  const onclick = () => downloadCsv(id, result.report).then(() => (error.textContent = ""), showError);
+  const onclick = async ({ target: button }) => {
+    error.textContent = "";
+    Object.assign(button, { disabled: true, textContent: "Exporting…" });
+    await downloadCsv(id, result.report, signal).catch(showError);
+    Object.assign(button, { disabled: false, textContent: "Export CSV" });
+  };
   const heading = createElement(
     "h2",
     {},
@@ -231,7 +267,7 @@ function createReport(id, result, options, signal) {
   const note = createElement("p.note", { id: "qualifiers", hidden: !qualifiers }, qualifiers);
   const omissions = describeSkippedIds("The report", result.skipping_banks, result.possibly_skipping_banks).join(" ");
   const warning = createElement("p.note.warning", { id: "omissions", hidden: !omissions }, omissions);
-  const changes = id.includes("@") ? [createChanges(id, result.report, signal)] : [];
+  const changes = hasPredecessor(id) ? [createChanges(id, result.report, signal)] : [];
   return [heading, error, warning, note, createElement("div.columns", {}, table, chart), ...changes];
 }
 
@@ -243,7 +279,7 @@ async function fetchReport(id, path, options, signal) {
   } catch (error) {
     if (error.code !== "job_failed") throw error;
     // The parties would learn that a total has overflowed if the request for the changes were omitted.
-    if (id.includes("@")) createChanges(id, options.name, signal);
+    if (hasPredecessor(id)) createChanges(id, options.name, signal);
     return [createNote(`The report cannot be loaded: ${error.message}.`, "error")];
   }
 }
@@ -254,6 +290,7 @@ function createReportChoice(current, reports, options) {
   let controller;
   const showChoice = async () => {
     const report = reports[menu.selectedIndex];
+    if (current === selection) writeFragment(current.id, report.name);
     controller?.abort();
     controller = new AbortController();
     const signal = AbortSignal.any([controller.signal, current.controller.signal]);
@@ -275,7 +312,12 @@ function createReportChoice(current, reports, options) {
     sessionStorage.setItem(REPORT_NAME_KEY, menu.value);
     showChoice();
   };
-  const chosenName = sessionStorage.getItem(REPORT_NAME_KEY);
+  const linkedName = readFragment()[1];
+  const chosenName = linkedName ?? sessionStorage.getItem(REPORT_NAME_KEY);
+  if (linkedName && !reports.some(({ name }) => name === linkedName)) {
+    const text = `This organization receives no report named ${linkedName} from `;
+    return [createElement("p.error", {}, text, createJobLink(current.id), ".")];
+  }
   const items = reports.map(({ name }) => createElement("option", { selected: name === chosenName }, name));
   const menu = createElement("select", { id: "report-name", onchange }, items);
   showChoice();
@@ -293,6 +335,7 @@ async function loadReport(current, organization) {
   if (!specification.job.recipients.includes(organization.name)) {
     return [createNote(`${organization.name} is not a recipient of this job's result.`)];
   }
+  if (organization.token_role === "submitter") return [createNote("A submitter's token cannot read results.")];
   if (!specification.report) {
     return [createNote("This job runs a user program. Fetch its outputs with “quorate job result” or the API.")];
   }
@@ -315,6 +358,12 @@ function selectJob(id, ...initialContent) {
   return selection;
 }
 
+/** Makes the next rendering load the job again, for an address that may name another of its reports. */
+export function clearSelectedJob() {
+  selection.controller?.abort();
+  selection = {};
+}
+
 /** Shows why the job `id` has no status. A report that was loaded for it stays, since it is final. */
 export function renderUnknownJob(id, cause) {
   selectJob(id).job = null;
@@ -322,9 +371,9 @@ export function renderUnknownJob(id, cause) {
   replaceContent("details", createElement("h2", {}, id), createNote(`The job cannot be shown: ${cause}.`, "error"));
 }
 
-/** Shows `job`, with a link to `newerJob`. Each poll calls it, which also retries a failed download. */
-export async function renderSelectedJob(job, newerJob, organization) {
-  const current = Object.assign(selectJob(job.id, createNote("Loading…")), { job, newerJob });
+/** Shows `job`, with links to `relatedJobs`. Each poll calls it, which also retries a failed download. */
+export async function renderSelectedJob(job, relatedJobs, organization) {
+  const current = Object.assign(selectJob(job.id, createNote("Loading…")), { job, ...relatedJobs });
   renderDetails(current);
   current.retryReport?.();
   if (current.isLoading || current.hasReport) return;

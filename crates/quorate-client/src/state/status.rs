@@ -42,6 +42,11 @@ pub struct JobStatus {
     pub failure: Option<String>,
     /// Whether it failed because its creator cancelled it.
     pub is_cancelled: bool,
+    /// Whether that cancellation has ended its series.
+    pub is_end_of_series: bool,
+    /// The occurrence that it restates.
+    #[schema(value_type = Option<String>)]
+    pub restated_job: Option<JobId>,
     /// The number of layers that have been opened.
     pub layer: u32,
     /// The number of layers that are durable at 2t+1 parties.
@@ -388,6 +393,8 @@ fn merge_views<E: Environment>(
         state,
         failure: latest.failure.as_ref().map(JobFailure::to_string),
         is_cancelled: latest.failure == Some(JobFailure::Cancelled),
+        is_end_of_series: latest.is_end_of_series && id.get_occurrence().is_some(),
+        restated_job: latest.restated_job.clone(),
         layer: views.iter().map(|view| view.layer).max()?,
         committed_layer: views.iter().map(|view| view.committed_layer).max()?,
         committee: get_party_names(&client.roster, committee.iter()),
@@ -439,6 +446,8 @@ mod tests {
             id: "job".parse().unwrap(),
             state: JobState::Running,
             failure: None,
+            is_end_of_series: false,
+            restated_job: None,
             plan: None,
             layer,
             committed_layer: 0,

@@ -44,6 +44,8 @@ impl Directory {
             public_blobs: public_blobs.into_values().collect(),
             plan: plan.digest,
             closing: plan.value.closing,
+            restated_job: (plan.value.job.get_specification().get_restatement())
+                .map(|restatement| restatement.source.clone()),
             skip_flags: (plan.value.inputs.iter())
                 .map(|input| input.as_ref()?.has_skipped_ids)
                 .collect(),

@@ -191,6 +191,8 @@ fn build_queued_view(context: &Context, directory: &Directory, job: &JobInstance
             false => JobState::Paused,
         },
         failure: None,
+        is_end_of_series: false,
+        restated_job: None,
         plan: None,
         layer: 0,
         committed_layer: 0,
@@ -318,6 +320,8 @@ fn build_archived_view(
             .as_ref()
             .map_or(JobState::Finished, |_| JobState::Failed),
         failure,
+        is_end_of_series: entry.closing.is_end_of_series(),
+        restated_job: entry.restated_job,
         plan: Some(plan),
         layer: run.as_ref().map_or(0, |run| run.layer),
         committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),
@@ -392,6 +396,10 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         id: job.get_id(),
         state,
         failure,
+        is_end_of_series: (job.get_decided_closing())
+            .is_some_and(|closing| closing.is_end_of_series()),
+        restated_job: (job.instance.get_specification().get_restatement())
+            .map(|restatement| restatement.source.clone()),
         plan: job.get_plan().map(|plan| plan.digest),
         layer: run.as_ref().map_or(0, |run| run.layer),
         committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),

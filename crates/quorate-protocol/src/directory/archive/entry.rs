@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
+use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, Participation, Plan, SlotValue};
 use quorate_api::specification::JobInstance;
 use quorate_types::ids::{BankId, BankSet, Digest, PlanDigest, encode_value};
@@ -98,14 +99,16 @@ pub(crate) struct ArchiveEntry {
     pub tombstone: Vec<u8>,
     /// By bank, whether its input has skipped IDs. It is empty in an entry of version 1 or 2.
     pub skip_flags: Vec<Option<bool>>,
+    /// The occurrence that the job restates. An entry of version 1 or 2 does not record it.
+    pub restated_job: Option<JobId>,
 }
 
 impl ArchiveEntry {
     /// Decodes an entry of any version.
     pub(crate) fn decode_bytes(data: &[u8]) -> Option<Self> {
         match data.first()? {
-            // The appended byte is the length of `skip_flags`.
-            1 | 2 => decode_versioned(&[data, &[0]].concat()),
+            // The appended bytes are an empty `skip_flags` and no `restated_job`.
+            1 | 2 => decode_versioned(&[data, &[0, 0]].concat()),
             _ => decode_versioned(data),
         }
     }
@@ -173,6 +176,7 @@ pub(super) mod tests {
             report_failures,
             tombstone: vec![0, 7],
             skip_flags: vec![Some(true), None],
+            restated_job: None,
         }
     }
 
@@ -181,7 +185,7 @@ pub(super) mod tests {
         let entry = build_entry(3, vec![None]);
         let tail = [0, 7, 0, 0, 0, 2, 1, 5, 0, 0, 0, 6, 0, 1, 0, 2, 0, 7];
         let fields = [&[3; 32][..], &[9, 0], &[3; 32], &tail].concat();
-        let expected = [&[3], &fields[..], &[2, 1, 1, 0]].concat();
+        let expected = [&[3], &fields[..], &[2, 1, 1, 0, 0]].concat();
         assert_eq!(encode_versioned(&entry), expected);
         for version in [0, 3, 4] {
             let decoded = ArchiveEntry::decode_bytes(&[&[version], &expected[1..]].concat());
