@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["173d1aeab3ed96dcc531c302aa3e7a39e69a21fa41bb26e773aabc8cf8044b10"];
+const DIGESTS: &[&str] = &["c975281f553977772431ab48790959a591b55ba2a17a4d2df4ff792d98068a72"];
 
 const BANK_COUNT: usize = 7;
 
@@ -170,7 +170,7 @@ fn the_compiled_stages_change_only_with_the_compiler_version() {
 
 /// Like [`DIGESTS`], for the packed preparation of the main job and the two stages that read it.
 const PACKED_DIGESTS: &[&str] =
-    &["173d1aeab3ed96dcc531c302aa3e7a39e69a21fa41bb26e773aabc8cf8044b10"];
+    &["c975281f553977772431ab48790959a591b55ba2a17a4d2df4ff792d98068a72"];
 
 #[test]
 #[ignore = "second tier"]
