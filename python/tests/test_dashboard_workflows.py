@@ -61,7 +61,8 @@ def test_an_ended_series_links_to_its_last_result(page, cluster, clients, ended_
         row = page.locator("#jobs tr", has=page.locator(".badge.neutral", has_text="ended"))
         row.get_by_role("link").click()
         expect(row).not_to_contain_text("stale")
-        last_id = desk.get_report(series, last_finished=True).job_id
+        finished_ids = (job["id"] for job in desk.list_jobs() if job["state"] == "finished")
+        last_id = next(job_id for job_id in finished_ids if job_id.startswith(f"{series}@"))
         expect(get_detail(page, "Last result").get_by_role("link")).to_have_text(last_id)
 
 

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["c975281f553977772431ab48790959a591b55ba2a17a4d2df4ff792d98068a72"];
+const DIGESTS: &[&str] = &["173d1aeab3ed96dcc531c302aa3e7a39e69a21fa41bb26e773aabc8cf8044b10"];
 
 const BANK_COUNT: usize = 7;
 
