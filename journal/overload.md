@@ -73,6 +73,24 @@ but the slowest of a run needed 77 to 136 s.
 
 [Later runs](bugs/hundred-parties-without-result.md) give likely causes of both.
 
+## Dealt bytes under overload
+
+Thirty jobs at 31 parties took 146 to 230 MB each, and one job about 110 MB. The simulator showed two causes. A receiver's timeout made the dealer
+repeat a correction that was still queued. Load also made most parties suspect, so every dealer dealt all parts.
+
+The table has the MB that 16 simulated parties together deal per job of 1,000 rows, with one seed. One job without load takes 34.2 MB. Corrections that
+are cancelled in the queue count too.
+
+| changes, each on top of the last | 6 jobs, links of 1 Mbit/s, tasks up to 0.1 s | 6 jobs, tasks up to 0.6 s |
+| --- | --- | --- |
+| every query repeats the correction, which approximates the earlier code | 107.1 | 42.7 |
+| A query is answered behind the correction. | 67.0 | 42.3 |
+| Suspicions count only if the others are a quorum. | 38.7 | 36.5 |
+
+The last two rows also waited for spare dealers while jobs competed. That was dropped, because it puts a timer into a due job, and without it the last row has 39.7 and 36.5 MB.
+
+The test runs four jobs on the slow links. Repeating on every query, they repeat 891 of 4,476 corrections and deal 43.9 MB each. They now repeat none, and deal 34.2 to 34.5 MB with five seeds, like one job alone.
+
 ## Still open
 
 - Only the command line takes turns. `hourly --parties 31` once failed at a load average of 280, and was not repeated at that load.

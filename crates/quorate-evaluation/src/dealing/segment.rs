@@ -104,7 +104,7 @@ pub struct Segment {
 }
 
 /// Names one part of the dealings of a segment.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartId {
     /// The segment.
     pub segment: SegmentId,

@@ -208,7 +208,8 @@ impl Epochs {
             (epoch.leading_layer).map_or(now, |(_, time)| time.max(pool.get_active_time()));
         let last_tick_at = std::mem::replace(&mut epoch.last_tick_at, now);
         // The timer only pauses, so that messages which are repeated in vain do not stop it for good.
-        if is_transfer_needed(context, job, pool) {
+        let was_frozen = context.peer_view.resumed_at > last_tick_at;
+        if was_frozen || is_transfer_needed(context, job, pool) {
             moved_at = moved_at + (now - last_tick_at.max(moved_at));
             epoch.leading_layer = Some((layer, moved_at));
         }
@@ -410,6 +411,22 @@ mod tests {
                 job.state.attempt.0
             });
             assert_eq!(attempts, [3, 3, 4, 4, 4, 5]);
+        });
+    }
+
+    #[test]
+    fn own_freeze_does_not_count_toward_the_last_resort() {
+        run_test(Mode::Dealt, |job, context| {
+            let ticks = [(0, false), (10, false), (60, true), (4, false), (2, false)];
+            let attempts = ticks.map(|(delay_s, was_frozen)| {
+                context.now = context.now + Duration::from_secs(delay_s);
+                if was_frozen {
+                    context.peer_view.resumed_at = context.now;
+                }
+                job.notify_mode(context, ModeEvent::Tick { is_first: true });
+                job.state.attempt.0
+            });
+            assert_eq!(attempts, [0, 0, 0, 0, 1]);
         });
     }
 }

@@ -1,9 +1,17 @@
-//! The rate of saved inputs on uplinks of 1 Mbit/s. All times are simulated.
+//! The rate of saved inputs on uplinks of 1 Mbit/s, and the cost of a job under load. All times are simulated.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
+use quorate_circuit::report::TopKAlgorithm;
+use quorate_engine::engine::{self, Body, PoolBody};
+use quorate_protocol::message::Message;
 use quorate_sim::JobScript;
 use quorate_sim::history::{EventKind, FaultKind, SubmitOutcome};
+use quorate_sim::oracle::ReportShape;
+use quorate_types::ids::{BankSet, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::dealt::{PARTY_COUNT, TIMEOUT, build_config, build_open_job};
@@ -84,6 +92,66 @@ fn ten_times_as_many_submissions_do_not_delay_the_first_inputs() -> TestResult {
     assert!(
         overload_time <= reference_time + LATER_HEADER_TIME,
         "{overload_time:?} against {reference_time:?}"
+    );
+    Ok(())
+}
+
+/// Runs `job_count` jobs on 16 parties whose links and tasks are slow, but lose nothing. Returns the time until
+/// all parties have finished them, and the number of corrections that were sent more than once.
+fn measure_overload(job_count: u32) -> TestResult<(Duration, usize)> {
+    let mut config = build_config(16);
+    config.max_evaluation_time = Duration::from_millis(100);
+    config.engine.memory_budget_bytes = 0;
+    config.link_bandwidth_mbit = 1;
+    let mut simulation = start_cluster(config, 1)?;
+    let send_counts = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
+    let recorded_counts = send_counts.clone();
+    simulation.set_message_filter(move |dealer, message| {
+        if let Message::Engine(engine::Message::Job {
+            body: Body::Pool(PoolBody::Correction(id, checksum)),
+            ..
+        }) = *message
+        {
+            // The checksum distinguishes the receivers.
+            let key = (dealer, id.segment, id.index, checksum);
+            *recorded_counts.borrow_mut().entry(key).or_default() += 1;
+        }
+    });
+    let shape = ReportShape {
+        counterparty_count: 1000,
+        top_count: 5,
+    };
+    for index in 0..job_count {
+        simulation.start_job(JobScript {
+            algorithm: TopKAlgorithm::FilterFirst,
+            ..JobScript::new(&format!("job-{index}"), shape, BankSet::with_all(16).iter())
+        });
+    }
+    let started_at = simulation.get_time();
+    simulation.run_until("the jobs finish", 4 * TIMEOUT, |simulation| {
+        PartySet::with_all(16).iter().all(|party| {
+            (simulation.get_statistics(party)).is_some_and(|statistics| {
+                statistics.engine.finished_job_count == u64::from(job_count)
+            })
+        })
+    })?;
+    let send_counts = send_counts.take();
+    assert!(!send_counts.is_empty());
+    let repeated_count = send_counts.values().filter(|&&count| count > 1).count();
+    Ok((simulation.get_time() - started_at, repeated_count))
+}
+
+/// Overload only makes later work wait, so jobs that compete take no longer than one after another.
+#[test]
+#[ignore = "second tier"]
+fn overload_repeats_no_correction_and_lowers_no_throughput() -> TestResult {
+    const JOB_COUNT: u32 = 4;
+    let (lone, burst) = rayon::join(|| measure_overload(1), || measure_overload(JOB_COUNT));
+    let ((lone_time, lone_repeated_count), (burst_time, burst_repeated_count)) = (lone?, burst?);
+    assert_eq!((lone_repeated_count, burst_repeated_count), (0, 0));
+    assert!(
+        burst_time <= JOB_COUNT * lone_time,
+        "burst_time is {burst_time:?}, and lone_time is {lone_time:?}"
     );
     Ok(())
 }

@@ -41,13 +41,18 @@ impl Requests {
 /// Computes and sends this party's corrections for one job, and asks for those of its peers.
 #[derive(Default)]
 pub(super) struct CorrectionExchange {
-    /// One dealing is computed at a time, so that the earliest segment is ready first.
-    is_dealing: bool,
+    /// The part that a task deals, and its receivers. With one at a time, the earliest segment is ready first.
+    dealing: Option<(PartId, PartySet)>,
     /// When a claim was decided before a quorum had this party's dealing.
     late_at: Option<Timestamp>,
 }
 
 impl CorrectionExchange {
+    /// Returns whether a task is computing the correction of `id` for `receiver`.
+    pub(super) fn is_dealing_to(&self, receiver: PartyId, id: PartId) -> bool {
+        (self.dealing).is_some_and(|(part, receivers)| part == id && receivers.contains(receiver))
+    }
+
     /// Drops and cancels the corrections of `id` that the claim of `dealers` does not use.
     pub(super) fn apply_claim(
         &mut self,
@@ -76,7 +81,7 @@ impl CorrectionExchange {
     /// Deals the earliest part that a party lacks. Standbys get it too, so that replacing a dead
     /// or slow member does not depend on that member's dealing.
     pub(super) fn start_dealing(&mut self, pool: &mut PoolState, context: &mut JobContext) {
-        if self.is_dealing {
+        if self.dealing.is_some() {
             return;
         }
         let parties = context.peers | PartySet::from_iter([context.party]);
@@ -109,7 +114,7 @@ impl CorrectionExchange {
         let Some((id, receivers, repeated)) = due else {
             return;
         };
-        self.is_dealing = true;
+        self.dealing = Some((id, receivers));
         if !repeated.is_empty() {
             cancel_corrections(pool, context, repeated, id.segment, id.index..id.index + 1);
         }
@@ -126,7 +131,7 @@ impl CorrectionExchange {
         id: PartId,
         corrections: BTreeMap<PartyId, (u32, Bytes)>,
     ) {
-        self.is_dealing = false;
+        self.dealing = None;
         let segment = id.segment;
         let is_dealer = match pool.claims.find_dealers(segment) {
             Some(dealers) => {
@@ -141,15 +146,7 @@ impl CorrectionExchange {
         if let Some(entry) = pool.entries.get_mut(&segment) {
             entry.parts[id.index].dealt_at.get_or_insert(context.now);
         }
-        // The openings of the job go first.
-        let delivery = Delivery::Bulk {
-            class: TrafficClass::Live,
-            priority: pool.consumer.rank.saturating_add(1),
-            tag: Some(SendTag {
-                group: pool.job.0.to_prefix(),
-                sequence: compute_sequence(segment) + id.index as u64,
-            }),
-        };
+        let delivery = build_delivery(pool, id);
         for (receiver, (checksum, correction)) in corrections {
             if receiver == context.party {
                 add_correction(pool, context, receiver, id, correction);
@@ -164,13 +161,13 @@ impl CorrectionExchange {
         }
     }
 
-    /// Asks for the corrections of the needed segments when none has arrived for a while, and at
-    /// once for those that were dealt before this party could keep them.
+    /// Queries the dealers of the needed segments when no correction has arrived for a while, and asks
+    /// at once for those that were dealt before this party could keep them.
     pub(super) fn request_corrections(&self, pool: &mut PoolState, context: &mut JobContext) {
         let now = context.now;
         let is_extracting = |entry: &Entry| entry.is_extracted && entry.segment.is_none();
         // The peers have as much to compute as this party.
-        if self.is_dealing || pool.entries.values().any(is_extracting) {
+        if self.dealing.is_some() || pool.entries.values().any(is_extracting) {
             pool.active_at = now;
         }
         // The answers would compete with the bank's clients for a slow link.
@@ -221,26 +218,25 @@ impl CorrectionExchange {
                 if dealers.contains(context.party) && !part.served.contains(context.party) {
                     pool.is_changed |= part.requesters.insert(context.party);
                 }
-                if is_overdue {
-                    requests.push((PoolBody::RequestCorrection(id), dealers));
-                    continue;
-                }
-                if !dropped_dealers.is_empty() {
-                    requests.push((PoolBody::RequestCorrection(id), dropped_dealers));
-                }
-                let dealers = dealers - dropped_dealers;
-                if is_new && now - timer.received_at >= timeout {
-                    requests.push((PoolBody::RequestOldCorrection(id), dealers));
-                } else if !is_new && !(dealers & new_peers).is_empty() {
-                    requests.push((PoolBody::RequestOldCorrection(id), dealers & new_peers));
-                }
+                let queried_dealers = (dealers - dropped_dealers)
+                    & match is_new {
+                        _ if is_overdue => dealers,
+                        true if now - timer.received_at >= timeout => dealers,
+                        true => PartySet::default(),
+                        false => new_peers,
+                    };
+                // A segment that was claimed without any correction here was dealt before this process started.
+                let (lost_dealers, queried_dealers) = match is_missed {
+                    true => (dealers, PartySet::default()),
+                    false => (dropped_dealers, queried_dealers),
+                };
+                part.queried_dealers = (part.queried_dealers | queried_dealers) - lost_dealers;
+                requests.push((PoolBody::RequestCorrection(id), lost_dealers));
+                requests.push((PoolBody::QueryCorrection(id), queried_dealers));
             }
         }
-        // A request would make a dealer whose correction is arriving in chunks deal it again.
-        let active_dealers = (context.engine.downloads).find_sources(PlanDigest(pool.job.0));
         for (request, dealers) in requests {
-            let receivers = (dealers & context.responsive_peers) - active_dealers;
-            pool.send_control(context, receivers, request);
+            send_request(pool, context, dealers, request);
         }
     }
 
@@ -331,22 +327,68 @@ pub(super) fn queue_correction(pool: &mut PoolState, receiver: PartyId, id: Part
     }
 }
 
-/// Like [`queue_correction`], unless the correction is still to come or may be in flight.
-pub(super) fn queue_old_correction(
+/// Deals to `receiver` if this process has not done so yet, and otherwise confirms that it has.
+pub(super) fn answer_query(
     pool: &mut PoolState,
-    context: &JobContext,
+    context: &mut Context,
     receiver: PartyId,
     id: PartId,
 ) {
     let part = (pool.entries.get(&id.segment)).and_then(|entry| entry.parts.get(id.index));
-    let is_old = match part.filter(|part| !part.served.is_empty()) {
-        Some(part) => (part.dealt_at).is_some_and(|time| {
-            context.now - time >= context.engine.health.get_timeout(CORRECTION_TIMEOUT)
-        }),
-        None => pool.claims.find_dealers(id.segment).is_some(),
-    };
-    if is_old {
+    // The entries of passed stages are dropped, although their corrections may be in flight.
+    if part.is_some_and(|part| part.served.contains(receiver))
+        || id.segment.stage_index < pool.consumer.stage_index
+    {
+        if part.is_none_or(|part| !part.requesters.contains(receiver)) {
+            let (receivers, body) = (
+                PartySet::from_iter([receiver]),
+                PoolBody::CorrectionSent(id),
+            );
+            pool.send_body(
+                context,
+                receivers,
+                body,
+                Bytes::new(),
+                build_delivery(pool, id),
+            );
+        }
+    } else {
         queue_correction(pool, receiver, id);
+    }
+}
+
+/// Asks for the correction that `dealer` has sent before its answer to a query, unless it has arrived.
+pub(super) fn request_sent_correction(
+    pool: &mut PoolState,
+    context: &mut JobContext,
+    dealer: PartyId,
+    id: PartId,
+) {
+    let part = (pool.entries.get_mut(&id.segment)).and_then(|entry| entry.parts.get_mut(id.index));
+    if let Some(part) = part.filter(|part| part.queried_dealers.contains(dealer)) {
+        // The answers to repeated queries arrive together.
+        part.queried_dealers = part.queried_dealers.without_party(dealer);
+        let dealers = PartySet::from_iter([dealer]) - part.received_dealers;
+        send_request(pool, context, dealers, PoolBody::RequestCorrection(id));
+    }
+}
+
+/// Sends `request` to the responsive `dealers`, except those whose correction is arriving in chunks.
+fn send_request(pool: &PoolState, context: &mut JobContext, dealers: PartySet, request: PoolBody) {
+    let active_dealers = (context.engine.downloads).find_sources(PlanDigest(pool.job.0));
+    let receivers = (dealers & context.responsive_peers) - active_dealers;
+    pool.send_control(context, receivers, request);
+}
+
+/// Returns the queue position of the corrections of `id`, which is after the openings of their job.
+fn build_delivery(pool: &PoolState, id: PartId) -> Delivery {
+    Delivery::Bulk {
+        class: TrafficClass::Live,
+        priority: pool.consumer.rank.saturating_add(1),
+        tag: Some(SendTag {
+            group: pool.job.0.to_prefix(),
+            sequence: compute_sequence(id.segment).saturating_add(id.index as u64),
+        }),
     }
 }
 
@@ -496,7 +538,7 @@ mod tests {
     }
 
     #[test]
-    fn missing_corrections_are_requested_only_after_the_timeout() {
+    fn missing_corrections_are_queried_after_the_timeout_and_requested_once_they_are_lost() {
         run_pool_test(|pool, context| {
             let (exchange, entry) = (CorrectionExchange::default(), pool.insert_entry(SEGMENT));
             entry.requests.received_at = context.now;
@@ -507,10 +549,35 @@ mod tests {
             for _ in 0..2 {
                 exchange.request_corrections(pool, context);
             }
-            let [(receivers, PoolBody::RequestCorrection(_))] = take_messages(context)[..] else {
-                panic!("expected exactly one request");
+            let [(receivers, PoolBody::QueryCorrection(id))] = take_messages(context)[..] else {
+                panic!("expected exactly one query");
             };
             assert_eq!(receivers, PartySet::from_iter([PartyId(3)]));
+            for dealer in [2, 3, 3].map(PartyId) {
+                request_sent_correction(pool, context, dealer, id);
+            }
+            let [(dealers, PoolBody::RequestCorrection(_))] = take_messages(context)[..] else {
+                panic!("expected exactly one request");
+            };
+            assert_eq!(dealers, receivers);
+        });
+    }
+
+    #[test]
+    fn query_for_a_sent_correction_is_answered_without_dealing() {
+        run_pool_test(|pool, context| {
+            let (mut exchange, id) = (CorrectionExchange::default(), SEGMENT.get_part(0));
+            exchange.start_dealing(pool, context);
+            assert_eq!(count_tasks(context), 1);
+            assert!(exchange.is_dealing_to(PartyId(1), id));
+            exchange.send_corrections(pool, context, id, BTreeMap::new());
+            answer_query(pool, context, PartyId(1), id);
+            assert!(matches!(
+                take_messages(context)[..],
+                [(_, PoolBody::CorrectionSent(_))]
+            ));
+            exchange.start_dealing(pool, context);
+            assert_eq!(count_tasks(context), 0);
         });
     }
 }

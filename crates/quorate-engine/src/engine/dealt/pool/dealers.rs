@@ -167,6 +167,8 @@ pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) 
     let suspects = context.peers
         & match pool.consumer.limit_bytes {
             Some(_) => pool.late_dealers,
+            // Under overload most parties are suspected, and no claim could do without them.
+            None if !context.is_quorum(context.peer_view.healthy_parties) => pool.late_dealers,
             None => pool.late_dealers | (dealers - context.peer_view.healthy_parties),
         };
     let healthy_count = context.parameters.party_count - pool.unhealthy_count;
@@ -401,6 +403,21 @@ mod tests {
             (parts[0].dealer_count, parts[0].served) = (4, context.peers);
             for (party_count, expected_count) in [(2, 1), (3, 2)] {
                 context.responsive_peers = PartySet::with_all(party_count) & context.peers;
+                context.now = context.now + Duration::from_secs(60);
+                activate_needed_parts(pool, context);
+                assert_eq!(pool.insert_entry(SEGMENT).active_part_count, expected_count);
+            }
+        });
+    }
+
+    #[test]
+    fn suspected_dealers_activate_a_further_part_only_if_the_others_are_a_quorum() {
+        run_pool_test(|pool, context| {
+            let parts = &mut pool.insert_entry(SEGMENT).parts;
+            parts.insert(0, Default::default());
+            (parts[0].dealer_count, parts[0].served) = (4, context.peers);
+            for (healthy_count, expected_count) in [(2, 1), (3, 2)] {
+                context.peer_view.healthy_parties = PartySet::with_all(healthy_count);
                 context.now = context.now + Duration::from_secs(60);
                 activate_needed_parts(pool, context);
                 assert_eq!(pool.insert_entry(SEGMENT).active_part_count, expected_count);

@@ -41,6 +41,8 @@ pub(super) struct Part {
     pub corrections: BTreeMap<PartyId, Bytes>,
     /// The dealers whose corrections a full buffer has dropped, until they are requested again.
     pub dropped_dealers: PartySet,
+    /// The dealers whose answer to a query is outstanding.
+    pub queried_dealers: PartySet,
     /// When this party first sent corrections.
     pub dealt_at: Option<Timestamp>,
     /// The receivers that this party has dealt to since it started.

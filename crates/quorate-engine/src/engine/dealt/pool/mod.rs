@@ -33,7 +33,8 @@ use serde::{Deserialize, Serialize};
 use self::claims::Claim;
 pub(crate) use self::claims::{Decision, MAX_STAGE_COUNT};
 use self::corrections::{
-    CorrectionExchange, add_correction, cancel_corrections, queue_correction, queue_old_correction,
+    CorrectionExchange, add_correction, answer_query, cancel_corrections, queue_correction,
+    request_sent_correction,
 };
 use self::dealers::{DealerSelector, record_holdings};
 use self::entry::Entry;
@@ -55,12 +56,14 @@ pub enum PoolBody {
     Correction(PartId, u32),
     /// For each part of these segments, the dealers whose dealings the sender has up to that part.
     Holdings(Vec<(SegmentId, Vec<PartySet>)>),
-    /// Asks for the receiver's correction for this part.
+    /// Asks for the receiver's correction for this part, which the sender knows to be lost.
     RequestCorrection(PartId),
-    /// Asks for that correction only if the receiver dealt it too long ago for it to be in flight.
-    RequestOldCorrection(PartId),
+    /// Reports that correction as missing. It may be in flight, or not be dealt yet.
+    QueryCorrection(PartId),
     /// Where the sender stands in a job without a plan.
     OpenReport(OpenReport),
+    /// Answers a query. It follows the correction in its queue, so a receiver that lacks that has lost it.
+    CorrectionSent(PartId),
 }
 
 /// The output of a task.
@@ -314,7 +317,7 @@ impl SegmentPool {
     /// Applies a peer's message. [`Self::advance_state`] must follow.
     pub(crate) fn handle_message(
         &mut self,
-        context: &JobContext,
+        context: &mut JobContext,
         sender: PartyId,
         body: PoolBody,
         payload: Bytes,
@@ -329,8 +332,11 @@ impl SegmentPool {
             PoolBody::OpenReport(report) => {
                 self.open_epoch.record_report(context.now, sender, report)
             }
+            PoolBody::RequestCorrection(id) | PoolBody::QueryCorrection(id)
+                if self.exchange.is_dealing_to(sender, id) => {}
             PoolBody::RequestCorrection(id) => queue_correction(state, sender, id),
-            PoolBody::RequestOldCorrection(id) => queue_old_correction(state, context, sender, id),
+            PoolBody::QueryCorrection(id) => answer_query(state, context, sender, id),
+            PoolBody::CorrectionSent(id) => request_sent_correction(state, context, sender, id),
         }
     }
 
