@@ -63,6 +63,7 @@ class ReportOptions(JobOptions, TableOptions, total=False):
     all_totals: bool
     round_to: int | Decimal | str
     floor: bool
+    min_holders: int
     # The path of a report set's TOML file, or one mapping per `[[report]]` table.
     reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
 
@@ -77,6 +78,7 @@ class AmendmentOptions(TableOptions, total=False):
     recipients: list[str]
     top: int
     round_to: int | Decimal | str
+    min_holders: int
     reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
 
 

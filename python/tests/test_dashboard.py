@@ -188,7 +188,7 @@ def test_a_report_is_labelled_and_searchable_and_stays_while_jobs_change(page, c
 
     def run_report(job_id):
         counterparties = "counterparty_id,name,group_id\nA,Acme,\nB,,G\nG,Société,\n".encode()
-        desk.create_report(job_id, counterparties, round_to=1000, floor=True)
+        desk.create_report(job_id, counterparties, round_to=1000, floor=True, min_holders=2)
         for bank in banks:
             bank.submit_exposures(job_id, {"A": 1000, "B": 260})
         desk.get_report(job_id)
@@ -196,7 +196,8 @@ def test_a_report_is_labelled_and_searchable_and_stays_while_jobs_change(page, c
     run_report("read-first")
     with cluster.start_server(RISK_DESK) as server:
         sign_in(page, server)
-        expect(page.locator("#qualifiers")).to_have_text(re.compile("1,000.00.*floored.*grouped"))
+        qualifiers = re.compile("1,000.00.*floored.*at least 2 of the banks.*grouped")
+        expect(page.locator("#qualifiers")).to_have_text(qualifiers)
         page.get_by_label("Search by name or ID").fill("societe")
         link = page.locator("#jobs").get_by_role("link", name="read-first")
         link.focus()

@@ -35,3 +35,15 @@ def test_a_set_takes_its_columns_from_a_data_frame(clients):
     assert report.limits == {"A": Decimal("3.50")}
     with pytest.raises(InvalidInputError, match="one of energy, parents, breaches"):
         desk.get_report("frame-set")
+
+
+def test_min_holders_applies_to_every_report_of_a_set(clients):
+    desk, *banks = clients
+    counterparties = pd.DataFrame({"counterparty_id": ["A", "B", "C"], "limit": [1, 1, 5]})
+    reports = [{"name": "top"}, {"name": "breaches", "above": "limit"}]
+    desk.create_report("held-set", counterparties, reports=reports, min_holders=2)
+    for bank, amounts in zip(banks, [{"A": 9, "B": 1}, {"B": 2}, {"C": 1}, {"C": 3}], strict=True):
+        bank.submit_exposures("held-set", amounts)
+    for name, rows in {"top": [("C", 4), ("B", 3)], "breaches": [("B", 3)]}.items():
+        report = desk.get_report("held-set", report=name)
+        assert [(row.counterparty_id, row.total_exposure) for row in report.rows] == rows

@@ -5,6 +5,7 @@ mod encoding;
 use std::time::Duration;
 
 use quorate_circuit::Program;
+use quorate_circuit::report::HolderRule;
 use quorate_types::ids::{BankId, Digest, JobDigest};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signable;
@@ -33,6 +34,9 @@ pub struct InputTerms {
     /// The highest rank number in that list that a report may reach, by its length and by the removal
     /// of other rows. The inputs of release 0.2.0 have none.
     pub max_rank: Option<usize>,
+    /// The rule that the input is encoded for. It holds in every job that uses the input, and so replaces
+    /// [`Policy::min_holder_count`].
+    pub holder_rule: Option<HolderRule>,
     /// The bank's policy at that time.
     pub policy: Policy,
 }
@@ -55,7 +59,9 @@ impl InputTerms {
             job: job.compute_digest(),
             rows: InputRows::from_job(specification, program),
             max_rank: policy.find_max_rank(program),
+            holder_rule: program.get_holder_rule(),
             policy: Policy {
+                min_holder_count: 0,
                 floor: if is_floored {
                     FloorRule::Always
                 } else {
@@ -118,7 +124,10 @@ impl InputRecord {
         change: Option<&ListChange>,
     ) -> Result<(), PolicyViolation> {
         let Some(InputTerms {
-            policy, max_rank, ..
+            policy,
+            max_rank,
+            holder_rule,
+            ..
         }) = self.get_terms()
         else {
             return match job.get_specification().get_amendment() {
@@ -133,6 +142,9 @@ impl InputRecord {
             return Err(PolicyViolation::Program(
                 job.get_specification().program.digest.to_string(),
             ));
+        }
+        if *holder_rule != program.get_holder_rule() {
+            return Err(PolicyViolation::HolderRule);
         }
         let has_groups = change.is_some_and(|change| change.has_groups);
         let mut policy = policy.clone();
@@ -344,12 +356,42 @@ mod tests {
     }
 
     #[test]
+    fn a_report_can_use_only_an_input_with_its_holder_rule() {
+        let (roster, identities, job) = build_job(None);
+        let programs = [None, Some((2, 3)), Some((3, 3)), Some((2, 100))].map(|rule| {
+            Program::Report(ReportParameters {
+                holder_rule: rule.map(|(count, bank_count)| HolderRule::new(count, bank_count)),
+                ..ReportParameters::new(3, 1)
+            })
+        });
+        for source in &programs {
+            let policy = Policy {
+                min_holder_count: source.get_holder_rule().map_or(0, |rule| rule.min_count),
+                ..Policy::default()
+            };
+            let terms = InputTerms::new(&job, source, Digest::default(), &policy);
+            assert_eq!(
+                postcard::from_bytes(&encode_value(&terms)),
+                Ok(terms.clone())
+            );
+            let record = build_record(&roster, &identities[0], terms);
+            for program in &programs {
+                let expected = (program == source)
+                    .then_some(())
+                    .ok_or(PolicyViolation::HolderRule);
+                assert_eq!(record.check_use(&roster, &job, program, None), expected);
+            }
+        }
+    }
+
+    #[test]
     fn stored_terms_keep_their_encoding() {
         let terms = InputTerms {
             header: Digest([1; 32]),
             job: JobDigest(Digest([2; 32])),
             rows: None,
             max_rank: None,
+            holder_rule: None,
             policy: Policy::default(),
         };
         let names = b"\x01\x09risk-desk";

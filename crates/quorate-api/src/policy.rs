@@ -59,6 +59,8 @@ pub struct Policy {
     pub allow_regrouping: bool,
     /// How long after its submission a restatement may reuse an input. With 0, none may.
     pub restatement_window_seconds: u32,
+    /// A report must release only rows in which at least this many banks have a nonzero amount.
+    pub min_holder_count: usize,
 }
 
 impl Default for Policy {
@@ -81,6 +83,7 @@ impl Default for Policy {
             max_removed_percent: DEFAULT_OMITTED_PERCENT,
             allow_regrouping: false,
             restatement_window_seconds: 0,
+            min_holder_count: 0,
         }
     }
 }
@@ -137,6 +140,12 @@ pub enum PolicyViolation {
     /// See [`Policy::floor`].
     #[error("it does not floor net amounts at zero, and `floor` is \"always\"")]
     NotFloored,
+    /// See [`Policy::min_holder_count`].
+    #[error("its `min_holders` is {0}, and `min_holder_count` is {1}")]
+    HolderCount(usize, usize),
+    /// See [`crate::input_terms::InputTerms::holder_rule`].
+    #[error("its `min_holders` was amended after the input was saved")]
+    HolderRule,
     /// See [`Policy::min_bank_count`].
     #[error("it runs with {0} banks, and `min_bank_count` is {1}")]
     BankCount(usize, usize),
@@ -320,6 +329,13 @@ impl Policy {
     }
 
     fn check_program(&self, job: &JobInstance, program: &Program) -> Result<(), PolicyViolation> {
+        let holder_count = program.get_holder_rule().map_or(0, |rule| rule.min_count);
+        if holder_count < self.min_holder_count && !matches!(program, Program::Custom(_)) {
+            return Err(PolicyViolation::HolderCount(
+                holder_count,
+                self.min_holder_count,
+            ));
+        }
         match program {
             Program::Custom(_) => {
                 let digest = job.get_specification().program.digest;

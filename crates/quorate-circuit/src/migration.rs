@@ -32,11 +32,13 @@ pub struct BitEncoding {
 impl BitEncoding {
     /// Returns `None` if no input of `report` can have the bit encoding.
     pub fn from_report(report: &ReportParameters) -> Option<Self> {
-        (report.get_stored_algorithm_number() == SHUFFLE_NUMBER && report.mapping.is_none())
-            .then_some(Self {
-                row_count: report.counterparty_count,
-                is_signed: !report.is_floored,
-            })
+        (report.get_stored_algorithm_number() == SHUFFLE_NUMBER
+            && report.mapping.is_none()
+            && report.holder_rule.is_none())
+        .then_some(Self {
+            row_count: report.counterparty_count,
+            is_signed: !report.is_floored,
+        })
     }
 
     /// Returns the shape of the part.

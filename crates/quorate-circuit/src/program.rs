@@ -16,7 +16,7 @@ use crate::custom::{CustomProgram, FilteredPlan};
 use crate::dealt_mask::draw_integers;
 use crate::migration::ConvertedReport;
 use crate::report::filter_first::{self, Dimensions, FilterFirst, FilteredReport, PackedMask};
-use crate::report::{self, BundleLayout, ReportParameters, ReportSet, RowMap};
+use crate::report::{self, BundleLayout, HolderRule, ReportParameters, ReportSet, RowMap};
 use crate::stage::{InputId, Stage, Step};
 
 /// What a job computes.
@@ -319,6 +319,7 @@ impl Program {
 
     /// Checks that the program can run for `bank_count` banks.
     pub fn validate_bank_count(&self, bank_count: usize) -> Result<(), ProgramError> {
+        (self.get_holder_rule()).map_or(Ok(()), |rule| rule.validate_bank_count(bank_count))?;
         let mapping = self.get_report().and_then(|report| report.mapping.as_ref());
         mapping.map_or(Ok(()), |mapping| mapping.validate_bank_count(bank_count))
     }
@@ -475,6 +476,15 @@ impl Program {
         match self {
             Self::Report(parameters) => Some(parameters),
             Self::Custom(_) | Self::ReportSet(_) => None,
+        }
+    }
+
+    /// Returns the rule of a report or of a set, on which the encoding of its inputs depends.
+    pub fn get_holder_rule(&self) -> Option<HolderRule> {
+        match self {
+            Self::Report(parameters) => parameters.holder_rule,
+            Self::ReportSet(set) => set.get_holder_rule(),
+            Self::Custom(_) => None,
         }
     }
 

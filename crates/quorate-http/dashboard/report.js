@@ -18,6 +18,7 @@ const CAUSE_LABELS = {
   amended_top: "amended number of rows",
   amended_limit: "amended limit",
   amended_rounding: "amended rounding",
+  amended_ranking: "amended ranking",
   amended_other_rows: "amended rows above",
 };
 /** Letters that Unicode does not decompose. */
@@ -142,6 +143,7 @@ function listQualifiers(result, options) {
   const qualifiers = [
     options.rounding_unit !== "0.01" && `Totals are rounded to multiples of ${formatAmount(options.rounding_unit)}.`,
     options.is_floored && "Totals are floored: each bank's negative net amounts count as zero.",
+    options.min_holders && `Only rows with a nonzero amount of at least ${options.min_holders} of the banks.`,
     result.group_floor_banks?.length > 0 &&
       `An earlier release saved the inputs of ${summarizeBanks(result.group_floor_banks)}, which are floored per group.`,
     options.group_count !== null && "Totals are grouped: each row adds up connected counterparties.",

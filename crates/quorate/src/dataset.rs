@@ -32,6 +32,24 @@ pub struct DatasetFiles {
     pub inputs: Vec<PathBuf>,
 }
 
+/// Which rows a report has. A number is a `top_count` without a minimum of holders.
+#[derive(Clone, Copy, Debug)]
+pub struct RowSelection {
+    /// The most rows.
+    pub top_count: usize,
+    /// The fewest banks with a nonzero amount in a row.
+    pub min_holder_count: usize,
+}
+
+impl From<usize> for RowSelection {
+    fn from(top_count: usize) -> Self {
+        Self {
+            top_count,
+            min_holder_count: 0,
+        }
+    }
+}
+
 /// A report differs from the cleartext result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the report differs from the cleartext result: {0}")]
@@ -146,14 +164,22 @@ impl Dataset {
         })
     }
 
-    /// Returns the ID and the total in hundredths of the `top_count` largest combined exposures of
+    /// Returns the ID and the total in hundredths of the selected largest combined exposures of
     /// the banks with `bank_indices`, by descending total and then in list order.
     pub fn compute_top_rows(
         &self,
         bank_indices: &[usize],
-        top_count: usize,
+        selection: impl Into<RowSelection>,
     ) -> Vec<(String, i128)> {
+        let selection = selection.into();
+        let count_holders = |index: usize| {
+            (bank_indices
+                .iter()
+                .filter(|&&bank| self.amounts[bank][index] != 0))
+            .count()
+        };
         let mut totals: Vec<(usize, i128)> = (0..self.get_counterparty_count())
+            .filter(|&index| count_holders(index) >= selection.min_holder_count)
             .map(|index| {
                 (
                     index,
@@ -167,7 +193,7 @@ impl Dataset {
         totals.sort_by_key(|&(index, total)| (-total, index));
         totals
             .into_iter()
-            .take(top_count)
+            .take(selection.top_count)
             .map(|(index, total)| (format_counterparty_id(index), total))
             .collect()
     }
@@ -178,7 +204,7 @@ impl Dataset {
         &self,
         report: &Report,
         bank_indices: &[usize],
-        top_count: usize,
+        selection: impl Into<RowSelection>,
     ) -> Result<(), WrongReport> {
         let expected_banks: Vec<String> = bank_indices
             .iter()
@@ -190,7 +216,7 @@ impl Dataset {
                 report.included_banks
             )));
         }
-        let expected_rows = self.compute_top_rows(bank_indices, top_count);
+        let expected_rows = self.compute_top_rows(bank_indices, selection);
         if report.rows.len() != expected_rows.len() {
             return Err(WrongReport(format!(
                 "it has {} rows; expected {}",

@@ -1,11 +1,12 @@
 //! The stored and signed form of [`InputTerms`].
 
+use quorate_circuit::report::HolderRule;
 use quorate_types::ids::{Digest, JobDigest};
 use serde::{Deserialize, Serialize};
 
 use super::InputTerms;
 use crate::list_change::InputRows;
-use crate::policy::Policy;
+use crate::policy::{FloorRule, Policy};
 
 /// The rows and the maximum rank. The first two variants have the encoding of release 0.2.0.
 #[derive(Serialize, Deserialize)]
@@ -13,6 +14,38 @@ enum VersionedRows {
     None,
     Rows(InputRows),
     MaxRank(Option<InputRows>, usize),
+    Extended(Option<InputRows>, Option<usize>, ExtendedTerms),
+}
+
+/// The fields that releases up to 0.3.0 lack.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct ExtendedTerms {
+    holder_rule: Option<HolderRule>,
+}
+
+/// The fields of the policy that are signed, in the order of release 0.2.0.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Policy")]
+struct SignedPolicy {
+    creators: Vec<String>,
+    recipients: Vec<String>,
+    max_top_count: usize,
+    max_report_top_count: Option<usize>,
+    allow_all_totals: bool,
+    allow_groups: bool,
+    allow_subsets: bool,
+    allow_limits: bool,
+    floor: FloorRule,
+    min_bank_count: Option<usize>,
+    max_input_age_seconds: Option<u64>,
+    currencies: Vec<String>,
+    programs: Vec<String>,
+    max_skipped_percent: u8,
+    max_removed_percent: u8,
+    allow_regrouping: bool,
+    restatement_window_seconds: u32,
+    #[serde(skip)]
+    min_holder_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -20,12 +53,19 @@ pub(super) struct EncodedTerms {
     header: Digest,
     job: JobDigest,
     rows: VersionedRows,
+    #[serde(with = "SignedPolicy")]
     policy: Policy,
 }
 
 impl From<InputTerms> for EncodedTerms {
     fn from(terms: InputTerms) -> Self {
+        let extended = ExtendedTerms {
+            holder_rule: terms.holder_rule,
+        };
         let rows = match (terms.rows, terms.max_rank) {
+            (rows, max_rank) if extended != ExtendedTerms::default() => {
+                VersionedRows::Extended(rows, max_rank, extended)
+            }
             (None, None) => VersionedRows::None,
             (Some(rows), None) => VersionedRows::Rows(rows),
             (rows, Some(max_rank)) => VersionedRows::MaxRank(rows, max_rank),
@@ -41,16 +81,18 @@ impl From<InputTerms> for EncodedTerms {
 
 impl From<EncodedTerms> for InputTerms {
     fn from(terms: EncodedTerms) -> Self {
-        let (rows, max_rank) = match terms.rows {
-            VersionedRows::None => (None, None),
-            VersionedRows::Rows(rows) => (Some(rows), None),
-            VersionedRows::MaxRank(rows, max_rank) => (rows, Some(max_rank)),
+        let (rows, max_rank, extended) = match terms.rows {
+            VersionedRows::None => Default::default(),
+            VersionedRows::Rows(rows) => (Some(rows), None, Default::default()),
+            VersionedRows::MaxRank(rows, max_rank) => (rows, Some(max_rank), Default::default()),
+            VersionedRows::Extended(rows, max_rank, extended) => (rows, max_rank, extended),
         };
         Self {
             header: terms.header,
             job: terms.job,
             rows,
             max_rank,
+            holder_rule: extended.holder_rule,
             policy: terms.policy,
         }
     }

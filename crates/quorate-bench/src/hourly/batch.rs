@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
-use quorate::dataset::{Dataset, DatasetFiles};
+use quorate::dataset::{Dataset, DatasetFiles, RowSelection};
 use quorate_files::Report;
 use quorate_sim::report_set::GeneratedSet;
 use quorate_types::ids::{BankId, BankSet};
@@ -33,6 +33,7 @@ struct BatchJob {
     /// The ID with the occurrence of a series.
     full_id: String,
     dataset: Dataset,
+    selection: RowSelection,
     files: DatasetFiles,
     /// The reports of a set, and the path of their file.
     set: Option<(GeneratedSet, PathBuf)>,
@@ -48,6 +49,7 @@ pub struct BatchShape {
     pub job_count: usize,
     pub bank_count: usize,
     pub counterparty_count: usize,
+    pub min_holder_count: usize,
     pub spread: Duration,
     pub set: Option<GeneratedSet>,
 }
@@ -60,6 +62,10 @@ impl Batch {
         output_directory: &Path,
         random: &mut impl Rng,
     ) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            shape.set.is_none() || shape.min_holder_count == 0,
+            "the set has group_by, which excludes --min-holders"
+        );
         let jobs = (0..shape.job_count).map(|index| {
             let id = format!("job-{index}");
             let full_id = occurrence.map_or(id.clone(), |number| format!("{id}@{number}"));
@@ -76,6 +82,10 @@ impl Batch {
                 std::fs::write(path, set.format_definitions())?;
             }
             anyhow::Ok(BatchJob {
+                selection: RowSelection {
+                    top_count: TOP_COUNT,
+                    min_holder_count: shape.min_holder_count,
+                },
                 files,
                 set,
                 delays: (0..shape.bank_count)
@@ -111,7 +121,13 @@ impl Batch {
     ) -> anyhow::Result<()> {
         let creations = (self.jobs.iter()).map(|job| {
             let reports_path = job.set.as_ref().map(|(_, path)| path.as_path());
-            cluster.create_job(&job.id, &job.files.counterparties, reports_path, period)
+            cluster.create_job(
+                &job.id,
+                &job.files.counterparties,
+                reports_path,
+                job.selection,
+                period,
+            )
         });
         try_join_all(creations).await.map(drop)
     }
@@ -243,7 +259,7 @@ impl BatchJob {
             let bank_indices = Vec::from_iter(0..self.delays.len());
             return Ok(self
                 .dataset
-                .verify_report(&reports[0], &bank_indices, TOP_COUNT)?);
+                .verify_report(&reports[0], &bank_indices, self.selection)?);
         };
         for (report, expected) in reports
             .iter()

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use quorate::cluster::{DEFAULT_START_TIMEOUT, LatencyRange, TemporaryCluster};
+use quorate::dataset::RowSelection;
 use quorate_files::{Report, ReportRow};
 use quorate_types::ids::{BankId, MemberId};
 use rustix::process::{Pid, setpriority_process};
@@ -20,7 +21,6 @@ use crate::jobs::CALL_TIMEOUT;
 use crate::options::Options;
 use crate::packet_network::PacketNetwork;
 use crate::testbed::{apply_settings, find_executable};
-use crate::workload::TOP_COUNT;
 
 const CLIENT_NICE_VALUE: i32 = 19;
 
@@ -111,6 +111,7 @@ impl CommandCluster {
         id: &str,
         list_path: &Path,
         reports_path: Option<&Path>,
+        selection: RowSelection,
         period: Option<Duration>,
     ) -> anyhow::Result<()> {
         let mut command = self.build_command(self.get_risk_desk(), ["job", "create", id]);
@@ -118,7 +119,9 @@ impl CommandCluster {
         if let Some(path) = reports_path {
             command.arg("--reports").arg(path);
         }
-        command.arg(format!("--top={TOP_COUNT}"));
+        command.arg(format!("--top={}", selection.top_count));
+        let holder_count = selection.min_holder_count;
+        command.args((holder_count > 0).then(|| format!("--min-holders={holder_count}")));
         command.args(period.map(|period| format!("--every={}s", period.as_secs())));
         read_output(&mut command).await.map(drop)
     }

@@ -17,6 +17,9 @@ pub struct HourlyOptions {
     /// The percentage of banks that miss the second occurrence, whose job time then counts from its deadline
     #[arg(long, value_name = "P", default_value_t = 0, requires = "series", value_parser = clap::value_parser!(u8).range(..100))]
     pub late_percent: u8,
+    /// Creates each report with this `--min-holders`
+    #[arg(long, value_name = "M", default_value_t = 0)]
+    pub min_holders: usize,
     /// Starts each submission at a random time within this interval
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
     pub spread: Duration,

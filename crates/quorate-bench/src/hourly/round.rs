@@ -41,6 +41,7 @@ pub async fn run_round(
             job_count,
             bank_count: cluster.get_banks().len(),
             counterparty_count: options.counterparties,
+            min_holder_count: options.hourly.min_holders,
             spread: options.hourly.spread,
             set: (options.scenario == Scenario::HourlySet).then_some(GeneratedSet {
                 report_count: BURST_JOB_COUNT,

@@ -63,6 +63,7 @@ impl FilteredPlan {
         let prefix = plan_operand(interface, operand).ok()?;
         let suffix = plan_with_top_elements(interface, operand, count).ok()?;
         let dimensions = Dimensions {
+            cleared_bits: Default::default(),
             shape: Shape::new(length, count, true)?,
             total_bit_count: bit_count.max(1),
             first_stage_index: prefix.get_stage_count(),

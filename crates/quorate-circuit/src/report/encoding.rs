@@ -1,14 +1,35 @@
 //! The stored form of a report's parameters.
 
+use serde::{Deserialize, Serialize};
+
+use super::holders::HolderRule;
 use super::parameters::{ReportParameters, TopKAlgorithm};
 
 /// The fields of [`ReportParameters`] up to the number of the algorithm.
-pub(super) type EncodedParameters = (usize, usize, u64, bool, bool, Option<u8>, u32);
+pub(super) type EncodedParameters = (usize, usize, u64, bool, bool, VersionedOptions, u32);
+
+/// The first two variants have the encoding of `shuffle_stage_count` in releases up to 0.3.0.
+#[derive(Serialize, Deserialize)]
+pub(super) enum VersionedOptions {
+    None,
+    ShuffleStageCount(u8),
+    Extended(Option<u8>, ExtendedOptions),
+}
+
+/// The fields that releases up to 0.3.0 lack.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ExtendedOptions {
+    holder_rule: Option<HolderRule>,
+}
 
 impl From<EncodedParameters> for ReportParameters {
     fn from(fields: EncodedParameters) -> Self {
-        let (row_count, top_count, unit, is_floored, has_ranks_view, shuffle_stage_count, number) =
-            fields;
+        let (row_count, top_count, unit, is_floored, has_ranks_view, options, number) = fields;
+        let (shuffle_stage_count, options) = match options {
+            VersionedOptions::None => Default::default(),
+            VersionedOptions::ShuffleStageCount(count) => (Some(count), Default::default()),
+            VersionedOptions::Extended(count, options) => (count, options),
+        };
         let algorithm = TopKAlgorithm::ALL
             .into_iter()
             .find(|&algorithm| algorithm as u32 == number);
@@ -17,6 +38,7 @@ impl From<EncodedParameters> for ReportParameters {
             rounding_unit_hundredths: unit,
             is_floored,
             has_ranks_view,
+            holder_rule: options.holder_rule,
             shuffle_stage_count,
             algorithm: algorithm.unwrap_or(default.algorithm),
             unavailable_algorithm_number: algorithm.is_none().then_some(number),
@@ -27,13 +49,23 @@ impl From<EncodedParameters> for ReportParameters {
 
 impl From<ReportParameters> for EncodedParameters {
     fn from(report: ReportParameters) -> Self {
+        let options = ExtendedOptions {
+            holder_rule: report.holder_rule,
+        };
+        let options = match report.shuffle_stage_count {
+            count if options != ExtendedOptions::default() => {
+                VersionedOptions::Extended(count, options)
+            }
+            Some(count) => VersionedOptions::ShuffleStageCount(count),
+            None => VersionedOptions::None,
+        };
         (
             report.counterparty_count,
             report.top_count,
             report.rounding_unit_hundredths,
             report.is_floored,
             report.has_ranks_view,
-            report.shuffle_stage_count,
+            options,
             report.get_stored_algorithm_number(),
         )
     }

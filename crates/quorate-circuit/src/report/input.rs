@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use zeroize::Zeroizing;
 
+use super::holders::HolderRule;
 use super::layout::AMOUNT_PART;
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters};
 use crate::integer::{combine_values, encode_integers};
 use crate::migration::count_padding_elements;
 use crate::stage::{InputId, NodeId};
-use crate::{Builder, InputKind, InputPart, ProgramContext, ProgramError};
+use crate::{Builder, InputKind, InputPart, Phase, ProgramContext, ProgramError};
 
 /// Returns the banks whose [`read_amounts`] add up to the totals.
 pub(super) fn list_read_banks(context: &ProgramContext) -> Vec<usize> {
@@ -47,8 +48,15 @@ pub(super) fn read_amounts(
 }
 
 impl ReportParameters {
-    /// Checks that the maps of `context` keep the range of an amount, and that no derived input is mapped.
+    /// Checks that the maps of `context` keep the range of an amount, that no derived input is mapped, and that
+    /// the holders can be counted.
     pub(super) fn validate_inputs(&self, context: &ProgramContext) -> Result<(), ProgramError> {
+        if let Some(rule) = self
+            .holder_rule
+            .filter(|_| context.phase != Phase::Preparation)
+        {
+            rule.validate_bank_count(context.included_banks.len())?;
+        }
         for (bank, map) in &context.input_maps {
             map.validate_rows(self.get_input_row_count())?;
             if map.get_max_group_size() > 1 || context.derived_inputs.contains_key(bank) {
@@ -79,7 +87,11 @@ impl ReportParameters {
         let get_amount = |index| {
             (amounts_hundredths.get(index)).map_or(0, |&amount: &i64| amount.max(least_amount))
         };
-        let amounts = (0..self.get_input_layout()[AMOUNT_PART].length).map(get_amount);
+        let encode_amount =
+            |amount| (self.holder_rule).map_or(amount, |rule| rule.encode_amount(amount));
+        let amounts = (0..self.get_input_layout()[AMOUNT_PART].length)
+            .map(get_amount)
+            .map(encode_amount);
         Ok(vec![Zeroizing::new(encode_integers(amounts))])
     }
 
@@ -100,12 +112,12 @@ impl ReportParameters {
                 self.get_input_row_count()
             )));
         }
-        let is_too_large =
-            |amount: &i64| amount.unsigned_abs() >= AMOUNT_LIMIT_HUNDREDTHS.unsigned_abs();
+        let limit =
+            (self.holder_rule).map_or(AMOUNT_LIMIT_HUNDREDTHS, HolderRule::get_amount_limit);
+        let is_too_large = |amount: &i64| amount.unsigned_abs() >= limit.unsigned_abs();
         if let Some(index) = amounts_hundredths.iter().position(is_too_large) {
             return Err(ProgramError::InvalidInput(format!(
-                "the amount at index {index} is not below {AMOUNT_LIMIT_HUNDREDTHS} hundredths in \
-                 absolute value"
+                "the amount at index {index} is not below {limit} hundredths in absolute value"
             )));
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::clos::ClosNetwork;
+use super::holders::{ClearedBits, HolderRule};
 use super::keys::KeyTable;
 use super::mapping::ReportMapping;
 use super::parameters::ReportParameters;
@@ -33,8 +34,9 @@ pub(super) struct Layout {
     pub counterparty_count: usize,
     pub input_row_count: usize,
     pub mapping: Option<Arc<ReportMapping>>,
-    /// Bits of a total with a `mapping`, whose offset does not depend on the number of banks.
-    mapped_bit_count: Option<usize>,
+    pub holder_rule: Option<HolderRule>,
+    /// Bits of a total with a `mapping` or a `holder_rule`, whose offset does not depend on the number of banks.
+    fixed_bit_count: Option<usize>,
     /// Bits of an offset amount.
     pub amount_bit_count: usize,
     /// The constant that makes an amount non-negative.
@@ -67,7 +69,9 @@ impl Layout {
             counterparty_count: parameters.counterparty_count,
             input_row_count: parameters.get_input_row_count(),
             mapping: parameters.mapping.clone(),
-            mapped_bit_count: (parameters.mapping.as_deref()).map(ReportMapping::count_total_bits),
+            holder_rule: parameters.holder_rule,
+            fixed_bit_count: (parameters.holder_rule.map(HolderRule::count_total_bits))
+                .or_else(|| (parameters.mapping.as_deref()).map(ReportMapping::count_total_bits)),
             amount_bit_count: MAGNITUDE_BIT_COUNT + usize::from(is_signed),
             amount_offset: u64::from(is_signed) << MAGNITUDE_BIT_COUNT,
             index_bit_count: count_bits(row_count as u128),
@@ -82,7 +86,7 @@ impl Layout {
 
     /// Returns the smallest multiple of `unit` that is at least the offset of `bank_count` amounts.
     pub fn get_total_offset(&self, bank_count: usize, unit: u64) -> u64 {
-        let offset = match self.mapped_bit_count {
+        let offset = match self.fixed_bit_count {
             Some(bit_count) => (1 << (bit_count - 1)) - 1,
             None => (bank_count as u64 * self.amount_offset).min(MAX_TOTAL_OFFSET),
         };
@@ -92,12 +96,17 @@ impl Layout {
     /// Returns the number of bits of a total, which `bank_count` amounts in range cannot overflow.
     pub fn count_total_bits(&self, bank_count: usize) -> usize {
         let bit_count = count_bits(bank_count as u128 * ((1 << self.amount_bit_count) - 1));
-        (self.mapped_bit_count).unwrap_or(bit_count.min(OVERFLOW_BIT))
+        (self.fixed_bit_count).unwrap_or(bit_count.min(OVERFLOW_BIT))
     }
 
     /// Returns the number of bits of a key whose total is in range.
     pub fn count_key_bits(&self, bank_count: usize) -> usize {
         self.index_bit_count + self.count_total_bits(bank_count)
+    }
+
+    /// Returns the bits of a converted total that its key lacks.
+    pub fn get_cleared_bits(&self) -> ClearedBits {
+        (self.holder_rule.map(HolderRule::get_count_bits)).unwrap_or_default()
     }
 
     /// Returns a dealer's summand of the conversion mask.

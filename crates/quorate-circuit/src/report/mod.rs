@@ -11,6 +11,7 @@ mod cost;
 mod digits;
 mod encoding;
 pub(crate) mod filter_first;
+mod holders;
 mod ids;
 mod input;
 mod keys;
@@ -34,6 +35,7 @@ mod totals;
 mod tuning;
 mod variables;
 
+pub use holders::HolderRule;
 pub use ids::{normalize_id, trim_id};
 pub use mapping::{ReportMapping, compute_amount_limit};
 pub use output::ReportRow;

@@ -101,7 +101,7 @@ impl ReportParameters {
         if keys.iter().any(|key| key >> overflow_shift != 0) {
             return Err(ProgramError::Overflow);
         }
-        keys.retain(|&key| key != 0 || self.get_limits().is_none());
+        keys.retain(|&key| key != 0 || !self.erases_rows());
         if !self.is_sorted_by_parties() {
             keys.sort_unstable_by(|left, right| right.cmp(left));
         }

@@ -8,6 +8,7 @@ use super::clos::ClosNetwork;
 use super::encoding::EncodedParameters;
 use super::filter_first::chunked::ChunkShape;
 use super::filter_first::{MAX_SHUFFLED_ROW_COUNT, Shape};
+use super::holders::HolderRule;
 use super::mapping::ReportMapping;
 use crate::ProgramError;
 use crate::integer::MAX_RANKED_COUNT;
@@ -36,6 +37,8 @@ pub struct ReportParameters {
     pub is_floored: bool,
     /// Whether the result has the view [`ReportView::Ranks`].
     pub has_ranks_view: bool,
+    /// Releases only the rows that enough banks hold. It changes the encoding of the inputs.
+    pub holder_rule: Option<HolderRule>,
     /// Stages of each Clos network: 1, 3, 5 or 7. More stages make bundles smaller, and cost rounds
     /// and opened bytes. `None` uses a cost model, so set it only to measure (`journal/top-k.md`).
     pub shuffle_stage_count: Option<u8>,
@@ -109,6 +112,7 @@ impl ReportParameters {
             rounding_unit_hundredths: 1,
             is_floored: false,
             has_ranks_view: false,
+            holder_rule: None,
             shuffle_stage_count: None,
             algorithm: TopKAlgorithm::Shuffle,
             unavailable_algorithm_number: None,
@@ -139,16 +143,26 @@ impl ReportParameters {
         self.mapping.as_ref()?.limits_hundredths.as_deref()
     }
 
+    /// Returns the fewest holders of a released row, which is 0 without a rule.
+    pub fn get_min_holder_count(&self) -> usize {
+        self.holder_rule.map_or(0, |rule| rule.min_count)
+    }
+
+    /// Returns whether the parties erase the selected rows that fail a condition, so that the result can have fewer.
+    pub(super) fn erases_rows(&self) -> bool {
+        self.get_limits().is_some() || self.holder_rule.is_some()
+    }
+
     /// Returns whether a stage after the selection changes the released rows.
     pub(super) fn has_output_stage(&self) -> bool {
-        self.rounding_unit_hundredths > 1 || self.get_limits().is_some()
+        self.rounding_unit_hundredths > 1 || self.erases_rows()
     }
 
     /// Returns whether some view lacks the exact totals, so that the parties must order the rows.
     pub(super) fn is_sorted_by_parties(&self) -> bool {
         self.has_ranks_view
             || self.rounding_unit_hundredths > 1
-            || self.has_all_rows() && self.get_limits().is_some()
+            || self.has_all_rows() && self.erases_rows()
     }
 
     /// Returns whether the parties compare totals, which they do unless all exact totals are released.
@@ -209,6 +223,18 @@ impl ReportParameters {
         }
         if let Some(mapping) = &self.mapping {
             mapping.validate_limits(self)?;
+        }
+        if let Some(rule) = self.holder_rule {
+            let limits = self.get_limits().into_iter().flatten();
+            rule.validate_limits(limits.map(|limit| limit.unsigned_abs()).max().unwrap_or(0))?;
+            if (self.mapping.as_ref()).is_some_and(|mapping| mapping.rows.get_max_group_size() > 1)
+            {
+                return refuse("group_by cannot be combined with min_holders, which would count a bank once per row of a group; \
+                     use a single report whose list has group_id".into());
+            }
+            if self.algorithm == TopKAlgorithm::RadixSelect {
+                return refuse("a radix select cannot apply min_holders".into());
+            }
         }
         let result_row_count = self.get_result_row_count();
         if self.algorithm == TopKAlgorithm::RadixSelect

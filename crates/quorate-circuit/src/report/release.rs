@@ -54,19 +54,21 @@ impl<'a> ReleaseFormat<'a> {
     }
 
     /// Releases `rows` of the shuffled keys. The `output_bit_count` planes of [`OUTPUT_BITS`] replace
-    /// the totals if they are rounded, and the whole keys if there are limits. The bits above the range
+    /// the totals if they are rounded, and the whole keys if rows are erased. The bits above the range
     /// of a total follow in each view. They are zero unless a total has overflowed.
     pub fn release_rows(&self, table: KeyTable, rows: &[u32], output_bit_count: usize) -> Release {
         let mut builder = Builder::new(Field::Binary);
         let mut planes = table.load_stored_rows(&mut builder, rows);
-        let overflow_planes = planes.split_off(self.key_bit_count.min(planes.len()));
+        let mut overflow_planes = planes.split_off(self.key_bit_count.min(planes.len()));
+        if self.parameters.holder_rule.is_some() {
+            overflow_planes.drain(..self.index_bit_count + OVERFLOW_BIT - self.key_bit_count);
+        }
         if self.parameters.has_output_stage() {
             let bits = builder.read_bits(OUTPUT_BITS, output_bit_count * rows.len());
-            planes.truncate(
-                self.parameters
-                    .get_limits()
-                    .map_or(self.index_bit_count, |_| 0),
-            );
+            planes.truncate(match self.parameters.erases_rows() {
+                true => 0,
+                false => self.index_bit_count,
+            });
             planes.extend(
                 (0..output_bit_count)
                     .map(|bit| builder.gather_strided(bits, bit * rows.len(), &[(rows.len(), 1)])),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::holders::HolderRule;
 use super::mapping::ReportMapping;
 use super::parameters::{ReportParameters, TopKAlgorithm};
 use crate::ProgramError;
@@ -53,11 +54,21 @@ pub struct SetReport {
 impl ReportSet {
     /// Returns parameters that have the input encoding of the set.
     pub fn get_input_parameters(&self) -> ReportParameters {
+        let holder_rule = self.get_holder_rule();
         ReportParameters {
             is_floored: self.is_floored,
-            algorithm: TopKAlgorithm::RadixSelect,
+            holder_rule,
+            algorithm: match holder_rule {
+                Some(_) => TopKAlgorithm::Shuffle,
+                None => TopKAlgorithm::RadixSelect,
+            },
             ..ReportParameters::new(self.counterparty_count, 1)
         }
+    }
+
+    /// Returns the rule that all reports have, because they share the encoding of the inputs.
+    pub fn get_holder_rule(&self) -> Option<HolderRule> {
+        self.reports.first()?.parameters.holder_rule
     }
 
     /// Returns the number of rows that all reports together release at most.
@@ -92,6 +103,11 @@ impl ReportSet {
                 return refuse(format!(
                     "input_row_count of report {name:?} is {}, expected {}",
                     report.input_row_count, self.counterparty_count
+                ));
+            }
+            if report.parameters.holder_rule != self.get_holder_rule() {
+                return refuse(format!(
+                    "min_holders of report {name:?} differs from that of the first report"
                 ));
             }
             report.parameters.validate_limits()?;

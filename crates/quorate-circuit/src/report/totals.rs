@@ -9,6 +9,7 @@
 use std::ops::Range;
 
 use super::contributors::{ContributedMask, Contributor};
+use super::holders::HolderRule;
 use super::input::{list_read_banks, read_amounts};
 use super::layout::Layout;
 use super::variables::MASKED_SUM;
@@ -37,10 +38,11 @@ impl<'a> Totals<'a> {
         }
     }
 
-    /// Returns the offset that makes [`Self::sum_ring_inputs`] non-negative.
+    /// Returns the offset that makes [`Self::sum_ring_inputs`] non-negative, and compares the holders with their minimum.
     pub fn get_ring_offset(&self) -> u64 {
-        self.layout
-            .get_total_offset(self.context.included_banks.len(), 1)
+        let layout = self.layout;
+        layout.get_total_offset(self.context.included_banks.len(), 1)
+            + layout.holder_rule.map_or(0, HolderRule::get_count_offset)
     }
 
     /// Returns the mapped sum of the ring inputs plus `offset`, in the prime field.
@@ -86,13 +88,17 @@ impl<'a> Totals<'a> {
         let summands = self.get_mask().read_summands(builder);
         let (addends, carry) = compress_difference(builder, masked, summands);
         let columns = (0..PRIME_BIT_COUNT).map(|bit| vec![addends[0][bit], addends[1][bit]]);
-        sum_columns_with_carry(
+        let mut totals = sum_columns_with_carry(
             builder,
             columns.collect(),
             Some(carry),
             length,
             SumReader::NextLayer,
-        )
+        );
+        self.layout
+            .get_cleared_bits()
+            .clear_planes(builder, &mut totals);
+        totals
     }
 
     fn get_mask(&self) -> ContributedMask<'_> {

@@ -12,7 +12,7 @@ pub(super) const SAMPLE_BITS: VariableId = VariableId(4);
 pub(super) const SAMPLE_CANDIDATES: VariableId = VariableId(7);
 /// Filter first: the results of all pairs of the sample's indices.
 pub(super) const SAMPLE_LOW_RESULTS: VariableId = VariableId(9);
-/// Bit planes of the selected rows' totals in rounding units, or of their keys if above the limit.
+/// Bit planes of the selected rows' totals in rounding units, after those of their indices if rows are erased.
 pub(super) const OUTPUT_BITS: VariableId = VariableId(10);
 /// One-hot digits of the rows of the previous partition stage.
 pub(super) const DIGITS: VariableId = VariableId(11);

@@ -162,6 +162,8 @@ impl Job {
         }
         let get_limit = |row: usize| self.parameters.get_limits().map(|limits| limits[row]);
         totals.retain(|&(row, total)| Some(total) > get_limit(row));
+        let holder_counts = self.count_holders();
+        totals.retain(|&(row, _)| holder_counts[row] >= self.parameters.get_min_holder_count());
         totals.sort_by_key(|&(row, total)| get_limit(row).unwrap_or(0) - total);
         totals.truncate(self.parameters.top_count);
         let unit = self.parameters.rounding_unit_hundredths as i64;
@@ -170,6 +172,28 @@ impl Job {
             total_hundredths: Some((total + unit / 2).div_euclid(unit) * unit),
         };
         totals.into_iter().map(create_row).collect()
+    }
+
+    /// Returns the number of included banks with a nonzero amount in each row of the report.
+    fn count_holders(&self) -> Vec<usize> {
+        let count_row = |row: usize| {
+            let amounts = (self.context.included_banks.iter()).map(|&bank| self.amounts[bank][row]);
+            amounts
+                .filter(|&amount| amount > 0 || amount < 0 && !self.parameters.is_floored)
+                .count()
+        };
+        let mut counts = Vec::from_iter((0..self.parameters.get_input_row_count()).map(count_row));
+        for (source, target) in self
+            .parameters
+            .mapping
+            .iter()
+            .flat_map(|mapping| mapping.rows.iter_pairs())
+        {
+            counts.resize(counts.len().max(target + 1), 0);
+            counts[target] = count_row(source);
+        }
+        counts.resize(self.parameters.counterparty_count, 0);
+        counts
     }
 
     /// Compares every view with the expected rows, and returns the views. Asserts that a preparation

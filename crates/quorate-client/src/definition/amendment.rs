@@ -60,6 +60,9 @@ pub struct AmendmentOptions {
     pub top: Option<usize>,
     /// Totals are rounded to a multiple of this amount; `0.01` makes them exact.
     pub round_to: Option<String>,
+    /// The fewest banks with a nonzero net amount in a released row; `0` removes the rule. No input is carried
+    /// across a change.
+    pub min_holders: Option<usize>,
     /// The TOML text of the `[[report]]` tables of a set. It needs the list.
     pub reports: Option<String>,
     /// The sheet of a workbook that has the counterparty list.
@@ -201,7 +204,9 @@ async fn prepare_amendment<E: Environment>(
         deadline,
     )
     .await?;
-    if find_amount_limit(&amended.program, current.bank_count) != current.get_amount_limit() {
+    if amended.program.get_holder_rule() == current.program.get_holder_rule()
+        && find_amount_limit(&amended.program, current.bank_count) != current.get_amount_limit()
+    {
         let cause = format!(
             "with {} banks, `group_by` lowers the limit of an amount, which carried inputs rely on; \
              create a new series to add the first such report or to remove the last",

@@ -56,6 +56,8 @@ pub struct JobParameters {
     /// The job fails with fewer inputs. Any value up to t+2 means t+2. The default is all banks for
     /// a series, and the creator's [`crate::Policy::min_bank_count`] for a single job.
     pub min_bank_count: Option<usize>,
+    /// Replaces the rule of a report: it releases only rows that this many banks hold. With 0, it has no rule.
+    pub min_holder_count: Option<usize>,
     /// The ISO 4217 code of all amounts.
     pub currency: Option<String>,
     /// The time that the amounts refer to.
@@ -77,6 +79,7 @@ impl JobParameters {
             deadline: DEFAULT_DEADLINE,
             waits_for_deadline: false,
             min_bank_count: None,
+            min_holder_count: None,
             currency: None,
             as_of: None,
             series: None,
@@ -120,6 +123,12 @@ impl JobParameters {
             column: Some(self.list_options.column.unwrap_or_default()),
             ..KeptOptions::default()
         };
+        if let (Some(count), Program::Report(parameters)) =
+            (self.min_holder_count, &mut self.program)
+        {
+            parameters.holder_rule =
+                report::build_holder_rule(count, roster.get_bank_count(), self.series.is_some())?;
+        }
         let mut tables = Vec::new();
         if let Program::Report(defaults) = &self.program
             && !self.reports.is_empty()

@@ -55,6 +55,8 @@ pub struct JobOptions {
     pub round_to: Option<String>,
     /// A report counts each bank's negative net amounts as zero.
     pub floor: bool,
+    /// A report releases only rows in which at least this many included banks have a nonzero net amount.
+    pub min_holders: Option<usize>,
     /// Makes a report set. It is the TOML text of the `[[report]]` tables, which name columns of the list.
     pub reports: Option<String>,
     /// The sheet of a workbook that has the counterparty list.
@@ -124,6 +126,7 @@ impl JobOptions {
             ("all_totals", self.all_totals),
             ("round_to", self.round_to.is_some()),
             ("floor", self.floor),
+            ("min_holders", self.min_holders.is_some()),
         ];
         match report_options.into_iter().find(|&(_, is_set)| is_set) {
             Some((name, _)) => Err(build_error(name, "it applies only to a report")),
@@ -139,6 +142,7 @@ impl JobOptions {
         let mut parameters = JobParameters {
             recipients: self.recipients,
             min_bank_count: self.min_banks,
+            min_holder_count: self.min_holders,
             waits_for_deadline: self.wait_for_deadline,
             currency: self.currency.map(|code| code.to_ascii_uppercase()),
             as_of: parse_time("as_of", self.as_of.as_deref())?,

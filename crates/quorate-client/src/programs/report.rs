@@ -7,7 +7,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_api::specification::SpecificationError;
 use quorate_circuit::report::{
-    MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, RowMap, compute_amount_limit,
+    HolderRule, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, RowMap, compute_amount_limit,
 };
 use quorate_circuit::{Program, ProgramError};
 use quorate_files::{
@@ -208,7 +208,25 @@ impl Job {
 pub(crate) fn find_amount_limit(program: &Program, bank_count: usize) -> i64 {
     let has_groups = matches!(program, Program::ReportSet(set)
         if set.reports.iter().any(|report| report.group_column.is_some()));
-    compute_amount_limit(bank_count, has_groups)
+    match program.get_holder_rule() {
+        Some(rule) => rule.get_amount_limit(),
+        None => compute_amount_limit(bank_count, has_groups),
+    }
+}
+
+/// Returns the rule for `min_count` of `bank_count` banks. That of a series leaves room for a quarter more banks.
+pub(crate) fn build_holder_rule(
+    min_count: usize,
+    bank_count: usize,
+    is_series: bool,
+) -> Result<Option<HolderRule>, ClientError> {
+    if min_count > bank_count {
+        let cause =
+            format!("it is {min_count}, expected at most the number of banks, {bank_count}");
+        return Err(ClientError::InvalidOption("min_holders", cause));
+    }
+    let spare_count = usize::from(is_series) * bank_count.div_ceil(4);
+    Ok((min_count > 0).then(|| HolderRule::new(min_count, bank_count + spare_count)))
 }
 
 pub(crate) fn compute_report_values<E: Environment>(

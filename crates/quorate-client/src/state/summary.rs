@@ -76,6 +76,9 @@ pub struct ReportSummary {
     pub amount_limit: String,
     /// Whether each bank's negative net amounts count as zero.
     pub is_floored: bool,
+    /// Only rows in which at least this many banks have a nonzero net amount are released.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_holders: Option<usize>,
     /// The reports of a set.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub reports: Vec<SetReportSummary>,
@@ -170,6 +173,7 @@ impl Job {
 
     /// Returns the options of the job, if it is a concentration report or a set.
     pub fn summarize_report(&self, roster: &Roster) -> Option<ReportSummary> {
+        let min_holders = self.program.get_holder_rule().map(|rule| rule.min_count);
         if let Program::ReportSet(set) = &*self.program {
             let units = set
                 .reports
@@ -182,6 +186,7 @@ impl Job {
                 rounding_unit: format_amount(units.min()?.into()),
                 amount_limit: format_amount(self.get_amount_limit().into()),
                 is_floored: set.is_floored,
+                min_holders,
                 reports: set
                     .reports
                     .iter()
@@ -200,6 +205,7 @@ impl Job {
             rounding_unit: format_amount(parameters.rounding_unit_hundredths.into()),
             amount_limit: format_amount(self.get_amount_limit().into()),
             is_floored: parameters.is_floored,
+            min_holders,
             reports: Vec::new(),
         })
     }

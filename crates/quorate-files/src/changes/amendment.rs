@@ -37,6 +37,8 @@ pub enum ChangeCause {
     AmendedRounding,
     /// Rows above it that the amendment adds, removes or redefines explain its rank.
     AmendedOtherRows,
+    /// The rule that admits or orders the rows differs, and the row has no other total.
+    AmendedRanking,
 }
 
 /// The rows that a report ranks.
@@ -198,7 +200,15 @@ struct RankComparison<'a> {
 impl RankComparison<'_> {
     /// Returns a cause only if unchanged amounts would give this change of the `rows` too.
     fn find_cause(&self, rows: [Option<&ReportRow>; 2]) -> Option<ChangeCause> {
+        let [first_rule, second_rule] = self.parameters.map(ReportParameters::get_min_holder_count);
+        let is_reranked = match rows {
+            [Some(first), Some(second)] => {
+                first.total_exposure == second.total_exposure && first.rank != second.rank
+            }
+            _ => true,
+        };
         match rows {
+            _ if first_rule != second_rule && is_reranked => Some(ChangeCause::AmendedRanking),
             [Some(first), Some(second)] => self.explain_move([first, second]),
             [Some(row), None] => self.explain_absence(0, row),
             [None, row] => self.explain_absence(1, row?),
@@ -248,7 +258,7 @@ impl RankComparison<'_> {
 mod tests {
     use std::sync::Arc;
 
-    use quorate_circuit::report::ReportMapping;
+    use quorate_circuit::report::{HolderRule, ReportMapping};
     use rand::seq::SliceRandom;
     use rand::{Rng, SeedableRng};
 
@@ -322,7 +332,11 @@ mod tests {
 
     /// Returns each change as in `A removed amended_list`.
     fn list_changes(previous: Case<'_>, current: Case<'_>) -> Vec<String> {
-        let occurrences = [current, previous].map(build_occurrence);
+        compare_occurrences(build_occurrence(previous), build_occurrence(current))
+    }
+
+    fn compare_occurrences(previous: Occurrence, current: Occurrence) -> Vec<String> {
+        let occurrences = [current, previous];
         let [current, previous] = occurrences
             .each_ref()
             .map(|occurrence| occurrence.report.clone());
@@ -428,6 +442,18 @@ mod tests {
             ("A=9>1 B=8>1 C=7>1", 9, 1),
             ("A=9>1 B=8>9 C=0>1", 2, 1),
             &["B exit amended_limit", "C exit"],
+        );
+    }
+
+    #[test]
+    fn another_minimum_of_holders_explains_absent_rows_and_ranks_but_no_total() {
+        let [first, mut second] =
+            ["A=9 B=8 C=7", "A=0 B=8 C=6"].map(|text| build_occurrence((text, 3, 1)));
+        second.parameters.holder_rule = Some(HolderRule::new(2, 4));
+        second.report.rows.pop();
+        assert_eq!(
+            compare_occurrences(first, second),
+            ["B move amended_ranking", "C move", "A exit amended_ranking"]
         );
     }
 

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["173d1aeab3ed96dcc531c302aa3e7a39e69a21fa41bb26e773aabc8cf8044b10"];
+const DIGESTS: &[&str] = &["b2a8d9c3332d1a694af2830ad30cabc3dfd7a967dfb576669b0df57e3e8feb33"];
 
 const BANK_COUNT: usize = 7;
 

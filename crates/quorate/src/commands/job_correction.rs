@@ -49,6 +49,9 @@ struct ChangeArguments {
     /// Release totals rounded to a multiple of this amount; 0.01 makes them exact
     #[arg(long, value_name = "AMOUNT")]
     round_to: Option<String>,
+    /// The fewest banks with a nonzero net amount in a released row; 0 removes the rule. No input is carried across a change
+    #[arg(long, value_name = "M")]
+    min_holders: Option<usize>,
     /// A member that gets the result, in place of the current ones; may be repeated
     #[arg(long = "recipient", value_name = "NAME", value_delimiter = ',')]
     recipients: Vec<String>,
@@ -106,6 +109,7 @@ impl AmendCommand {
             recipients: changes.recipients,
             top: changes.top,
             round_to: changes.round_to,
+            min_holders: changes.min_holders,
             reports,
             sheet: changes.sheet,
             column: join_columns(&changes.columns),

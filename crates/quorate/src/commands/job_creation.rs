@@ -86,6 +86,9 @@ struct ReportArguments {
     /// Count each bank's negative net amounts as zero
     #[arg(long)]
     floor: bool,
+    /// Release only counterparties to which at least M included banks have a nonzero net amount
+    #[arg(long, value_name = "M")]
+    min_holders: Option<usize>,
 }
 
 /// Returns the text of the file that defines a report set. Errors name the file.
@@ -113,6 +116,7 @@ impl CreateCommand {
             all_totals: self.report.all_totals,
             round_to: self.report.round_to,
             floor: self.report.floor,
+            min_holders: self.report.min_holders,
             reports: None,
             sheet: self.report.sheet,
             column: join_columns(&self.report.columns),

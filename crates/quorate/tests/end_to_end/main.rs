@@ -17,6 +17,7 @@ mod disaster_recovery;
 mod disks;
 mod faults;
 mod harness;
+mod holders;
 mod http;
 mod http_cache;
 mod http_refusals;

@@ -92,6 +92,53 @@ async fn a_carried_input_allows_an_amendment_to_max_top_count_rows() {
     assert_eq!(list_reported_ids(&cluster, &second).await.len(), 10);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_input_is_carried_only_under_its_own_min_holders() {
+    let (cluster, series) = start_series(10).await;
+    let id = series.get_id().with_occurrence(None);
+    let amend_series = async |options| {
+        let amendment = (cluster.desk).amend_series(&id, options, None, cluster.get_deadline());
+        amendment.await.unwrap()
+    };
+    let set_rule = |count| AmendmentOptions {
+        min_holders: Some(count),
+        ..AmendmentOptions::default()
+    };
+    let second = amend_series(set_rule(4)).await;
+    submit_inputs(&cluster, &series, 2, 0..3).await;
+    let error = cluster
+        .wait_for_result(&second)
+        .await
+        .err()
+        .unwrap()
+        .to_string();
+    assert!(error.contains("`min_holders` was amended"), "{error}");
+    submit_inputs(&cluster, &series, 3, 0..4).await;
+
+    // Another amendment keeps the rule, and the carried input counts as a holder.
+    let options = AmendmentOptions {
+        top: Some(2),
+        ..AmendmentOptions::default()
+    };
+    let fourth = amend_series(options).await;
+    assert_eq!(
+        fourth.program.get_holder_rule(),
+        second.program.get_holder_rule()
+    );
+    submit_inputs(&cluster, &series, 4, 0..3).await;
+    assert_eq!(list_reported_ids(&cluster, &fourth).await, ["C99", "C98"]);
+
+    let fifth = amend_series(set_rule(0)).await;
+    submit_inputs(&cluster, &series, 5, 0..3).await;
+    let error = cluster
+        .wait_for_result(&fifth)
+        .await
+        .err()
+        .unwrap()
+        .to_string();
+    assert!(error.contains("`min_holders` was amended"), "{error}");
+}
+
 /// No limit on removals bounds the rows that a series shows of successive inputs.
 #[tokio::test(start_paused = true)]
 async fn added_counterparties_enter_the_report_of_new_inputs() {

@@ -36,6 +36,7 @@ pub(super) use self::survivors::PreparedRanking;
 use self::total_planes::TotalPlanes;
 use super::bundle::BundleLayout;
 use super::contributors;
+use super::holders::ClearedBits;
 use super::keys::pack_keys;
 use super::layout::Layout;
 use super::parameters::ReportParameters;
@@ -58,6 +59,8 @@ pub(crate) struct Dimensions {
     pub shape: Shape,
     /// The *totals* that are ranked are from 0 to `2^total_bit_count - 1`.
     pub total_bit_count: usize,
+    /// The bits of the published totals that are ranked as zeros.
+    pub cleared_bits: ClearedBits,
     /// The index of the stage after the one that publishes the totals.
     pub first_stage_index: usize,
     /// Whether the top rows are converted back to the prime field.

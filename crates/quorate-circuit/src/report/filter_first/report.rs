@@ -25,6 +25,7 @@ impl ReportParameters {
         Ok(Dimensions {
             shape: self.get_filter_first_shape()?,
             total_bit_count: PRIME_BIT_COUNT,
+            cleared_bits: Layout::new(self).get_cleared_bits(),
             first_stage_index: CONVERSION_STAGE_INDEX,
             has_integer_result: false,
             has_stored_keys: false,

@@ -88,6 +88,7 @@ impl AmendmentOptions {
             ("top", self.top.is_some()),
             ("recipients", !self.recipients.is_empty()),
             ("round_to", self.round_to.is_some()),
+            ("min_holders", self.min_holders.is_some()),
             ("reports", self.reports.is_some()),
             ("sheet", self.sheet.is_some()),
             ("column", self.column.is_some()),
@@ -201,7 +202,13 @@ impl AmendmentOptions {
             Some(ListSource::Rows(list)) => list.clone().into(),
             None => CounterpartyList::clone(job.require_counterparties()?).into(),
         };
-        JobParameters::new_report(job.get_id().with_occurrence(None), list, &options)
+        let mut parameters =
+            JobParameters::new_report(job.get_id().with_occurrence(None), list, &options)?;
+        if let Program::Report(report) = &mut parameters.program {
+            report.holder_rule = old.holder_rule;
+        }
+        parameters.min_holder_count = self.min_holders;
+        Ok(parameters)
     }
 
     fn parse_list(

@@ -18,6 +18,7 @@ use super::extraction::Extraction;
 use super::total_planes::TotalPlanes;
 use crate::gadgets::{SumReader, count_bits, sum_columns_modulo_prime};
 use crate::report::bundle::BundleLayout;
+use crate::report::holders::ClearedBits;
 use crate::report::keys::{KeyTable, pack_key_range};
 use crate::report::layout::Layout;
 use crate::report::selection::order_draws;
@@ -92,6 +93,7 @@ impl ChunkShape {
         Dimensions {
             shape: self.selection,
             total_bit_count: self.count_key_bits(),
+            cleared_bits: ClearedBits::default(),
             first_stage_index: self.count_stages(),
             has_integer_result: false,
             has_stored_keys: true,
@@ -200,12 +202,15 @@ impl ChunkPipeline<'_> {
             match step {
                 ChunkStep::Convert => {
                     let columns = self.get_conversion(chunk).add_published_totals(builder);
-                    let totals = sum_columns_modulo_prime(
+                    let mut totals = sum_columns_modulo_prime(
                         builder,
                         columns,
                         planes.bit_count,
                         SumReader::NextLayer,
                     );
+                    self.layout
+                        .get_cleared_bits()
+                        .clear_planes(builder, &mut totals);
                     planes.store_planes(builder, &totals);
                     filter.draw_sample(builder, &totals);
                 }

@@ -99,6 +99,9 @@ impl<'a> DealtStages<'a> {
         }
         let mut totals =
             sum_columns_modulo_prime(builder, columns, self.dimensions.total_bit_count, reader);
+        self.dimensions
+            .cleared_bits
+            .clear_planes(builder, &mut totals);
         if is_packed {
             totals
                 .iter_mut()

@@ -13,6 +13,7 @@ use super::tables::{MaskProducts, Tables};
 use crate::Builder;
 use crate::gadgets::{compute_monomials, pack_planes};
 use crate::integer::multiply_matrix;
+use crate::report::holders::ClearedBits;
 use crate::report::namespace::Namespace;
 use crate::report::variables::MASKED_SUM;
 use crate::stage::{NodeId, PRIME_BIT_COUNT, Term};
@@ -163,6 +164,7 @@ impl DrawTables {
         indices: &DrawIndices,
         row_count: usize,
         bit_count: usize,
+        cleared_bits: ClearedBits,
     ) -> NodeId {
         let (draw_count, wires) = (
             indices.sample.draw_count,
@@ -184,12 +186,15 @@ impl DrawTables {
                     builder.add_values(&[published.equalities[bit - 1], masks.equalities[bit - 1]])
                 }
             };
-            let row = [
+            let mut row = [
                 builder.add_values(&[published.differences[bit], masks.differences[bit]]),
                 is_reached,
                 borrows[digit],
                 self.test_propagation(builder, &wires, digit, bit),
             ];
+            if cleared_bits.contains_bit(digit * DIGIT_BIT_COUNT + bit) {
+                row.fill(builder.create_constant(0, draw_count));
+            }
             (operands.iter_mut().zip(row)).for_each(|(planes, plane)| planes.push(plane));
         }
         let [differences, is_reached, own_borrows, is_reached_from_middle] =

@@ -9,6 +9,7 @@ use super::rows::{DIGIT_BIT_COUNT, RADIX};
 use crate::Builder;
 use crate::gadgets::{encode_one_hot, pack_planes};
 use crate::report::filter_first::pivot::Sample;
+use crate::report::holders::ClearedBits;
 use crate::report::namespace::Namespace;
 use crate::report::pairs::{PairBatch, PairComparator, PairShape};
 use crate::report::query::Partitions;
@@ -86,13 +87,14 @@ impl PreparedFilter {
     }
 
     /// Reveals the results of all pairs of draws, in the fourth round.
-    pub fn reveal_order(&self, builder: &mut Builder) {
+    pub fn reveal_order(&self, builder: &mut Builder, cleared_bits: ClearedBits) {
         let indices = DrawIndices::new(builder, self.sample, false);
         let totals = DrawTables::new(builder, &indices, None).fetch_totals(
             builder,
             &indices,
             self.row_count,
             self.bit_count,
+            cleared_bits,
         );
         let mask = self.read_mask(builder);
         let published = builder.publish_masked(totals, mask);

@@ -284,7 +284,8 @@ impl PreparedStages {
             (PreparedStep::CountSurvivors { pivot, setup }, Some(gadgets)) => {
                 let rows = self.gadgets.read_rows(builder);
                 let borrows = rows.read_borrows(builder);
-                let complements = rows.compute_complements(builder, &borrows);
+                let complements =
+                    rows.compute_complements(builder, &borrows, dimensions.cleared_bits);
                 let flags = gadgets
                     .filter
                     .flag_greater_rows(builder, &complements, *pivot);
@@ -296,7 +297,7 @@ impl PreparedStages {
             (PreparedStep::ShuffleSurvivors(counts), Some(gadgets)) => {
                 let rows = self.gadgets.read_rows(builder);
                 let borrows = rows.read_borrows(builder);
-                let totals = rows.compute_planes(builder, &borrows);
+                let totals = rows.compute_planes(builder, &borrows, dimensions.cleared_bits);
                 let keys = gadgets.compaction.compact_keys(
                     builder,
                     &totals,
@@ -361,14 +362,17 @@ impl PreparedStages {
         builder.retain_variable(MASKED_SUM);
         gadgets.compaction.reveal_setup(builder);
         gadgets.compaction.retain_tables(builder);
-        gadgets.filter.reveal_order(builder);
+        gadgets
+            .filter
+            .reveal_order(builder, self.gadgets.dimensions.cleared_bits);
         self.gadgets.ranking.retain_tables(builder);
     }
 
     fn shuffle_all_rows(&self, builder: &mut Builder) {
         let rows = self.gadgets.read_rows(builder);
         let borrows = rows.publish_borrows(builder, 3);
-        let totals: Vec<NodeId> = rows.compute_planes(builder, &borrows);
+        let totals: Vec<NodeId> =
+            rows.compute_planes(builder, &borrows, self.gadgets.dimensions.cleared_bits);
         let planes =
             self.gadgets
                 .dimensions

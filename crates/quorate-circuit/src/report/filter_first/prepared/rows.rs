@@ -12,6 +12,7 @@ use crate::Builder;
 use crate::gadgets::{
     AffineMap, apply_to_each, combine_subsets, compute_chain_states, compute_monomials,
 };
+use crate::report::holders::ClearedBits;
 use crate::report::namespace::Namespace;
 use crate::report::variables::MASKED_SUM;
 use crate::stage::{NodeId, PRIME_BIT_COUNT, Term};
@@ -124,11 +125,13 @@ impl RowTables {
             .collect()
     }
 
-    /// Returns the [`RADIX`] monomials of the complement of each digit, which is `r + borrow + !c`.
+    /// Returns the [`RADIX`] monomials of the complement of each digit, which is `r + borrow + !c`. The complement
+    /// of each of the `cleared_bits` is 1.
     pub fn compute_complements(
         &self,
         builder: &mut Builder,
         borrows: &[NodeId],
+        cleared_bits: ClearedBits,
     ) -> Vec<Vec<NodeId>> {
         let compute_digit = |(digit, &borrow): (usize, &NodeId)| {
             let Some(table) = self.monomials.get(digit) else {
@@ -163,14 +166,20 @@ impl RowTables {
                     );
                 }
             }
-            monomials
+            let cleared = cleared_bits.extract_digit(digit * DIGIT_BIT_COUNT, DIGIT_BIT_COUNT);
+            Vec::from_iter((0..RADIX).map(|subset| monomials[subset & !cleared]))
         };
         borrows.iter().enumerate().map(compute_digit).collect()
     }
 
     /// Returns the bit planes of the totals.
-    pub fn compute_planes(&self, builder: &mut Builder, borrows: &[NodeId]) -> Vec<NodeId> {
-        let digits = self.compute_complements(builder, borrows);
+    pub fn compute_planes(
+        &self,
+        builder: &mut Builder,
+        borrows: &[NodeId],
+        cleared_bits: ClearedBits,
+    ) -> Vec<NodeId> {
+        let digits = self.compute_complements(builder, borrows, cleared_bits);
         (digits.iter())
             .flat_map(|monomials| (0..DIGIT_BIT_COUNT).map(|bit| monomials[1 << bit]))
             .take(PRIME_BIT_COUNT)

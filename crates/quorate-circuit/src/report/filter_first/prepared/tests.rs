@@ -76,13 +76,14 @@ fn convert_totals(totals: &[u64], summands: &[Vec<u64>], seed: u32) -> Conversio
     let mut builder = Builder::new(Field::Binary);
     let rows = RowTables::new(&mut builder, ROW_COUNT, PRIME_BIT_COUNT, None);
     let borrows = rows.publish_borrows(&mut builder, 3 + seed as usize % 2);
-    let planes = rows.compute_planes(&mut builder, &borrows);
+    let planes = rows.compute_planes(&mut builder, &borrows, Default::default());
     let indices = DrawIndices::new(&mut builder, sample, false);
     let drawn = DrawTables::new(&mut builder, &indices, None).fetch_totals(
         &mut builder,
         &indices,
         ROW_COUNT,
         PRIME_BIT_COUNT,
+        Default::default(),
     );
     let arrays = [
         builder.concatenate_values(&planes),
