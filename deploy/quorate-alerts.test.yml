@@ -41,7 +41,8 @@ tests:
       - {series: 'quorate_running_job_count', values: 2x20}
       - {series: 'quorate_finished_jobs_total', values: 9x20}
       - {series: 'quorate_stale_bank{series="hourly",bank="bank-03"}', values: 1x20}
+      - {series: 'quorate_carried_input_expiry_timestamp_seconds{series="hourly",bank="bank-03"}', values: 7200x20}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]

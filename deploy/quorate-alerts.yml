@@ -55,6 +55,10 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "Jobs are due, and none has finished for 10 minutes."}
+      - alert: QuorateCarriedInputExpiring
+        expr: quorate_carried_input_expiry_timestamp_seconds - time() < 2 * 3600
+        labels: {severity: critical}
+        annotations: {summary: "The carried input of {{ $labels.bank }} to {{ $labels.series }} expires within 2 hours, or has expired."}
       - alert: QuorateBankNotSubmitting
         expr: quorate_stale_bank == 1 or quorate_absent_bank{series!=""} == 1
         labels: {severity: warning}

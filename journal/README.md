@@ -58,6 +58,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Certified removals](certified-removals.md)
 - [The storage receipt as the vote](receipt-votes.md)
 - [Amendments and restatements](amendments.md)
+- [Late inputs](late-inputs.md)
 - [Wrong clocks](clocks.md)
 
 ## Members

@@ -26,6 +26,7 @@ from quorate.functions import (
 )
 from quorate.program import Program
 from quorate.records import (
+    AmendmentCheck,
     ClusterStatus,
     Counterparty,
     FailedJob,
@@ -46,6 +47,7 @@ _shutdown.register_shutdown()
 __version__ = _native.VERSION
 
 __all__ = [
+    "AmendmentCheck",
     "Array",
     "AuditVerdict",
     "Client",

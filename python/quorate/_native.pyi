@@ -78,13 +78,16 @@ class Client:
     def amend_series(
         self, id: str, table: CounterpartyTable | None, options: str, timeout: str
     ) -> str: ...
+    def check_amendment(
+        self, id: str, table: CounterpartyTable | None, options: str, timeout: str
+    ) -> str: ...
     def restate_occurrence(self, id: str, options: str, timeout: str) -> None: ...
     def create_program_job(self, id: str, program: Program, options: str, timeout: str) -> None: ...
     def submit_exposures(
         self,
         selector: tuple[str, str | None, timedelta],
         input: tuple[ExposureTable, str],
-        is_replacement: bool,
+        flags: tuple[bool, bool],
         has_restatement_consent: bool,
         timeout: tuple[str, bool],
     ) -> tuple[str, list[str]]: ...
@@ -93,7 +96,7 @@ class Client:
         selector: tuple[str, str | None, timedelta],
         program: tuple[Program, bool],
         input: tuple[File | tuple[dict[str, bytes], list[tuple[str, Cells]]], str],
-        is_replacement: bool,
+        flags: tuple[bool, bool],
         timeout: tuple[str, bool],
     ) -> str: ...
     def get_report(

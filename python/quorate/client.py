@@ -26,6 +26,7 @@ from quorate._tables import (
 from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
 from quorate.program import BankArrays, Program, decode_outputs
 from quorate.records import (
+    AmendmentCheck,
     AmendmentOptions,
     AuditDocument,
     ClusterStatus,
@@ -133,6 +134,22 @@ class Client:
             job_id, table, _encode_options(options), _format_remaining_time(timer)
         )
 
+    def check_amendment(
+        self,
+        job_id: str,
+        counterparties: Counterparties | None = None,
+        *,
+        timeout: Duration | None = None,
+        **options: Unpack[AmendmentOptions],
+    ) -> AmendmentCheck:
+        """Names the banks whose policies would refuse `amend_series`, and changes nothing."""
+        with self._start_timer(timeout) as timer:
+            table = None if counterparties is None else convert_counterparties(counterparties)
+        check = self._get_client().check_amendment(
+            job_id, table, _encode_options(options), _format_remaining_time(timer)
+        )
+        return cast("AmendmentCheck", json.loads(check))
+
     def restate_occurrence(
         self,
         job_id: str,
@@ -152,6 +169,7 @@ class Client:
         exposures: Exposures,
         *,
         replace: bool = False,
+        carry_if_late: bool = False,
         restate: bool = False,
         as_of: datetime | str | None = None,
         timeout: Duration | None = None,
@@ -164,6 +182,7 @@ class Client:
         counterparty list. An amount with more than 2 decimal places is refused unless `round`.
 
         `as_of` is the time that the amounts refer to. It selects the occurrence of a series.
+        If that has closed, `carry_if_late` saves the input for the following occurrences.
         A `SkippedIdsWarning` names the IDs that `skip_unknown` has skipped.
         `restate` consents to a restatement, whose recipients can compute this bank's correction.
         """
@@ -172,7 +191,7 @@ class Client:
         receipt, skipped_ids = self._get_client().submit_exposures(
             _select_job(job_id, as_of, timer.started_at),
             (table, _encode_options(options)),
-            replace,
+            (replace, carry_if_late),
             restate,
             (_format_remaining_time(timer), timer.is_progress_timeout),
         )
@@ -187,6 +206,7 @@ class Client:
         *,
         approved_program: Program | None = None,
         replace: bool = False,
+        carry_if_late: bool = False,
         as_of: datetime | str | None = None,
         timeout: Duration | None = None,
         **options: Unpack[FileOptions],
@@ -195,7 +215,8 @@ class Client:
 
         `arrays` maps the name of each input to its values; in a data frame, each is a column.
         Elements are taken by position, so labelled ones are refused. `arrays` can also be the path
-        or the content of a file, to which `options` apply.
+        or the content of a file, to which `options` apply. If the occurrence of a series has
+        closed, `carry_if_late` saves the input for the following ones.
 
         The job must run `approved_program`, a copy that the bank has built or reviewed. Without
         it, the bank's policy must list the digest of the job's program.
@@ -215,7 +236,7 @@ class Client:
             _select_job(job_id, as_of, timer.started_at),
             (program._program, approved_program is not None),
             (table, _encode_options(options)),
-            replace,
+            (replace, carry_if_late),
             (_format_remaining_time(timer), timer.is_progress_timeout),
         )
         return cast("AuditDocument", json.loads(receipt))

@@ -82,6 +82,31 @@ class AmendmentOptions(TableOptions, total=False):
     reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
 
 
+class PolicyRefusal(TypedDict):
+    """The first rule of a bank's policy that an amendment breaks."""
+
+    bank: str
+    # If false, an occurrence fails only if it carries the bank's input.
+    refuses_new_inputs: bool
+    cause: str
+
+
+class AmendmentCheck(TypedDict):
+    """What the banks' policies, as of their newest inputs, say to an amendment."""
+
+    job_id: str
+    refusals: list[PolicyRefusal]
+    unchecked_banks: list[str]
+
+
+class ExpiringInput(TypedDict):
+    """An input that a series carries, and when the first occurrence opens that cannot use it."""
+
+    bank: str
+    saved_at: str
+    expires_at: str
+
+
 class StaleInput(TypedDict):
     """An input that was carried forward, with its age when the job became due."""
 
@@ -106,6 +131,7 @@ class JobStatus(TypedDict):
     submitted_banks: list[str]
     stale_banks: list[str]
     stale_inputs: list[StaleInput]
+    expiring_inputs: list[ExpiringInput]
     absent_banks: list[str]
     skipping_banks: list[str]
     possibly_skipping_banks: list[str]

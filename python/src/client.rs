@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use quorate_client::{
-    AuditDocument, ChangeSummary, ClientError, InputValues, Job, JobId, JobOptions, JobParameters,
-    JobResult, ListOptions, NetworkClient, ResultCursor, SubmissionQueue, compute_program_digest,
-    parse_fingerprint,
+    AuditDocument, ChangeSummary, ClientError, Job, JobId, JobOptions, JobParameters, JobResult,
+    ListOptions, NetworkClient, ResultCursor, SubmissionQueue, SubmitOptions, ValueReader,
+    compute_program_digest, parse_fingerprint,
 };
-use quorate_files::{CsvColumns, format_amount};
+use quorate_files::{CsvColumns, InputOptions, format_amount};
 use quorate_types::time::Timestamp;
 use serde_json::json;
 
@@ -34,6 +34,8 @@ type ReportRow = (
 type EncodedReport = (Vec<ReportRow>, String);
 /// The job ID, the time that the amounts refer to, and the time since the call started.
 type JobSelector = (String, Option<String>, Duration);
+/// Whether an input may replace other amounts, and whether it is carried if it is late.
+type SubmissionFlags = (bool, bool);
 /// A timeout, and whether it is the default, which progress extends.
 type SubmissionTimeout = (String, bool);
 
@@ -227,6 +229,25 @@ impl Client {
         })
     }
 
+    /// Returns the JSON of the policies' refusals.
+    fn check_amendment(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        table: Option<CounterpartyTable>,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let (id, options) = (parse_job_id(id)?, decode_options(options)?);
+        encode_json(
+            &self.run_operation(python, timeout, async move |client, deadline| {
+                let read_list = || Ok(table.map(CounterpartyTable::into_source).transpose()?);
+                let list = process_table(&client, deadline, read_list).await?;
+                client.check_amendment(&id, options, list, deadline).await
+            })?,
+        )
+    }
+
     fn restate_occurrence(
         &self,
         python: Python<'_>,
@@ -263,7 +284,7 @@ impl Client {
         python: Python<'_>,
         selector: JobSelector,
         input: (ExposureTable, String),
-        is_replacement: bool,
+        flags: SubmissionFlags,
         has_restatement_consent: bool,
         timeout: SubmissionTimeout,
     ) -> PyResult<(String, Vec<String>)> {
@@ -274,21 +295,22 @@ impl Client {
         let receipt = self.submit_values(
             python,
             selector,
-            is_replacement,
+            flags,
             timeout,
             parse_table,
             move |exposures, job| {
-                let values = exposures
-                    .compute_values(&client, &job, &list_orders)
-                    .map_err(convert_client_error)?;
-                sender.send(values.skipped_ids.clone()).ok();
+                let reader = move |job: &Job| {
+                    let values = exposures.compute_values(&client, job, &list_orders)?;
+                    sender.send(values.skipped_ids.clone()).ok();
+                    Ok(values)
+                };
                 Ok((
-                    values,
+                    ValueReader::new(reader),
                     job.with_restatement_consent(has_restatement_consent),
                 ))
             },
         )?;
-        Ok((receipt, skipped_ids.try_recv().unwrap_or_default()))
+        Ok((receipt, skipped_ids.try_iter().last().unwrap_or_default()))
     }
 
     /// `program` is the one that `input` was encoded for, with whether the caller approves it.
@@ -298,15 +320,15 @@ impl Client {
         selector: JobSelector,
         program: (PyRef<'_, Program>, bool),
         input: (ArrayTable, String),
-        is_replacement: bool,
+        flags: SubmissionFlags,
         timeout: SubmissionTimeout,
     ) -> PyResult<String> {
-        let (table, options) = (input.0, decode_options(&input.1)?);
+        let (table, options): (_, InputOptions) = (input.0, decode_options(&input.1)?);
         let (client, is_approved, program) = (self.client.clone(), program.1, program.0.0.clone());
         self.submit_values(
             python,
             selector,
-            is_replacement,
+            flags,
             timeout,
             || Ok(table),
             move |table, job| {
@@ -319,11 +341,11 @@ impl Client {
                     );
                     return Err(RefusedError::new_err(message));
                 }
-                let values = table
-                    .compute_values(&client, &job, options)
-                    .map_err(convert_client_error)?;
+                let reader = move |job: &Job| {
+                    Ok(table.compute_values(&client, job, options.clone())?.into())
+                };
                 Ok((
-                    values.into(),
+                    ValueReader::new(reader),
                     if is_approved {
                         job.with_approval(digest)
                     } else {
@@ -495,10 +517,10 @@ impl Client {
         &self,
         python: Python<'_>,
         (id, as_of, elapsed): JobSelector,
-        is_replacement: bool,
+        (is_replacement, carries_if_late): SubmissionFlags,
         (timeout, is_default): SubmissionTimeout,
         parse_table: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
-        compute_values: impl FnOnce(T, Job) -> PyResult<(InputValues, Job)> + Send + 'static,
+        build_reader: impl FnOnce(T, Job) -> PyResult<(ValueReader, Job)> + Send + 'static,
     ) -> PyResult<String> {
         let (id, submissions) = (parse_job_id(&id)?, self.submissions.clone());
         let receipt =
@@ -512,15 +534,23 @@ impl Client {
                     process_table(&client, deadline, parse_table),
                     client.get_job_as_of(&id, as_of.as_deref(), deadline)
                 )?;
-                match process_table(&client, deadline, move || Ok(compute_values(table, job)))
-                    .await?
-                {
-                    Ok((values, job)) => submissions
-                        .submit_input(&client, &job, values, is_replacement, deadline)
-                        .await
-                        .map(Ok),
+                let compute_values = move || match build_reader(table, job) {
+                    Ok((reader, job)) => Ok(Ok((reader.read_values(&job)?, reader, job))),
                     Err(error) => Ok(Err(error)),
-                }
+                };
+                let (values, reader, job) =
+                    match process_table(&client, deadline, compute_values).await? {
+                        Ok(input) => input,
+                        Err(error) => return Ok(Err(error)),
+                    };
+                let options = SubmitOptions {
+                    is_replacement,
+                    late_reader: carries_if_late.then_some(reader),
+                };
+                (submissions
+                    .submit_input(&client, &job, values, options, deadline)
+                    .await)
+                    .map(Ok)
             })??;
         encode_json(&AuditDocument::from_receipt(
             self.client.get_roster(),

@@ -1,7 +1,6 @@
 //! Counterparty lists and inputs in the forms that `quorate/_tables.py` produces.
 
 use std::path::PathBuf;
-use std::time::UNIX_EPOCH;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -12,7 +11,6 @@ use quorate_files::{
     Exposures, FileError, InputFile, InputOptions, ListFile, MemoryCell, MemoryColumn, TableSource,
     check_qualifier_columns, parse_file,
 };
-use quorate_types::time::Timestamp;
 
 use crate::list_orders::ListOrders;
 use crate::program::{EncodedInput, decode_input};
@@ -147,7 +145,7 @@ impl ExposureTable {
                 Exposures::parse_table(TABLE_NAME, TableSource::Columns(&columns), &options)?
             }
             Self::Columns(Some(ids), amounts) => {
-                parse_columns(ids.iter().map(MemoryCell::get_text), amounts, &options)?
+                parse_columns(ids.iter().map(MemoryCell::get_text), &amounts, &options)?
             }
             Self::Columns(None, amounts) => {
                 return Ok(ParsedExposures::InListOrder(amounts, options));
@@ -159,31 +157,31 @@ impl ExposureTable {
 impl ParsedExposures {
     /// Returns the values that a bank submits to the report `job`, and the skipped IDs.
     pub(crate) fn compute_values(
-        self,
+        &self,
         client: &NetworkClient,
         job: &Job,
         list_orders: &ListOrders,
     ) -> Result<InputValues, ClientError> {
         let exposures = match self {
-            Self::ById(exposures) => *exposures,
+            Self::ById(exposures) => exposures,
             Self::InListOrder(amounts, options) => {
                 list_orders.check_order(job)?;
                 let list = job.require_counterparties()?;
-                parse_columns(
+                &parse_columns(
                     list.iter_counterparties().map(|row| row.id),
                     amounts,
-                    &options,
+                    options,
                 )?
             }
         };
-        client.compute_report_values(job, &exposures)
+        client.compute_report_values(job, exposures)
     }
 }
 
 impl ArrayTable {
     /// Returns the values that the bank of `client` submits to the program of `job`.
     pub(crate) fn compute_values(
-        self,
+        &self,
         client: &NetworkClient,
         job: &Job,
         options: InputOptions,
@@ -192,17 +190,16 @@ impl ArrayTable {
             Self::Content(bytes) => {
                 InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into(), options)?
             }
-            Self::File(path) => InputFile::read_file(&path, options)?,
+            Self::File(path) => InputFile::read_file(path, options)?,
             Self::Arrays(arrays, qualifiers) => {
                 let program = job.require_custom_program()?;
                 let bank = program
                     .find_bank(client.get_name())
                     .ok_or(Refusal::NotBank)?;
                 let currency = job.instance.get_specification().currency.as_deref();
-                let as_of = (job.instance.get_as_of_time())
-                    .map(|time| UNIX_EPOCH + (time - Timestamp::default()));
-                check_qualifier_columns(TABLE_NAME, &qualifiers, currency, as_of)?;
-                return Ok(program.flatten_input(bank, &decode_input(&arrays))?);
+                let as_of = job.get_input_as_of_time();
+                check_qualifier_columns(TABLE_NAME, qualifiers, currency, as_of)?;
+                return Ok(program.flatten_input(bank, &decode_input(arrays))?);
             }
         };
         Ok(client.read_program_values(job, &file)?.0)
@@ -211,14 +208,14 @@ impl ArrayTable {
 
 fn parse_columns(
     ids: impl ExactSizeIterator<Item = impl AsRef<str>>,
-    amounts: Vec<MemoryCell>,
+    amounts: &[MemoryCell],
     options: &InputOptions,
 ) -> Result<Exposures, ClientError> {
     if ids.len() != amounts.len() {
         let cause = format!("{} amounts for {} counterparties", amounts.len(), ids.len());
         return Err(ClientError::InvalidInput(cause));
     }
-    let rows = ids.zip(&amounts).map(|(id, amount)| {
+    let rows = ids.zip(amounts).map(|(id, amount)| {
         (
             id,
             amount.get_text(),

@@ -60,3 +60,22 @@ def test_slow_exposures_do_not_go_to_the_next_occurrence(clients):
     with pytest.raises(quorate.RefusedError, match="is closed"):
         bank.submit_exposures("frequent", export_rows())
     desk.cancel_job("frequent")
+
+
+def test_a_late_input_is_carried_and_an_amendment_is_checked_against_it(clients):
+    desk, *banks = clients
+    desk.create_report(
+        "late", ["A", "B"], every="1day", deadline="1day", start_at=datetime.now(UTC)
+    )
+    for bank in banks:
+        bank.submit_exposures("late", {"A": 1}, carry_if_late=True)
+    assert desk.get_report("late@1").rows[0].total_exposure == 4
+    with pytest.raises(quorate.RefusedError, match="is closed"):
+        banks[0].submit_exposures("late", {"A": 2}, replace=True)
+    banks[0].submit_exposures("late", {"A": 2}, replace=True, carry_if_late=True)
+    assert [input["bank"] for input in desk.get_status("late")["expiring_inputs"]] == ["bank-01"]
+
+    assert desk.check_amendment("late", ["A", "B", "C"])["refusals"] == []
+    refusals = desk.check_amendment("late", ["A"], max_input_age="7day")["refusals"]
+    assert ["max_removed_percent" in refusal["cause"] for refusal in refusals] == [True] * 4
+    assert len(desk.get_counterparties("late@3")) == 2

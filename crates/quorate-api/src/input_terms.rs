@@ -115,6 +115,22 @@ impl InputRecord {
         })
     }
 
+    /// Checks `job` against the rules in the terms that would also refuse a new input.
+    pub fn check_job(
+        &self,
+        roster: &Roster,
+        job: &JobInstance,
+        program: &Program,
+        has_groups: bool,
+    ) -> Result<(), PolicyViolation> {
+        let Some(mut policy) = self.get_terms().map(|terms| terms.policy.clone()) else {
+            return Ok(());
+        };
+        let approved = self.approved_recipients.iter();
+        (policy.recipients).extend(approved.map(|&member| get_member_name(roster, member)));
+        policy.check_job(roster, job, program, has_groups)
+    }
+
     /// Checks that `job` may use this input. `change` compares [`Self::find_changed_rows`].
     pub fn check_use(
         &self,
@@ -147,13 +163,7 @@ impl InputRecord {
             return Err(PolicyViolation::HolderRule);
         }
         let has_groups = change.is_some_and(|change| change.has_groups);
-        let mut policy = policy.clone();
-        (policy.recipients).extend(
-            self.approved_recipients
-                .iter()
-                .map(|&member| get_member_name(roster, member)),
-        );
-        policy.check_job(roster, job, program, has_groups)?;
+        self.check_job(roster, job, program, has_groups)?;
         if change.is_some_and(|change| change.has_group_totals) && splits_groups(program) {
             return Err(PolicyViolation::GroupTotals);
         }
@@ -176,7 +186,7 @@ impl InputRecord {
             let period_count = job
                 .occurrence?
                 .checked_add(1)?
-                .checked_sub(self.occurrence?)?;
+                .checked_sub(self.get_source_occurrence()?)?;
             job.get_specification()
                 .series?
                 .period
@@ -287,6 +297,7 @@ mod tests {
             occurrence: Some(1),
             has_skipped_ids: None,
             approved_recipients: Vec::new(),
+            missed_occurrence: None,
             terms: Some(Signed::new(roster, identity, MemberId(0), terms).into()),
         }
     }

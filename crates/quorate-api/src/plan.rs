@@ -60,9 +60,16 @@ pub struct InputRecord {
     pub has_skipped_ids: Option<bool>,
     /// The recipients whose joining the bank has approved since it signed `terms`.
     pub approved_recipients: Vec<MemberId>,
+    /// For a *late input*, the earlier occurrence that its amounts refer to. It counts as carried from there.
+    pub missed_occurrence: Option<u32>,
 }
 
 impl InputRecord {
+    /// Returns the occurrence that the amounts refer to, from which their age counts.
+    pub fn get_source_occurrence(&self) -> Option<u32> {
+        self.missed_occurrence.or(self.occurrence)
+    }
+
     /// Returns whether a release up to 0.3.0 may have saved the input, and so verified no range proof.
     /// Those releases could not decode a record with `has_skipped_ids`.
     pub fn predates_range_proofs(&self) -> bool {
@@ -147,7 +154,7 @@ pub struct Plan {
 pub enum Participation {
     /// It submitted to this job.
     Fresh,
-    /// Its input was carried forward from an earlier occurrence.
+    /// Its input was carried forward from an earlier occurrence, or was too late for one.
     Stale,
     /// It has no input.
     Absent,
@@ -161,6 +168,7 @@ impl Participation {
                 restatement.source.get_occurrence()
             });
         match input {
+            Some(record) if record.missed_occurrence.is_some() => Self::Stale,
             Some(record) if [job.occurrence, source].contains(&record.occurrence) => Self::Fresh,
             Some(_) => Self::Stale,
             None => Self::Absent,

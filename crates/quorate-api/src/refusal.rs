@@ -124,6 +124,16 @@ pub enum Refusal {
     /// The occurrence includes these banks, whose inputs no longer count.
     #[error("the occurrence cannot be restated: it includes the removed {}", .0.join(", "))]
     RemovedBanks(Vec<String>),
+    /// A late input would replace the amounts of a later period.
+    #[error(
+        "this bank has already saved amounts for the later job {0}, so the late input is not saved"
+    )]
+    NewerInput(JobId),
+    /// The job has closed, and every open occurrence is beyond the maximum age of an input to it.
+    #[error(
+        "job {0} is closed, and the series' `max_input_age` is too short to carry an input for it to an open occurrence"
+    )]
+    ExpiredInput(JobId),
 }
 
 impl Refusal {

@@ -143,6 +143,10 @@ pub enum RequestBody {
     FindDeletedJobs(Vec<JobId>),
     /// Reads or changes the roster.
     Roster(Box<RosterRequest>),
+    /// Like `GetSlot`, for a late input. The occurrence need not have opened, and can no longer be amended.
+    GetLateSlot(JobId),
+    /// The creator of a series reads each bank's newest input, for its terms. Answered with `NewestInputs`.
+    GetNewestInputs(JobId),
 }
 
 impl RequestBody {
@@ -233,6 +237,8 @@ pub enum ResponseBody {
     Moved,
     /// The party has a receipt for the input; another response follows the decision.
     InputHeld,
+    /// By bank, the newest input to a series that the parties keep.
+    NewestInputs(Vec<Option<InputRecord>>),
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].
@@ -300,6 +306,8 @@ pub struct SlotStatus {
     pub amounts_tag: Option<Digest>,
     /// [`InputRecord::has_skipped_ids`] of the last one.
     pub has_skipped_ids: Option<bool>,
+    /// [`InputRecord::get_source_occurrence`] of the last one.
+    pub source_occurrence: Option<u32>,
     /// Whether the slot accepts no further input.
     pub is_closed: bool,
     /// Whether the party has stored an input that was proposed for the register at `position`.
@@ -367,6 +375,19 @@ pub enum StoredProgress {
     Unknown,
 }
 
+/// How long a series can carry a bank's newest input. Of two parties' values, the greater is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct InputLifetime {
+    /// When the input was saved.
+    pub saved_at: Timestamp,
+    /// The number of the last amendment that the party knows.
+    pub amendment_number: u32,
+    /// Whether the input is late, or an occurrence after its own has closed.
+    pub is_carried: bool,
+    /// When the first occurrence opens that cannot carry it.
+    pub expires_at: Timestamp,
+}
+
 /// What one party knows about a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobView {
@@ -404,6 +425,8 @@ pub struct JobView {
     pub input_times: Vec<Option<Timestamp>>,
     /// By bank, [`InputRecord::has_skipped_ids`] of its input. It may be empty if no input records that.
     pub skip_flags: Vec<Option<bool>>,
+    /// By bank, the age limit of its newest input to the series. It is empty once a later occurrence has run.
+    pub input_lifetimes: Vec<Option<InputLifetime>>,
     /// The banks whose saved inputs the party has found lost, until the job ends.
     pub lost_banks: BankSet,
     /// The banks whose saved inputs the party can get only with the help of unresponsive parties.

@@ -478,6 +478,12 @@ impl JobInstance {
         (self.definition.value).get_period_start(self.occurrence.unwrap_or(1))
     }
 
+    /// Returns the first occurrence that is beyond the maximum input age for an input to `source`.
+    pub fn find_expiry_occurrence(&self, source: u32) -> Option<u32> {
+        let series = self.get_specification().series?;
+        source.checked_add(series.find_occurrence(series.max_input_age)?)
+    }
+
     /// Returns whether an input to the earlier `occurrence` is within the maximum input age.
     pub fn can_carry_from(&self, occurrence: Option<u32>) -> bool {
         let period_count =

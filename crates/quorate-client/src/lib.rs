@@ -26,7 +26,7 @@ mod roster;
 mod state;
 
 pub use client::Client;
-pub use definition::amendment::{AmendmentOptions, ListSource};
+pub use definition::amendment::{AmendmentCheck, AmendmentOptions, ListSource, PolicyRefusal};
 pub use definition::creation::JobParameters;
 pub use definition::options::JobOptions;
 pub use definition::restatement::RestatementOptions;
@@ -35,6 +35,7 @@ pub use host::api_tokens::{OWNER_TOKEN_NAME, TokenError, TokenRole, TokenStore, 
 pub use host::config_files::ClientConfig;
 pub use host::environment::{Channel, ChannelEvent, Environment};
 pub use host::local_steps::run_blocking;
+pub use input::late::{SubmitOptions, ValueReader};
 pub use input::parsing_turn::ParsingTurn;
 pub use input::submission::{InputValues, StoredInput};
 pub use input::submission_turn::{SubmissionQueue, SubmissionTurn};
@@ -60,5 +61,5 @@ pub use roster::status::{ChangeSummary, MemberSummary, PendingChange, RosterStat
 pub use state::cluster::{ClusterStatus, PartyHealth};
 pub use state::job::Job;
 pub use state::listing::ListOptions;
-pub use state::status::{JobStatus, format_time};
+pub use state::status::{ExpiringInput, JobStatus, format_time};
 pub use state::summary::{JobDescription, JobSummary, ReportSummary, SetReportSummary};

@@ -29,6 +29,7 @@ function createInputBadge(job, bank) {
   if (job.refused_banks.includes(bank)) return createBadge("bad", "refused: its declared ranges are not proven");
   if (isAwaitingOpening(job)) return createBadge("neutral", "not open yet");
   if (job.has_quorum === false) return createBadge("warning", "unknown: no quorum");
+  if (job.state === "collecting" && job.stale_banks.includes(bank)) return createBadge("warning", "not saved yet; a late input stands in");
   if (job.stale_banks.includes(bank)) return createBadge("warning", "missed; an earlier input was carried forward");
   return createBadge("bad", job.state === "collecting" ? "not saved yet" : "missed");
 }

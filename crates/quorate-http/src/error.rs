@@ -81,6 +81,8 @@ impl ErrorCode {
             | Refusal::JoinedLater(_)
             | Refusal::RosterChange(_)
             | Refusal::RemovedBanks(_)
+            | Refusal::NewerInput(_)
+            | Refusal::ExpiredInput(_)
             | Refusal::TooManyRevisions
             | Refusal::TooManyUploads => Self::Conflict,
             Refusal::Specification(_) | Refusal::UnprovenRange(_) => Self::InvalidInput,

@@ -11,7 +11,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use quorate_api::names::{get_bank_names, get_party_names};
+use quorate_api::names::{get_bank_name, get_bank_names, get_party_names};
 use quorate_protocol::party::{PartyStatistics, SeriesOutcomes};
 use quorate_transport::Traffic;
 use quorate_types::ids::BankId;
@@ -191,6 +191,7 @@ impl Snapshot {
             absent_banks,
             stale_count,
             absent_count,
+            expiry_times,
         ] = [
             (
                 "last_success_timestamp_seconds",
@@ -216,6 +217,10 @@ impl Snapshot {
             (
                 "absent_bank_count",
                 "Banks without an input in the latest ended job",
+            ),
+            (
+                "carried_input_expiry_timestamp_seconds",
+                "For each bank whose newest input is carried, when the first occurrence opens that cannot use it",
             ),
         ]
         .map(|(name, help)| {
@@ -247,6 +252,11 @@ impl Snapshot {
                 ),
             ] {
                 family.get_or_create(&vec![series.clone()]).set(value);
+            }
+            for &(bank, time) in &outcomes.expiry_times {
+                let labels = vec![series.clone(), ("bank", get_bank_name(&self.roster, bank))];
+                (expiry_times.get_or_create(&labels))
+                    .set(Duration::from_micros(time.0).as_secs() as i64);
             }
             for (family, banks) in [
                 (&stale_banks, &outcomes.stale_banks),

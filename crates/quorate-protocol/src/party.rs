@@ -401,7 +401,7 @@ impl Party {
 
     /// Returns the outcomes of the single jobs and of each series.
     pub fn summarize_outcomes(&self) -> Vec<SeriesOutcomes> {
-        (self.components.resources.directory.get_history()).summarize_outcomes()
+        self.components.resources.directory.summarize_outcomes()
     }
 
     /// Returns the first violated invariant of any component. The time is linear in the number of jobs.

@@ -27,11 +27,29 @@ enum VersionedFields {
         Option<bool>,
         Vec<MemberId>,
     ),
+    Late {
+        occurrence: Option<u32>,
+        terms: Option<Arc<Signed<InputTerms>>>,
+        has_skipped_ids: Option<bool>,
+        approved_recipients: Vec<MemberId>,
+        missed_occurrence: u32,
+    },
 }
 
 impl From<InputRecord> for EncodedRecord {
     fn from(record: InputRecord) -> Self {
         let fields = match (record.occurrence, record.terms, record.has_skipped_ids) {
+            (occurrence, terms, has_skipped_ids)
+                if let Some(missed_occurrence) = record.missed_occurrence =>
+            {
+                VersionedFields::Late {
+                    occurrence,
+                    terms,
+                    has_skipped_ids,
+                    approved_recipients: record.approved_recipients,
+                    missed_occurrence,
+                }
+            }
             (occurrence, terms, flag) if !record.approved_recipients.is_empty() => {
                 VersionedFields::Recipients(occurrence, terms, flag, record.approved_recipients)
             }
@@ -51,7 +69,7 @@ impl From<InputRecord> for EncodedRecord {
 
 impl From<EncodedRecord> for InputRecord {
     fn from(EncodedRecord(bundle, amounts_tag, committed_at, fields): EncodedRecord) -> Self {
-        let mut approved_recipients = Vec::new();
+        let (mut approved_recipients, mut missed_occurrence) = (Vec::new(), None);
         let (occurrence, terms, has_skipped_ids) = match fields {
             VersionedFields::None => (None, None, None),
             VersionedFields::Occurrence(occurrence) => (Some(occurrence), None, None),
@@ -60,6 +78,16 @@ impl From<EncodedRecord> for InputRecord {
             VersionedFields::Recipients(occurrence, terms, flag, recipients) => {
                 approved_recipients = recipients;
                 (occurrence, terms, flag)
+            }
+            VersionedFields::Late {
+                occurrence,
+                terms,
+                has_skipped_ids,
+                approved_recipients: recipients,
+                missed_occurrence: missed,
+            } => {
+                (approved_recipients, missed_occurrence) = (recipients, Some(missed));
+                (occurrence, terms, has_skipped_ids)
             }
         };
         Self {
@@ -70,6 +98,7 @@ impl From<EncodedRecord> for InputRecord {
             terms,
             has_skipped_ids,
             approved_recipients,
+            missed_occurrence,
         }
     }
 }

@@ -1,7 +1,5 @@
 //! The operations of a bank that supplies an input.
 
-use std::time::UNIX_EPOCH;
-
 use quorate_api::refusal::Refusal;
 use quorate_api::statement::InputReceipt;
 use quorate_files::{Exposures, InputFile, TableLayout};
@@ -10,6 +8,7 @@ use quorate_types::time::Timestamp;
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
+use crate::input::late::{SubmitOptions, submit_with_options};
 use crate::input::submission;
 use crate::input::submission::{InputValues, StoredInput, upload_input};
 use crate::input::upload::UploadGoal;
@@ -32,8 +31,7 @@ impl<E: Environment> Client<E> {
             .to_index();
         let program = job.require_custom_program()?;
         let (arrays, layout) = file.parse_arrays(program, bank)?;
-        let as_of =
-            (job.instance.get_as_of_time()).map(|time| UNIX_EPOCH + (time - Timestamp::default()));
+        let as_of = job.get_input_as_of_time();
         file.check_program_qualifiers(job.instance.get_specification().currency.as_deref(), as_of)?;
         Ok((program.flatten_input(bank, &arrays)?, layout))
     }
@@ -50,31 +48,22 @@ impl<E: Environment> Client<E> {
 
     /// Saves `values` as this bank's input, and returns once they are in the job's plan.
     ///
-    /// Repeating the call with equal values is a success. Other values need `is_replacement`. Equal values
+    /// Repeating the call with equal values is a success. Other values need [`SubmitOptions::is_replacement`]. Equal values
     /// that add skipped IDs are saved as a new revision, so the job must still be open.
     pub async fn submit_input(
         &self,
         job: &Job,
         values: impl Into<InputValues>,
-        is_replacement: bool,
+        options: impl Into<SubmitOptions>,
         deadline: Timestamp,
     ) -> Result<InputReceipt, ClientError> {
-        let values: InputValues = values.into();
+        let (values, options): (InputValues, _) = (values.into(), &options.into());
         // After a key rotation, the call must still recognize the input of its earlier attempt.
-        let tag_identity = self.clone().identity;
+        let tag_identity = &self.clone().identity;
         self.follow_epochs(|client| {
-            let (values, tag_identity) = (values.clone(), tag_identity.clone());
+            let values = values.clone();
             async move {
-                let (input, upload) = upload_input(
-                    &client,
-                    tag_identity,
-                    job,
-                    (values, is_replacement),
-                    UploadGoal::Proposal,
-                    deadline,
-                )
-                .await?;
-                submission::commit_input(&client, input, upload, deadline).await
+                submit_with_options(&client, tag_identity, job, values, options, deadline).await
             }
         })
         .await

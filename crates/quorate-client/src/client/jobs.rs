@@ -15,7 +15,7 @@ use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 use crate::client::reservation::{reserve_and_propose, weaken_refusal};
-use crate::definition::amendment::{AmendmentOptions, ListSource};
+use crate::definition::amendment::{AmendmentCheck, AmendmentOptions, ListSource};
 use crate::definition::content::{restore_unchunked_list, store_content};
 use crate::definition::creation::{JobParameters, await_completion, find_repeated_program};
 use crate::definition::options::parse_time;
@@ -47,6 +47,21 @@ impl<E: Environment> Client<E> {
         let changes = &Arc::new((options, list));
         self.follow_epochs(|client| async move {
             amendment::amend_series(&client, id, changes.clone(), deadline).await
+        })
+        .await
+    }
+
+    /// Names the banks whose policies would refuse what [`Self::amend_series`] does with the same arguments.
+    pub async fn check_amendment(
+        &self,
+        id: &JobId,
+        options: AmendmentOptions,
+        list: Option<ListSource>,
+        deadline: Timestamp,
+    ) -> Result<AmendmentCheck, ClientError> {
+        let changes = &Arc::new((options, list));
+        self.follow_epochs(|client| async move {
+            amendment::check_amendment(&client, id, changes.clone(), deadline).await
         })
         .await
     }
@@ -151,6 +166,7 @@ impl<E: Environment> Client<E> {
             bank_count: self.roster.get_bank_count(),
             approved_program: None,
             has_restatement_consent: false,
+            missed_occurrence: None,
         })
     }
 

@@ -1,6 +1,7 @@
 //! Changes a series from its next occurrence on.
 
 mod changes;
+mod check;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,8 @@ use rand_chacha::ChaCha20Rng;
 use serde::Deserialize;
 
 use self::changes::AmendedJob;
+use self::check::check_policies;
+pub use self::check::{AmendmentCheck, PolicyRefusal};
 use crate::client::Client;
 use crate::client::reservation::{count_jobs, reserve_jobs, weaken_refusal};
 use crate::definition::content::store_content;
@@ -114,27 +117,11 @@ pub(crate) async fn amend_series<E: Environment>(
                 (current, amended)
             }
         };
-        let mut amendment = None;
-        if let Some(occurrence) = instance.occurrence
-            && let old = &instance.definition.value
-            && amended.specification != old.specification
-        {
-            let specification = Specification {
-                origin: old.specification.build_next_origin(occurrence),
-                ..amended.specification.clone()
-            };
-            let created_at = old.created_at;
-            let definition = Definition {
-                specification,
-                created_at,
-            };
-            instance.definition =
-                Signed::new(&client.roster, &client.identity, client.member, definition);
-            amendment = Some(AmendmentProposal {
-                definition: instance.definition.clone(),
-                tables: list_tables(&amended.program),
-            });
-        }
+        let amendment = sign_amendment(client, &instance, &amended).map(|definition| {
+            instance.definition = definition.clone();
+            let tables = list_tables(&amended.program);
+            AmendmentProposal { definition, tables }
+        });
         let job_count = count_jobs(&amended.program);
         if job_count > count_jobs(&current.program) {
             reserve_jobs(client, (id, job_count), None, deadline).await?;
@@ -159,6 +146,47 @@ pub(crate) async fn amend_series<E: Environment>(
         }
         prepared = Some((current, amended));
     }
+}
+
+/// Returns what the banks' policies say to the amendment that [`amend_series`] would make. It stores nothing.
+pub(crate) async fn check_amendment<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    changes: Arc<(AmendmentOptions, Option<ListSource>)>,
+    deadline: Timestamp,
+) -> Result<AmendmentCheck, ClientError> {
+    let (party, register) = read_register(client, id, deadline).await?;
+    let mut instance = register.job;
+    let current = download_job(client, party, instance.clone(), deadline).await?;
+    let amended = build_amendment(client, &changes, (party, &current), deadline).await?;
+    if let Some(definition) = sign_amendment(client, &instance, &amended) {
+        instance.definition = definition;
+    }
+    check_policies(client, party, instance, amended, deadline).await
+}
+
+/// Returns the definition that gives `instance` the specification of `amended`, unless it has that.
+fn sign_amendment<E: Environment>(
+    client: &Client<E>,
+    instance: &JobInstance,
+    amended: &AmendedJob,
+) -> Option<Signed<Definition>> {
+    let old = &instance.definition.value;
+    let occurrence =
+        (instance.occurrence).filter(|_| amended.specification != old.specification)?;
+    let definition = Definition {
+        specification: Specification {
+            origin: old.specification.build_next_origin(occurrence),
+            ..amended.specification.clone()
+        },
+        created_at: old.created_at,
+    };
+    Some(Signed::new(
+        &client.roster,
+        &client.identity,
+        client.member,
+        definition,
+    ))
 }
 
 /// Returns the latest register that a quorum names, and a party that knows its definition.
@@ -189,8 +217,8 @@ async fn read_register<E: Environment>(
         .ok_or_else(|| exchange.build_timeout_error())
 }
 
-/// Applies `changes` to `current`, and stores the content at a quorum, which may have lost it.
-async fn prepare_amendment<E: Environment>(
+/// Applies `changes` to `current`, if saved inputs can fit the result.
+async fn build_amendment<E: Environment>(
     client: &Client<E>,
     changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
     (party, current): (PartyId, &Job),
@@ -214,6 +242,17 @@ async fn prepare_amendment<E: Environment>(
         );
         return Err(ClientError::InvalidOption("reports", cause));
     }
+    Ok(amended)
+}
+
+/// Applies `changes` to `current`, and stores the content at a quorum, which may have lost it.
+async fn prepare_amendment<E: Environment>(
+    client: &Client<E>,
+    changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
+    (party, current): (PartyId, &Job),
+    deadline: Timestamp,
+) -> Result<AmendedJob, ClientError> {
+    let amended = build_amendment(client, changes, (party, current), deadline).await?;
     let is_unchanged = amended.specification == *current.instance.get_specification();
     match store_content(client, &amended.content, deadline).await {
         // The amendment is in effect, so its repetition needs no disk space.

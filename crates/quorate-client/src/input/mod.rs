@@ -3,7 +3,8 @@
 pub(crate) mod amounts_tag;
 mod commit;
 pub(crate) mod group_floor;
-mod link_probe;
+pub(crate) mod late;
+pub(crate) mod link_probe;
 pub(crate) mod parsing_turn;
 pub(crate) mod submission;
 pub(crate) mod submission_turn;

@@ -1,5 +1,6 @@
 //! Submits a bank's input: uploads the bundle, and proposes it for the bank's slot as the upload ends.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -72,6 +73,8 @@ pub struct StoredInput {
     terms: Option<Arc<Signed<InputTerms>>>,
     has_skipped_ids: bool,
     is_replacement: bool,
+    /// See [`InputRecord::missed_occurrence`].
+    missed_occurrence: Option<u32>,
     /// The slot as the client last read it.
     status: SlotStatus,
     /// The tag of a saved input with the same amounts that fewer than 2t+1 parties hold.
@@ -97,7 +100,24 @@ enum UploadState {
 impl StoredInput {
     /// Returns whether the last input of the slot has the same amounts.
     fn has_same_amounts(&self) -> bool {
-        (self.status.amounts_tag).is_some_and(|tag| self.fingerprint.matches_tag(tag))
+        self.compare_periods() == Some(Ordering::Equal)
+            && (self.status.amounts_tag).is_some_and(|tag| self.fingerprint.matches_tag(tag))
+    }
+
+    /// Compares the occurrence that these amounts refer to with that of the slot's last input, if it has one.
+    fn compare_periods(&self) -> Option<Ordering> {
+        let source = self.missed_occurrence.or(self.job.occurrence);
+        (self.status.revision_count > 0).then(|| source.cmp(&self.status.source_occurrence))
+    }
+
+    async fn reread_slot<E: Environment>(
+        &mut self,
+        client: &Client<E>,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        let slot = (&self.job.get_id(), self.missed_occurrence.is_some());
+        self.status = read_slot(client, slot, false, deadline).await?;
+        Ok(())
     }
 
     /// Returns whether the last input of the slot can stand for this one. It cannot if it would hide
@@ -131,9 +151,14 @@ impl StoredInput {
     /// Checks that the slot holds these amounts or can accept them.
     fn check_status(&self) -> Result<(), Refusal> {
         let status = self.status;
-        let may_replace = self.is_replacement || self.has_same_amounts();
+        let may_replace = self.is_replacement
+            || self.has_same_amounts()
+            || self.compare_periods() == Some(Ordering::Greater);
         if self.is_repeated() {
             Ok(())
+        } else if self.compare_periods() == Some(Ordering::Less) {
+            let newer_id = self.job.get_id().with_occurrence(status.source_occurrence);
+            Err(Refusal::NewerInput(newer_id))
         } else if self.is_at_limit() && may_replace {
             Err(Refusal::TooManyRevisions)
         } else if status.is_closed {
@@ -197,7 +222,8 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         }
     };
     let read_status = |is_optimistic| {
-        client.read_with_clock(read_slot(client, &id, is_optimistic, deadline), deadline)
+        let slot = (&id, job.missed_occurrence.is_some());
+        client.read_with_clock(read_slot(client, slot, is_optimistic, deadline), deadline)
     };
     let ((payloads, bundle, fingerprint), status) = if client.upload_seeds.has_secret() {
         let status = read_status(false).await?;
@@ -228,6 +254,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         fingerprint,
         has_skipped_ids,
         is_replacement,
+        missed_occurrence: job.missed_occurrence,
         status,
         missing_tag: None,
         bundle,
@@ -268,7 +295,7 @@ async fn upload_bundle<'a, E: Environment>(
         // An earlier submission of these amounts may be in the plan.
         Err(ClientError::Refused(Refusal::JobClosed(_))) => {
             input.upload = UploadState::JobClosed;
-            input.status = read_slot(client, &input.job.get_id(), false, deadline).await?;
+            input.reread_slot(client, deadline).await?;
             return Ok(None);
         }
         Err(error) => return Err(error),
@@ -329,7 +356,7 @@ pub(crate) async fn commit_input<'a, E: Environment>(
             }
             ProposalOutcome::InputMissing => input.missing_tag = input.status.amounts_tag,
         }
-        input.status = read_slot(client, &input.job.get_id(), false, deadline).await?;
+        input.reread_slot(client, deadline).await?;
         input.check_status()?;
         upload.take_if(|_| !input.proposes_own_bundle());
         if matches!(input.upload, UploadState::Unsent) {
@@ -350,9 +377,12 @@ fn build_proposal<E: Environment>(
     if !matches!(input.upload, UploadState::Sent) {
         return Err(Refusal::JobClosed(input.job.get_id()));
     }
-    let keeps_skip_flag = !input.is_replacement && input.status.has_skipped_ids == Some(true);
+    let keeps_skip_flag = !input.is_replacement
+        && input.has_same_amounts()
+        && input.status.has_skipped_ids == Some(true);
     let record = InputRecord {
         approved_recipients: Vec::new(),
+        missed_occurrence: input.missed_occurrence,
         bundle: input.bundle.clone(),
         amounts_tag: input.amounts_tag,
         committed_at: client.get_wall_time(),
@@ -365,18 +395,17 @@ fn build_proposal<E: Environment>(
 
 /// Reads the bank's slot from a quorum. With `is_optimistic`, a first answer that shows an empty
 /// slot suffices, because the commit detects if it is outdated.
-async fn read_slot<E: Environment>(
+pub(super) async fn read_slot<E: Environment>(
     client: &Client<E>,
-    id: &JobId,
+    (id, is_late): (&JobId, bool),
     is_optimistic: bool,
     deadline: Timestamp,
 ) -> Result<SlotStatus, ClientError> {
-    let mut exchange = Exchange::start_request(
-        client,
-        "reading the input slot",
-        RequestBody::GetSlot(id.clone()),
-        deadline,
-    );
+    let request = match is_late {
+        true => RequestBody::GetLateSlot(id.clone()),
+        false => RequestBody::GetSlot(id.clone()),
+    };
+    let mut exchange = Exchange::start_request(client, "reading the input slot", request, deadline);
     let (mut latest, mut may_be_sealed) = (SlotStatus::default(), true);
     for _ in 0..client.get_quorum_size() {
         if let (_, ResponseBody::Slot(mut status)) = exchange.receive_answer().await? {

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use crate::error::ClientError;
 use crate::host::disk_cache::{DiskCache, find_cache_directory};
 use crate::host::local_steps::run_blocking;
+use crate::input::late::SubmitOptions;
 use crate::input::submission::InputValues;
 use crate::network::NetworkClient;
 use crate::state::job::Job;
@@ -99,7 +100,7 @@ impl SubmissionQueue {
         client: &NetworkClient,
         job: &Job,
         values: InputValues,
-        is_replacement: bool,
+        options: impl Into<SubmitOptions>,
         deadline: Timestamp,
     ) -> Result<InputReceipt, ClientError> {
         let turn_deadline = match client.progress.has_timeout() {
@@ -110,9 +111,7 @@ impl SubmissionQueue {
         let turn = self.wait_for_turn(values.values.len(), max_wait);
         let _turn =
             (client.run_local_step("waiting for earlier submissions", turn_deadline, turn)).await?;
-        client
-            .submit_input(job, values, is_replacement, deadline)
-            .await
+        client.submit_input(job, values, options, deadline).await
     }
 
     /// `max_wait` bounds only the wait for other processes, which may be frozen.

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
+use quorate_api::job_id::JobId;
 use quorate_api::plan::{InputRecord, Participation};
 use quorate_api::statement::{InputReceipt, ProofError, ResultCertificate, Signatures};
 use quorate_types::ids::encode_value;
@@ -240,6 +241,25 @@ impl AuditDocument {
         Some(plan.excluded_banks.contains(bank))
     }
 
+    /// Returns the occurrence that the input of this receipt has missed, if it is a late input.
+    pub(crate) fn find_missed_job(&self) -> Option<JobId> {
+        self.revision?;
+        let InputReceipt { job, record, .. } = postcard::from_bytes(&self.proof).ok()?;
+        Some(
+            job.get_id()
+                .with_occurrence(Some(record.missed_occurrence?)),
+        )
+    }
+
+    /// Returns whether this receipt is for a late input, and `certificate` has one that its bank has
+    /// submitted to the same job.
+    fn is_late_like(&self, certificate: &Self) -> Option<bool> {
+        let InputReceipt { bank, record, .. } = postcard::from_bytes(&self.proof).ok()?;
+        let ResultCertificate { plan, .. } = postcard::from_bytes(&certificate.proof).ok()?;
+        let used = plan.inputs.get(bank.to_index())?.as_ref()?;
+        Some(record.missed_occurrence.is_some() && used.occurrence == record.occurrence)
+    }
+
     /// Compares this receipt with the certificate of its job among the verified `documents`.
     /// Returns `None` if there is none, or if this document is no receipt.
     pub fn find_input_usage<'a>(&self, documents: &'a [Self]) -> Option<InputUsage<'a>> {
@@ -273,7 +293,9 @@ impl AuditDocument {
             .find_map(|other| other.revision);
         Some(match used_revision {
             _ if used == input => InputUsage::Included,
-            _ if plan.stale_banks.contains(&input.bank) => {
+            _ if plan.stale_banks.contains(&input.bank)
+                && self.is_late_like(certificate) != Some(true) =>
+            {
                 InputUsage::Contradiction("the certified result names this bank as stale")
             }
             None => InputUsage::OtherInput(used),

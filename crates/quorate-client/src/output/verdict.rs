@@ -108,8 +108,11 @@ fn describe_document(
         Some(InputUsage::Contradiction(cause)) => format!("; CONTRADICTION: {cause}"),
         None => String::new(),
     };
+    let lateness = (document.find_missed_job()).map_or_else(String::new, |missed_id| {
+        format!(" as a late input for {missed_id}")
+    });
     format!(
-        "receipt of {} for job {id}, submitted at {}{usage}",
+        "receipt of {} for job {id}, submitted at {}{lateness}{usage}",
         input.bank, input.submitted_at
     )
 }

@@ -1,7 +1,6 @@
 //! Connects the concentration report's files to jobs, inputs and results.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
@@ -13,7 +12,6 @@ use quorate_circuit::{Program, ProgramError};
 use quorate_files::{
     CounterpartyList, Exposures, Groups, ListFile, Report, ReportRow, ReportScope,
 };
-use quorate_types::time::Timestamp;
 
 use crate::client::Client;
 use crate::definition::creation::JobParameters;
@@ -106,8 +104,7 @@ impl Job {
 
     fn check_qualifiers(&self, exposures: &Exposures) -> Result<(), ClientError> {
         let specification = self.instance.get_specification();
-        let as_of =
-            (self.instance.get_as_of_time()).map(|time| UNIX_EPOCH + (time - Timestamp::default()));
+        let as_of = self.get_input_as_of_time();
         Ok(exposures.check_qualifiers(specification.currency.as_deref(), as_of)?)
     }
 

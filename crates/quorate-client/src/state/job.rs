@@ -4,7 +4,7 @@ mod download;
 mod list;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
@@ -59,12 +59,28 @@ pub struct Job {
     pub(crate) approved_program: Option<Digest>,
     /// See [`Self::with_restatement_consent`].
     pub(crate) has_restatement_consent: bool,
+    /// The earlier occurrence that the bank's amounts refer to, if it submits them as a late input.
+    pub(crate) missed_occurrence: Option<u32>,
 }
 
 impl Job {
     /// Returns the ID, with the occurrence.
     pub fn get_id(&self) -> JobId {
         self.instance.get_id()
+    }
+
+    /// Returns the as-of time that a bank's file for this job must have.
+    pub fn get_input_as_of_time(&self) -> Option<SystemTime> {
+        let source = JobInstance {
+            occurrence: self.get_source_occurrence(),
+            ..JobInstance::clone(&self.instance)
+        };
+        Some(SystemTime::UNIX_EPOCH + (source.get_as_of_time()? - Timestamp::default()))
+    }
+
+    /// Returns the occurrence that the bank's amounts refer to.
+    pub(crate) fn get_source_occurrence(&self) -> Option<u32> {
+        self.missed_occurrence.or(self.instance.occurrence)
     }
 
     /// Returns the counterparty list, which a user's program lacks.
@@ -155,6 +171,7 @@ pub(crate) async fn download_job<E: Environment>(
         bank_count: client.roster.get_bank_count(),
         approved_program: None,
         has_restatement_consent: false,
+        missed_occurrence: None,
     })
 }
 

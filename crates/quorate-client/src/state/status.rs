@@ -14,7 +14,7 @@ use quorate_types::ids::{BankId, BankSet, PartySet};
 use quorate_types::time::Timestamp;
 use serde::{Serialize, Serializer};
 
-use crate::client::{Client, get_bank_names, get_party_names};
+use crate::client::{Client, get_bank_name, get_bank_names, get_party_names};
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::output::stale_inputs::describe_stale_input;
@@ -61,6 +61,9 @@ pub struct JobStatus {
     pub stale_banks: Vec<String>,
     /// The age of each carried input.
     pub stale_inputs: Vec<StaleInput>,
+    /// The inputs that the series carries now, also those saved since this job closed. Only its latest
+    /// occurrences have them.
+    pub expiring_inputs: Vec<ExpiringInput>,
     /// The banks that can submit to the job, and have neither a saved nor a carried input.
     pub absent_banks: Vec<String>,
     /// The banks whose saved or carried inputs omit IDs that their lists lack.
@@ -94,6 +97,21 @@ pub struct JobStatus {
     pub finished_at: Option<Timestamp>,
     /// Whether 2t+1 parties answered, and knew which layer is committed. If not, the other fields may be outdated.
     pub has_quorum: bool,
+}
+
+/// A bank's newest input to a series, if it was late or the bank has missed an occurrence since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct ExpiringInput {
+    /// The bank.
+    pub bank: String,
+    /// When the input was saved.
+    #[serde(serialize_with = "serialize_time")]
+    #[schema(value_type = String, format = DateTime)]
+    pub saved_at: Timestamp,
+    /// When the first occurrence opens that cannot carry it. That may be in the past.
+    #[serde(serialize_with = "serialize_time")]
+    #[schema(value_type = String, format = DateTime)]
+    pub expires_at: Timestamp,
 }
 
 fn serialize_time<S: Serializer>(
@@ -364,6 +382,15 @@ fn merge_views<E: Environment>(
             due_at,
         ))
     };
+    let describe_expiry = |bank: usize| {
+        let lifetimes = (views.iter()).filter_map(|view| *view.input_lifetimes.get(bank)?);
+        let lifetime = lifetimes.max().filter(|lifetime| lifetime.is_carried)?;
+        Some(ExpiringInput {
+            bank: get_bank_name(&client.roster, BankId::from_index(bank)),
+            saved_at: lifetime.saved_at,
+            expires_at: lifetime.expires_at,
+        })
+    };
     let find_banks_by_skip_flag = |expected: Option<bool>| {
         let has_flag = |&bank: &usize| {
             // A party that lags can still have an input that the bank has replaced.
@@ -404,6 +431,7 @@ fn merge_views<E: Environment>(
         submitted_banks: find_banks(Participation::Fresh),
         stale_banks: find_banks(Participation::Stale),
         stale_inputs: banks.clone().filter_map(describe_input).collect(),
+        expiring_inputs: banks.clone().filter_map(describe_expiry).collect(),
         absent_banks: get_bank_names(&client.roster, banks.clone().filter(is_absent)),
         skipping_banks: find_banks_by_skip_flag(Some(true)),
         possibly_skipping_banks: find_banks_by_skip_flag(None),
@@ -460,6 +488,7 @@ mod tests {
             participation: Vec::new(),
             input_times: Vec::new(),
             skip_flags: Vec::new(),
+            input_lifetimes: Vec::new(),
             opened_at: Timestamp(0),
             deadline_at: Timestamp(0),
             due_at: None,

@@ -3,6 +3,8 @@
 //! Position 0 decides the first input, a carried input, or absence. After a fresh input, each
 //! position decides a replacement, a confirmation of the last input, or the end of the chain.
 //!
+//! A late input is saved like a fresh one, but the job still waits for a timely input that replaces it.
+//!
 //! A submission to an open slot succeeds only by winning a register. Neither the closing of the job
 //! nor a proposal of an earlier submission that timed out can then take that register, and the
 //! earlier submission cannot have proposed for a later one.
@@ -57,6 +59,11 @@ impl ChainEnd<'_> {
     /// Returns whether a limit ends the chain, so that no register has to.
     pub fn is_at_limit(&self) -> bool {
         self.fresh_count >= MAX_REVISION_COUNT || self.position >= MAX_SUBMISSION_COUNT
+    }
+
+    /// Returns whether the last input was submitted to this job, and is not a late input for an earlier one.
+    pub fn has_timely_input(&self) -> bool {
+        (self.get_fresh_record()).is_some_and(|record| record.missed_occurrence.is_none())
     }
 
     fn get_fresh_record(&self) -> Option<&InputRecord> {
@@ -150,7 +157,7 @@ impl Slot {
     }
 
     /// Follows the registers at the positions below `position_limit`.
-    fn find_end_before(&self, position_limit: u32, certainty: Certainty) -> ChainEnd<'_> {
+    pub fn find_end_before(&self, position_limit: u32, certainty: Certainty) -> ChainEnd<'_> {
         let mut end = ChainEnd {
             record: None,
             fresh_count: 0,
@@ -210,6 +217,8 @@ impl Slot {
             has_skipped_ids: end
                 .get_fresh_record()
                 .and_then(|record| record.has_skipped_ids),
+            source_occurrence: (end.get_fresh_record())
+                .and_then(InputRecord::get_source_occurrence),
             is_closed: end.is_closed,
             has_undecided_input: false,
             may_be_sealed: false,

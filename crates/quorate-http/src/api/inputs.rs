@@ -2,10 +2,10 @@
 
 use axum::Json;
 use axum::extract::{Request, State};
-use quorate_client::{AuditDocument, InputValues, Job, JobId};
-use quorate_files::{InputOptions, TableLayout, format_amount};
+use quorate_client::{AuditDocument, InputValues, Job, JobId, SubmitOptions, ValueReader};
+use quorate_files::{Exposures, InputOptions, TableLayout, format_amount};
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -21,12 +21,24 @@ use crate::upload::{ExposureRow, TableFile};
 pub(super) struct SubmitQuery {
     /// Replaces an earlier input with other amounts, if the job has not closed.
     #[serde(default)]
-    pub replace: bool,
+    replace: bool,
+    /// If the occurrence has closed, saves the input for the following ones, which report the bank as stale.
+    #[serde(default)]
+    carry_if_late: bool,
     /// Consents to a restatement, whose recipients can compute this bank's correction.
     #[serde(default)]
     restate: bool,
     /// The UTC time that the amounts refer to. It selects the occurrence of a series, and must fit any other job.
     pub as_of: Option<String>,
+}
+
+impl SubmitQuery {
+    pub(super) fn build_options(&self, reader: ValueReader) -> SubmitOptions {
+        SubmitOptions {
+            is_replacement: self.replace,
+            late_reader: self.carry_if_late.then_some(reader),
+        }
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -43,8 +55,10 @@ struct CheckQuery {
 /// An input that is saved and in the job's plan.
 #[derive(Serialize, ToSchema)]
 struct SavedInput {
-    /// The job, with the occurrence.
+    /// The job, with the occurrence. For a late input, that is the first one that uses it.
     job_id: String,
+    /// Whether the input was saved for the following occurrences.
+    is_late: bool,
     /// The number of data rows.
     row_count: usize,
     /// The IDs that `skip_unknown` skipped. No other member learns them.
@@ -78,6 +92,7 @@ struct ValidInput {
     row_count: usize,
     total: String,
     layout: TableLayout,
+    exposures: Exposures,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -111,13 +126,21 @@ async fn submit_input(
         ..
     } = parameters;
     let job = input.job.clone().with_restatement_consent(query.restate);
-    let skipped_ids = input.values.skipped_ids.clone();
+    let (skipped_sender, skipped_ids) = watch::channel(input.values.skipped_ids.clone());
+    let (owned_client, exposures) = (client.clone(), input.exposures);
+    let options = query.build_options(ValueReader::new(move |job| {
+        let values = owned_client.compute_report_values(job, &exposures)?;
+        skipped_sender.send_replace(values.skipped_ids.clone());
+        Ok(values)
+    }));
     let receipt =
-        (state.submissions).submit_input(&client, &job, input.values, query.replace, deadline);
+        ((state.submissions).submit_input(&client, &job, input.values, options, deadline)).await?;
+    let skipped_ids = skipped_ids.borrow().clone();
     Ok(Json(SavedInput {
-        receipt: AuditDocument::from_receipt(state.client.get_roster(), &receipt.await?),
+        receipt: AuditDocument::from_receipt(state.client.get_roster(), &receipt),
         skipped_ids,
-        job_id: input.job.get_id().to_string(),
+        job_id: receipt.job.get_id().to_string(),
+        is_late: receipt.record.missed_occurrence.is_some(),
         row_count: input.row_count,
     }))
 }
@@ -179,6 +202,7 @@ async fn read_input<T>(
             row_count: exposures.get_row_count(),
             total: format_amount(exposures.get_total()),
             layout: exposures.get_layout().clone(),
+            exposures,
             _permit: permit,
         })
     };

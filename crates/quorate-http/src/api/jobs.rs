@@ -5,9 +5,10 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use quorate_client::{
-    AmendmentOptions, JobDescription, JobOptions, JobParameters, JobStatus, ListOptions,
-    RestatementOptions,
+    AmendmentCheck, AmendmentOptions, JobDescription, JobOptions, JobParameters, JobStatus,
+    ListOptions, ListSource, NetworkClient, RestatementOptions,
 };
+use quorate_types::time::Timestamp;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -24,6 +25,7 @@ pub(super) fn build_router() -> OpenApiRouter<ApiState> {
         .routes(routes!(get_counterparties))
         .routes(routes!(cancel_job))
         .routes(routes!(amend_series))
+        .routes(routes!(check_amendment))
         .routes(routes!(restate_occurrence))
 }
 
@@ -109,15 +111,48 @@ async fn amend_series(
     }: Parameters<AmendmentOptions>,
     request: Request,
 ) -> Result<Json<JobDescription>, ApiError> {
-    let upload = state.read_upload(&client, deadline, request).await?;
-    let parse_upload = move || Ok((upload.to_list_source()?, upload.into_permit()));
-    let (list, _permit) = state.run_blocking(&client, deadline, parse_upload).await?;
-    let permit = state.amendment_permits.acquire();
-    let _amendment_permit = client
-        .run_local_step("waiting for earlier amendments", deadline, permit)
-        .await?;
+    let (list, _permits) = read_amended_list(&state, &client, deadline, request).await?;
     let job = client.amend_series(&id, query, list, deadline).await?;
     Ok(Json(job.build_description(state.client.get_roster())))
+}
+
+/// Name the banks whose policies would refuse an amendment, without making it
+#[utoipa::path(post, path = "/v1/jobs/{id}/amend/check", tag = "jobs", params(JobPath, AmendmentOptions, TimeoutQuery),
+    request_body(content(
+        (TableFile = "application/octet-stream"), (Vec<CounterpartyRow> = "application/json"))),
+    responses((status = 200, description = "The refusals, if any.", body = AmendmentCheck), ErrorResponses))]
+async fn check_amendment(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters {
+        query,
+        deadline,
+        client,
+        ..
+    }: Parameters<AmendmentOptions>,
+    request: Request,
+) -> Result<Json<AmendmentCheck>, ApiError> {
+    let (list, _permits) = read_amended_list(&state, &client, deadline, request).await?;
+    Ok(Json(
+        client.check_amendment(&id, query, list, deadline).await?,
+    ))
+}
+
+/// Returns the list in the body of `request`, and the permits that bound the memory of amendments.
+async fn read_amended_list<'a>(
+    state: &'a ApiState,
+    client: &NetworkClient,
+    deadline: Timestamp,
+    request: Request,
+) -> Result<(Option<ListSource>, impl Send + use<'a>), ApiError> {
+    let upload = state.read_upload(client, deadline, request).await?;
+    let parse_upload = move || Ok((upload.to_list_source()?, upload.into_permit()));
+    let (list, upload_permit) = state.run_blocking(client, deadline, parse_upload).await?;
+    let permit = state.amendment_permits.acquire();
+    let amendment_permit = client
+        .run_local_step("waiting for earlier amendments", deadline, permit)
+        .await?;
+    Ok((list, (upload_permit, amendment_permit)))
 }
 
 /// Repeat a finished occurrence as a new job, in which one bank corrects its input

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use quorate_client::{AuditDocument, JobDescription, JobOptions};
+use quorate_client::{AuditDocument, JobDescription, JobOptions, ValueReader};
 use quorate_files::{InputOptions, ProgramResult};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -24,6 +24,8 @@ use crate::upload::TableFile;
 struct SavedArrays {
     /// The job, with the occurrence.
     job_id: String,
+    /// Whether the input was saved for the following occurrences, of which `job_id` is the first.
+    is_late: bool,
     /// The signed receipt, which `quorate audit verify` checks offline.
     #[schema(value_type = Object)]
     receipt: AuditDocument,
@@ -102,16 +104,19 @@ async fn submit_arrays(
     let owned_client = client.clone();
     let parse_values = move || {
         job.require_custom_program()?;
-        let (values, _) =
-            owned_client.read_program_values(&job, &upload.parse_input_file(options)?)?;
-        Ok((values, job, upload.into_permit()))
+        let file = upload.parse_input_file(options)?;
+        let reader =
+            ValueReader::new(move |job| Ok(owned_client.read_program_values(job, &file)?.0.into()));
+        Ok((reader.read_values(&job)?, reader, job, upload.into_permit()))
     };
-    let (values, job, _permit) = state.run_blocking(&client, deadline, parse_values).await?;
+    let (values, reader, job, _permit) =
+        state.run_blocking(&client, deadline, parse_values).await?;
     let receipt = (state.submissions)
-        .submit_input(&client, &job, values.into(), query.replace, deadline)
+        .submit_input(&client, &job, values, query.build_options(reader), deadline)
         .await?;
     Ok(Json(SavedArrays {
-        job_id: job.get_id().to_string(),
+        job_id: receipt.job.get_id().to_string(),
+        is_late: receipt.record.missed_occurrence.is_some(),
         receipt: AuditDocument::from_receipt(client.get_roster(), &receipt),
     }))
 }

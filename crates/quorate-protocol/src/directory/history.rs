@@ -7,7 +7,7 @@ use std::ops::Bound;
 use quorate_api::job_filter::JobFilter;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::Closing;
-use quorate_types::ids::BankSet;
+use quorate_types::ids::{BankId, BankSet};
 use quorate_types::time::Timestamp;
 
 use super::amendments::SkippedQueue;
@@ -28,6 +28,8 @@ pub struct SeriesOutcomes {
     pub stale_banks: BankSet,
     /// The banks without an input in the latest job.
     pub absent_banks: BankSet,
+    /// When each input that the series carries now expires.
+    pub expiry_times: Vec<(BankId, Timestamp)>,
 }
 
 /// The due time and the ID of an ended job.
@@ -164,6 +166,7 @@ impl History {
                 consecutive_failure_count: index.consecutive_failures.len(),
                 stale_banks,
                 absent_banks,
+                expiry_times: Vec::new(),
             }
         };
         self.outcomes.iter().map(summarize_index).collect()

@@ -422,7 +422,7 @@ impl Job {
 
     pub(super) fn get_end_support(&self, register: JobRegister) -> EndSupport {
         match register {
-            JobRegister::Slot { bank, position: 0 } if self.slots.is_submitter(bank) => {
+            JobRegister::Slot { bank, position } if self.slots.is_absence(bank, position) => {
                 self.ends.absence_support
             }
             _ => self.ends.closing_support,

@@ -25,6 +25,7 @@ mod lifecycle;
 mod list_changes;
 mod members;
 mod needed_inputs;
+mod newest_inputs;
 mod programs;
 mod queries;
 mod removal_rules;

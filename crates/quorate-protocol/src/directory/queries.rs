@@ -20,7 +20,7 @@ use quorate_types::time::Timestamp;
 
 use super::amendments::{AmendmentChain, MissedRange};
 use super::retention::Tombstone;
-use super::{Archive, Directory, History, Job, JobRegister, JobRegisters, KeyEpochs};
+use super::{Archive, Directory, Job, JobRegister, JobRegisters, KeyEpochs};
 use crate::context::Context;
 
 /// How much earlier than its timer tolerance an occurrence accepts inputs, for clock differences.
@@ -49,10 +49,6 @@ impl Directory {
 
     pub(crate) fn get_archive(&self) -> &Archive {
         &self.archive
-    }
-
-    pub(crate) fn get_history(&self) -> &History {
-        &self.history
     }
 
     /// Returns the undeleted jobs with the ID and within the times of `filter`, in the order of a page.
@@ -178,7 +174,7 @@ impl Directory {
         now: Timestamp,
         id: &JobId,
     ) -> Result<Option<&Job>, Refusal> {
-        let job = self.find_job(id)?;
+        let job = self.find_final_job(id)?;
         let instance = (self.get_definition(id))
             .and_then(|definition| JobInstance::resolve_id(definition, id, now));
         let is_early = |instance: JobInstance| {
@@ -189,6 +185,13 @@ impl Directory {
         if instance.is_some_and(is_early) {
             return Err(Refusal::NotOpen(id.clone()));
         }
+        Ok(job)
+    }
+
+    /// Like [`Self::find_opened_job`], for a late input, which an occurrence takes from the closing of its
+    /// predecessor on.
+    pub(crate) fn find_final_job(&self, id: &JobId) -> Result<Option<&Job>, Refusal> {
+        let job = self.find_job(id)?;
         Ok(job.filter(|job| self.registers.is_synced() && !job.is_amendable))
     }
 
@@ -275,14 +278,15 @@ impl Directory {
             // Release 0.1.0 carried the inputs of cancelled occurrences. Once used, such an input stays.
             let is_discarded = |record: &InputRecord| {
                 let closing = self.find_closing(&id.with_occurrence(record.occurrence));
-                matches!(closing, Some(Closing::Cancelled { .. }))
+                record.missed_occurrence.is_none()
+                    && matches!(closing, Some(Closing::Cancelled { .. }))
             };
             if matches!(plan.closing, Closing::Cancelled { .. }) && record.is_none_or(is_discarded)
             {
                 continue;
             }
             return Some(match record.cloned() {
-                Some(record) if instance.can_carry_from(record.occurrence) => {
+                Some(record) if instance.can_carry_from(record.get_source_occurrence()) => {
                     SlotValue::Carried(self.add_approved_recipients(instance, bank, record))
                 }
                 Some(record) if record.allows_higher_age(instance) => SlotValue::Expired(record),

@@ -67,6 +67,15 @@ impl Slots {
         self.submitters.contains(BankId::from_index(bank))
     }
 
+    /// Returns whether an end of the slot of `bank` at `position` would leave a submitter without a timely input.
+    pub(super) fn is_absence(&self, bank: usize, position: u32) -> bool {
+        let is_late = |slot: &Slot| {
+            let end = slot.find_end_before(position, Certainty::Probable);
+            (end.record).is_some_and(|record| record.missed_occurrence.is_some())
+        };
+        self.is_submitter(bank) && (position == 0 || self.slots.get(bank).is_some_and(is_late))
+    }
+
     pub(super) fn get_summary(&self) -> SlotSummary {
         let find_lowest = |counts: SlotCounts| {
             let index = counts.iter().position(|&count| count > 0);
@@ -102,7 +111,7 @@ impl Slots {
         for (index, certainty) in CERTAINTIES.into_iter().enumerate() {
             if let Some(end) = certainty.map(|certainty| self.slots[bank].find_end(certainty)) {
                 has_record |= end.record.is_some();
-                if end.fresh_count > 0 || !self.is_submitter(bank) {
+                if end.has_timely_input() || !self.is_submitter(bank) {
                     input_index = index;
                 }
                 if end.is_closed {

@@ -52,6 +52,7 @@ pub(crate) fn build_plan() -> Plan {
     };
     let record = InputRecord {
         approved_recipients: Vec::new(),
+        missed_occurrence: None,
         terms: None,
         bundle: BundleId {
             header: content,
@@ -233,7 +234,7 @@ fn requests_and_responses_keep_their_format() {
         concat!(
             "0700 07061111111111111111111111111111111111111111111111111111111111111111",
             "02036140320009040307000170 07070361403201010501 070a03614032 070c ",
-            "07000a03614032 070500000000000000 070b00"
+            "07000a03614032 07050000000000000000 070b00"
         )
     );
 }

@@ -66,6 +66,11 @@ pub(super) fn read_amendment_register(
         .map(|register| ResponseBody::AmendmentRegister(Box::new(register))))
 }
 
+pub(super) fn read_newest_inputs(directory: &Directory, member: MemberId, id: &JobId) -> Outcome {
+    let is_known = find_own_series(directory, member, id)?.is_some() && directory.is_synced();
+    Ok(is_known.then(|| ResponseBody::NewestInputs(directory.list_newest_inputs(id))))
+}
+
 /// Answers once the register at `position` in the chain of the occurrence `id` is decided, or the chain has ended.
 pub(super) fn amend_series(
     context: &Context,

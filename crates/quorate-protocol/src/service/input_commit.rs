@@ -43,7 +43,14 @@ pub(super) fn commit_input(
     if position > MAX_SUBMISSION_COUNT {
         return Err(Refusal::TooManyRevisions);
     }
-    let Some(job) = directory.find_opened_job(context.get_wall_time(), id)? else {
+    // Before its opening, an occurrence has only late inputs to confirm.
+    let job = match proposal {
+        InputProposal::Input(record) if record.missed_occurrence.is_none() => {
+            directory.find_opened_job(context.get_wall_time(), id)?
+        }
+        _ => directory.find_final_job(id)?,
+    };
+    let Some(job) = job else {
         return Ok(None);
     };
     if (job.instance.get_specification().get_restatement())
@@ -198,6 +205,12 @@ fn check_proposal(
         }
         InputProposal::Input(record) if record.occurrence != job.instance.occurrence => {
             Err("the input names another occurrence")
+        }
+        InputProposal::Input(InputRecord {
+            missed_occurrence: missed @ Some(_),
+            ..
+        }) if *missed >= job.instance.occurrence || !job.instance.can_carry_from(*missed) => {
+            Err("the job cannot carry an input from the occurrence that the late input names")
         }
         InputProposal::Input(record) if record.bundle.parts.len() > MAX_BUNDLE_PART_COUNT => {
             Err("the input has too many parts")

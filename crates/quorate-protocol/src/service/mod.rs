@@ -32,7 +32,7 @@ use quorate_types::ids::{BankId, ClientId, Digest, MemberId, PartyId};
 use quorate_types::roster::LiveRoster;
 
 use self::capacity::Reservations;
-use self::corrections::{amend_series, read_amendment_register};
+use self::corrections::{amend_series, read_amendment_register, read_newest_inputs};
 use self::held_content::lacks_content;
 use self::held_inputs::AwaitedInputs;
 use self::input_commit::commit_input;
@@ -249,6 +249,8 @@ impl Service {
             | RequestBody::GetDefinition(job)
             | RequestBody::GetContent(job, ..)
             | RequestBody::GetSlot(job)
+            | RequestBody::GetLateSlot(job)
+            | RequestBody::GetNewestInputs(job)
             | RequestBody::CommitInput { job, .. }
             | RequestBody::CancelJob(job, _)
             | RequestBody::GetResult(job)
@@ -449,7 +451,9 @@ impl Service {
                     outcome => outcome.map(|_| None),
                 }
             }
-            RequestBody::GetSlot(_) => read_slot(context, resources, member, id),
+            RequestBody::GetSlot(_) => read_slot(context, resources, (id, member), false),
+            RequestBody::GetLateSlot(_) => read_slot(context, resources, (id, member), true),
+            RequestBody::GetNewestInputs(_) => read_newest_inputs(&resources.directory, member, id),
             RequestBody::CommitInput {
                 position,
                 proposal,

@@ -110,13 +110,16 @@ pub(super) fn send_chunks(
 pub(super) fn read_slot(
     context: &Context,
     resources: &mut Resources,
-    member: MemberId,
-    id: &JobId,
+    (id, member): (&JobId, MemberId),
+    is_late: bool,
 ) -> Outcome {
     let directory = &resources.directory;
     let bank = get_bank(directory.get_roster(), member)?;
-    let job = (directory.find_opened_job(context.get_wall_time(), id)?)
-        .filter(|_| !directory.get_registers().is_sealed());
+    let job = match is_late {
+        true => directory.find_final_job(id)?,
+        false => directory.find_opened_job(context.get_wall_time(), id)?,
+    };
+    let job = job.filter(|_| !directory.get_registers().is_sealed());
     let slot = job.map(|job| job.get_slot(bank)).transpose()?;
     let status = slot.and_then(|slot| slot.get_settled_status());
 

@@ -205,6 +205,7 @@ fn build_queued_view(context: &Context, directory: &Directory, job: &JobInstance
         participation: vec![Participation::Absent; bank_count],
         input_times: vec![None; bank_count],
         skip_flags: Vec::new(),
+        input_lifetimes: Vec::new(),
         lost_banks: BankSet::default(),
         unavailable_banks: BankSet::default(),
         refused_banks: BankSet::default(),
@@ -334,6 +335,7 @@ fn build_archived_view(
         participation: summary.list_participation(),
         input_times: summary.input_times,
         skip_flags,
+        input_lifetimes: Vec::new(),
         lost_banks: BankSet::default(),
         unavailable_banks: BankSet::default(),
         refused_banks: BankSet::default(),
@@ -351,6 +353,16 @@ fn filter_due_time(
     deadline_at: Timestamp,
 ) -> Option<Timestamp> {
     (due_at < deadline_at || deadline_at <= context.get_wall_time()).then_some(due_at)
+}
+
+/// Returns whether `job` is an occurrence whose successor has no plan that runs.
+fn is_current_occurrence(directory: &Directory, job: &Job) -> bool {
+    let has_run = |id: JobId| {
+        let plan = directory.get_job(&id).and_then(Job::get_plan);
+        directory.get_archive().contains_job(&id)
+            || plan.is_some_and(|plan| matches!(plan.value.closing, Closing::Run { .. }))
+    };
+    !job.is_skipped() && (job.instance.get_id().get_successor()).is_some_and(|id| !has_run(id))
 }
 
 fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) -> JobView {
@@ -417,6 +429,10 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
         skip_flags: match job.instance.get_specification().counterparties {
             Some(_) => inputs.clone().map(|input| input?.has_skipped_ids).collect(),
             None => vec![Some(false); inputs.len()],
+        },
+        input_lifetimes: match is_current_occurrence(directory, job) {
+            true => directory.list_input_lifetimes(&job.get_id()),
+            false => Vec::new(),
         },
         input_times: inputs.map(|input| Some(input?.committed_at)).collect(),
         lost_banks: resources.find_lost_banks(job),

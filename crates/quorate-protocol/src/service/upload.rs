@@ -439,9 +439,7 @@ impl Uploads {
         let refuse_payload = || Refusal::InvalidRequest("the upload is malformed".to_owned());
         let sizes = BundleData::list_blob_sizes(&payload, party).ok_or_else(refuse_payload)?;
         let upload_bytes = check_size(&sizes, 1 + MAX_BUNDLE_PART_COUNT, MAX_BUNDLE_BYTES)?;
-        let job = resources
-            .directory
-            .find_opened_job(context.get_wall_time(), id)?;
+        let job = resources.directory.find_final_job(id)?;
         let Some(job) = job.filter(|_| !self.is_buffer_full(&resources.content)) else {
             return Ok(false);
         };

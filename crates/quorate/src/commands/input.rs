@@ -2,11 +2,13 @@
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use quorate_api::job_id::JobId;
 use quorate_client::{
-    AuditDocument, InputValues, Job, NetworkClient, ParsingTurn, SubmissionTurn, format_time,
+    AuditDocument, InputValues, Job, NetworkClient, ParsingTurn, SubmissionTurn, SubmitOptions,
+    ValueReader, format_time,
 };
 use quorate_files::{
     CounterpartyList, Exposures, InputFile, InputOptions, TableLayout, format_amount,
@@ -47,6 +49,9 @@ pub struct SubmitCommand {
     /// Replace an earlier input with other amounts, if the job has not closed
     #[arg(long)]
     replace: bool,
+    /// If the occurrence has closed, save the input for the following ones, which report the bank as stale
+    #[arg(long)]
+    carry_if_late: bool,
     /// The UTC time that the amounts refer to. It selects the occurrence of a series, and must fit any other job
     #[arg(long, value_name = "TIME")]
     as_of: Option<String>,
@@ -130,18 +135,26 @@ impl SubmitCommand {
             (&self.file, self.input.to_options()),
             async |client, job, file, deadline| {
                 let job = self.approval.apply_to(job);
-                let (values, summary) = read_values(client, &job, file)?;
+                let (values, summary, reader) = read_values(client, &job, file)?;
+                let options = SubmitOptions {
+                    is_replacement: self.replace,
+                    late_reader: self.carry_if_late.then_some(reader),
+                };
                 let started_at = Instant::now();
-                let receipt = client
-                    .submit_input(&job, values, self.replace, deadline)
-                    .await?;
+                let receipt = client.submit_input(&job, values, options, deadline).await?;
                 let content = match summary {
                     FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
                     FileSummary::Arrays { element_count, .. } => {
                         format!("{element_count} elements")
                     }
                 };
-                let (job, saved_at) = (describe_job(&job), receipt.record.committed_at);
+                let (mut job, saved_at) = (describe_job(&job), receipt.record.committed_at);
+                if receipt.record.missed_occurrence.is_some() {
+                    job += &format!(
+                        ", as a late input that counts from {} on",
+                        receipt.job.get_id()
+                    );
+                }
                 // The submission may have corrected the client's wall time.
                 print_progress(
                     if client.get_wall_time() - saved_at > started_at.elapsed() {
@@ -176,7 +189,7 @@ impl CheckCommand {
                 (&self.file, self.input.to_options()),
                 async |client, job, file, _| {
                     let job = self.approval.apply_to(job);
-                    let (_, summary) = read_values(client, &job, file)?;
+                    let (_, summary, _) = read_values(client, &job, file)?;
                     client.check_policy(&job)?;
                     print_progress(format_args!(
                         "The file and the policy fit {}",
@@ -265,27 +278,33 @@ fn run_with_input<T>(
     })
 }
 
-/// Returns the values that `file` contributes to `job`.
+/// Returns the values that `file` contributes to `job`, and their reader for a later occurrence.
 fn read_values(
     client: &NetworkClient,
     job: &Job,
     (file, _turn): ParsedFile,
-) -> anyhow::Result<(InputValues, FileSummary)> {
+) -> anyhow::Result<(InputValues, FileSummary, ValueReader)> {
+    let client = client.clone();
     if job.get_custom_program().is_some() {
         let (values, layout) = client.read_program_values(job, &file)?;
-        let element_count = values.len();
-        return Ok((
-            values.into(),
-            FileSummary::Arrays {
-                element_count,
-                layout,
-            },
-        ));
+        let summary = FileSummary::Arrays {
+            element_count: values.len(),
+            layout,
+        };
+        let reader = move |job: &Job| Ok(client.read_program_values(job, &file)?.0.into());
+        return Ok((values.into(), summary, ValueReader::new(reader)));
     }
     let exposures = file.into_exposures()?;
-    let values = client.compute_report_values(job, &exposures)?;
-    report_skipped_ids(&values.skipped_ids);
-    Ok((values, summarize_exposures(&exposures)))
+    let (summary, reported_ids) = (summarize_exposures(&exposures), OnceLock::new());
+    let reader = move |job: &Job| {
+        let values = client.compute_report_values(job, &exposures)?;
+        if reported_ids.get() != Some(&values.skipped_ids) {
+            report_skipped_ids(&values.skipped_ids);
+            reported_ids.get_or_init(|| values.skipped_ids.clone());
+        }
+        Ok(values)
+    };
+    Ok((reader(job)?, summary, ValueReader::new(reader)))
 }
 
 fn report_skipped_ids(ids: &[String]) {

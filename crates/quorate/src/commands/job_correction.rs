@@ -3,20 +3,30 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quorate_client::{AmendmentOptions, JobId, ListSource, RestatementOptions, format_time};
-use quorate_files::read_file_bytes;
+use quorate_client::{
+    AmendmentCheck, AmendmentOptions, JobId, ListSource, RestatementOptions, format_time,
+};
+use quorate_files::{escape_terminal_text, read_file_bytes};
+use quorate_types::names::summarize_banks;
 
 use super::connection::ConnectionOptions;
 use super::file_options::join_columns;
 use super::file_reading::read_within_timeout;
 use super::job_creation::read_reports;
-use super::output::print_progress;
+use super::output::{print_progress, print_result};
+use super::table::format_table;
 
 /// The arguments of `job amend`.
 #[derive(clap::Args)]
 pub struct AmendCommand {
     /// The series
     id: JobId,
+    /// Change nothing, and name the banks whose policies would refuse the amendment; exit with status 1 if any does
+    #[arg(long)]
+    check: bool,
+    /// Print the outcome of --check as a JSON object
+    #[arg(long, requires = "check")]
+    json: bool,
     #[command(flatten)]
     connection: ConnectionOptions,
     #[command(flatten)]
@@ -115,6 +125,10 @@ impl AmendCommand {
             column: join_columns(&changes.columns),
         };
         self.connection.run_with_client(async |client, deadline| {
+            if self.check {
+                let check = (client.check_amendment(&self.id, options, list, deadline)).await?;
+                return report_check(&check, self.json);
+            }
             let job = client
                 .amend_series(&self.id, options, list, deadline)
                 .await?;
@@ -133,6 +147,44 @@ impl AmendCommand {
             Ok(())
         })
     }
+}
+
+/// Prints `check`, and fails if a policy refuses the amendment.
+fn report_check(check: &AmendmentCheck, is_json: bool) -> anyhow::Result<()> {
+    if is_json {
+        print_result(&serde_json::to_string_pretty(check)?)?;
+    } else if !check.refusals.is_empty() {
+        let rows = check.refusals.iter().map(|refusal| {
+            let scope = match refusal.refuses_new_inputs {
+                true => "every input",
+                false => "its carried input",
+            };
+            [
+                refusal.bank.clone(),
+                scope.to_owned(),
+                escape_terminal_text(&refusal.cause),
+            ]
+        });
+        print_result(&format_table(["bank", "refuses for", "cause"], rows))?;
+    }
+    if !check.unchecked_banks.is_empty() {
+        print_progress(format_args!(
+            "The policies of {} are unknown, because the series keeps no input with their terms",
+            summarize_banks(&check.unchecked_banks)
+        ));
+    }
+    let banks = Vec::from_iter(check.refusals.iter().map(|refusal| refusal.bank.clone()));
+    anyhow::ensure!(
+        banks.is_empty(),
+        "the policies of {} would refuse the amendment from {} on; nothing changed",
+        summarize_banks(&banks),
+        check.job_id
+    );
+    print_progress(format_args!(
+        "No known policy would refuse the amendment from {} on; nothing changed",
+        check.job_id
+    ));
+    Ok(())
 }
 
 impl RestateCommand {

@@ -24,6 +24,7 @@ mod http_refusals;
 mod http_server;
 mod http_tokens;
 mod input_options;
+mod late_inputs;
 mod lifecycle;
 mod members;
 mod network;
