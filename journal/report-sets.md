@@ -13,7 +13,7 @@ which take 7.7 s at 10 Mbit/s. Their plans can also differ by one bank, whose am
 | Do they share a shuffle or a mask? | No. | Under one permutation, the revealed comparisons of two reports show how their rankings correlate. Under one mask, two published sums give their difference. |
 | Where are the columns? | In one table per report, which the creator resolves. | In the list or the program: every bank's client would download about 4 MB for `hourly-set`, or 3 s at 10 Mbit/s. In the list, parties would also have to parse text. |
 | How are rows below the limit hidden? | Select k by excess, then erase keys: one round of k x 72 bits. | Revealing their number, or leaving the filter to the recipient's client. |
-| What about large groups? | Totals have room for the largest group, up to 60 bits; beyond that creation is refused. | A range check of each group in the bank's client: it needs the tables, and does not cover a carried input. |
+| What about large groups? | The client checks them, and signs its limits: see [group bounds](group-bounds.md). | Refusing groups above 574 / B rows, as release 0.3.0 did. |
 
 The radix select releases its rows in list order. Erased entries would there show between which released
 rows the next largest ones lie. So it raises every excess to zero before the selection, and the filler rows are the first of the list.

@@ -1,5 +1,6 @@
 //! The conditions under which the parties may use an input in a job that its bank has not seen.
 
+mod bounds;
 mod encoding;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+pub use self::bounds::{AmountBounds, GroupBounds};
 use self::encoding::EncodedTerms;
 use crate::limits::MAX_DURATION;
 use crate::list_change::{ChangedRows, InputRows, ListChange};
@@ -37,6 +39,8 @@ pub struct InputTerms {
     /// The rule that the input is encoded for. It holds in every job that uses the input, and so replaces
     /// [`Policy::min_holder_count`].
     pub holder_rule: Option<HolderRule>,
+    /// What the bank's client has checked the amounts of a report against. Releases up to 0.3.0 did not record it.
+    pub bounds: Option<AmountBounds>,
     /// The bank's policy at that time.
     pub policy: Policy,
 }
@@ -60,6 +64,7 @@ impl InputTerms {
             rows: InputRows::from_job(specification, program),
             max_rank: policy.find_max_rank(program),
             holder_rule: program.get_holder_rule(),
+            bounds: None,
             policy: Policy {
                 min_holder_count: 0,
                 floor: if is_floored {
@@ -403,6 +408,7 @@ mod tests {
             rows: None,
             max_rank: None,
             holder_rule: None,
+            bounds: None,
             policy: Policy::default(),
         };
         let names = b"\x01\x09risk-desk";

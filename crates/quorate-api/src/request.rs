@@ -314,6 +314,8 @@ pub struct SlotStatus {
     pub has_undecided_input: bool,
     /// Whether the party may have missed the seal of its epoch. An upload then needs the answers of a quorum.
     pub may_be_sealed: bool,
+    /// The number of slots of the job, which limits the amounts.
+    pub slot_count: usize,
 }
 
 /// One party's degree-t share of one view of a result.

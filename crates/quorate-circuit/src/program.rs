@@ -319,9 +319,7 @@ impl Program {
 
     /// Checks that the program can run for `bank_count` banks.
     pub fn validate_bank_count(&self, bank_count: usize) -> Result<(), ProgramError> {
-        (self.get_holder_rule()).map_or(Ok(()), |rule| rule.validate_bank_count(bank_count))?;
-        let mapping = self.get_report().and_then(|report| report.mapping.as_ref());
-        mapping.map_or(Ok(()), |mapping| mapping.validate_bank_count(bank_count))
+        (self.get_holder_rule()).map_or(Ok(()), |rule| rule.validate_bank_count(bank_count))
     }
 
     /// Like [`ProgramContext::from_cluster`], with `bank_count` banks and as many dealers as this program needs.

@@ -4,7 +4,7 @@ use quorate_circuit::report::HolderRule;
 use quorate_types::ids::{Digest, JobDigest};
 use serde::{Deserialize, Serialize};
 
-use super::InputTerms;
+use super::{AmountBounds, InputTerms};
 use crate::list_change::InputRows;
 use crate::policy::{FloorRule, Policy};
 
@@ -21,6 +21,7 @@ enum VersionedRows {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct ExtendedTerms {
     holder_rule: Option<HolderRule>,
+    bounds: Option<AmountBounds>,
 }
 
 /// The fields of the policy that are signed, in the order of release 0.2.0.
@@ -61,6 +62,7 @@ impl From<InputTerms> for EncodedTerms {
     fn from(terms: InputTerms) -> Self {
         let extended = ExtendedTerms {
             holder_rule: terms.holder_rule,
+            bounds: terms.bounds,
         };
         let rows = match (terms.rows, terms.max_rank) {
             (rows, max_rank) if extended != ExtendedTerms::default() => {
@@ -93,6 +95,7 @@ impl From<EncodedTerms> for InputTerms {
             rows,
             max_rank,
             holder_rule: extended.holder_rule,
+            bounds: extended.bounds,
             policy: terms.policy,
         }
     }

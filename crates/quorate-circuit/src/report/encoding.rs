@@ -20,6 +20,7 @@ pub(super) enum VersionedOptions {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ExtendedOptions {
     holder_rule: Option<HolderRule>,
+    has_large_groups: bool,
 }
 
 impl From<EncodedParameters> for ReportParameters {
@@ -39,6 +40,7 @@ impl From<EncodedParameters> for ReportParameters {
             is_floored,
             has_ranks_view,
             holder_rule: options.holder_rule,
+            has_large_groups: options.has_large_groups,
             shuffle_stage_count,
             algorithm: algorithm.unwrap_or(default.algorithm),
             unavailable_algorithm_number: algorithm.is_none().then_some(number),
@@ -51,6 +53,7 @@ impl From<ReportParameters> for EncodedParameters {
     fn from(report: ReportParameters) -> Self {
         let options = ExtendedOptions {
             holder_rule: report.holder_rule,
+            has_large_groups: report.has_large_groups,
         };
         let options = match report.shuffle_stage_count {
             count if options != ExtendedOptions::default() => {

@@ -3,6 +3,7 @@
 //! `docs/report.md` describes the algorithms.
 
 mod adaptive;
+mod bounds;
 mod bundle;
 mod choice;
 mod clos;
@@ -35,9 +36,10 @@ mod totals;
 mod tuning;
 mod variables;
 
+pub use bounds::{can_outgrow_tables, compute_amount_limit, compute_gross_limit};
 pub use holders::HolderRule;
 pub use ids::{normalize_id, trim_id};
-pub use mapping::{ReportMapping, compute_amount_limit};
+pub use mapping::ReportMapping;
 pub use output::ReportRow;
 pub use parameters::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,

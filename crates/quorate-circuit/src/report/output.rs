@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use super::bounds::MAX_MAGNITUDE;
 use super::layout::OVERFLOW_BIT;
-use super::mapping::MAX_MAGNITUDE;
 use super::parameters::{ReportParameters, ReportView};
 use super::radix;
 use crate::integer::decode_integers;

@@ -48,6 +48,8 @@ pub struct ReportParameters {
     pub unavailable_algorithm_number: Option<u32>,
     /// The banks of one plan whose stored inputs [`crate::migration`] converts first. The parties set it.
     pub converted_banks: Vec<usize>,
+    /// Whether a report in a set declares [`ReportMapping::has_large_groups`], so that banks check its groups.
+    pub has_large_groups: bool,
     /// The rows of a report in a set, which [`super::SetReport::attach_mapping`] adds.
     pub mapping: Option<Arc<ReportMapping>>,
 }
@@ -117,6 +119,7 @@ impl ReportParameters {
             algorithm: TopKAlgorithm::Shuffle,
             unavailable_algorithm_number: None,
             converted_banks: Vec::new(),
+            has_large_groups: false,
             mapping: None,
         }
     }

@@ -13,8 +13,9 @@ use std::sync::Arc;
 
 use quorate_math::Field;
 
+use super::bounds::MAX_MAGNITUDE;
 use super::input::{list_read_banks, read_amounts};
-use super::mapping::{MAX_MAGNITUDE, ReportMapping};
+use super::mapping::ReportMapping;
 use super::output::ReportRow;
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
 use crate::integer::{MAX_DIFFERENCE, decode_integers};

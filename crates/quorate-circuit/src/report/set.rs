@@ -1,7 +1,7 @@
 //! A report set: several reports over one input per bank.
 //!
 //! The set is small, and has all that a bank's policy reads. The rows and limits of each report are
-//! in a blob of their own, its *table*, which only the parties and the recipients load.
+//! in a blob of their own, its *table*, which a bank loads only to check large groups.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorate_circuit::report::{
     ReportMapping, ReportParameters, ReportRow, ReportSet, ReportView, RowMap, SetReport,
-    TopKAlgorithm,
+    TopKAlgorithm, can_outgrow_tables,
 };
 use quorate_circuit::{Program, ProgramContext};
 use quorate_math::SharingParameters;
@@ -178,38 +178,61 @@ fn parties_see_the_same_whether_all_rows_or_none_are_above_their_limits() -> Tes
 }
 
 #[test]
-fn a_group_that_could_overflow_is_refused() {
-    let error = build_parameters(build_groups(53), None, 5)
-        .validate_limits()
-        .unwrap_err();
-    assert!(
-        error
-            .to_string()
-            .contains("has 53 rows, expected at most 52"),
-        "{error}"
-    );
+fn groups_are_checked_if_amounts_within_their_limit_could_overflow_them() {
+    for (group_size, limit, is_large) in [(52, 0, false), (53, 0, true), (52, 3 * MAX_AMOUNT, true)]
+    {
+        let mapping = ReportMapping {
+            bank_count: BANK_COUNT,
+            rows: build_groups(group_size),
+            limits_hundredths: Some(vec![limit; 21]),
+        };
+        assert_eq!(mapping.has_large_groups(), is_large);
+        let max_amount = group_size as u128 * MAX_AMOUNT as u128;
+        assert_eq!(
+            max_amount >= mapping.compute_group_limit(BANK_COUNT),
+            is_large
+        );
+        if !is_large {
+            assert_eq!(
+                [22, 23].map(|count| mapping.is_outgrown(count)),
+                [false, true]
+            );
+        }
+    }
+    for first_count in [3, 11, 114, 115, 600, 1150] {
+        let capacity =
+            (1..).take_while(|&size| !build_mapping(size, first_count).has_large_groups());
+        let mapping = build_mapping(capacity.last().unwrap(), first_count);
+        for count in first_count..=2048 {
+            assert!(!mapping.is_outgrown(count) || can_outgrow_tables(first_count, count));
+        }
+    }
+}
+
+fn build_mapping(group_size: usize, bank_count: usize) -> ReportMapping {
+    ReportMapping {
+        bank_count,
+        rows: build_groups(group_size),
+        limits_hundredths: None,
+    }
 }
 
 #[test]
-fn added_banks_never_narrow_the_totals_or_let_them_wrap_around() {
-    // The amount limit falls at 115 banks.
-    for (group_size, bank_count, expected_count, is_valid) in [
-        (5, 20, 20, true),
-        (5, 200, 114, true),
-        (52, 22, 11, true),
-        (52, 23, 11, false),
-    ] {
-        let mut parameters = build_parameters(build_groups(group_size), None, 4);
-        let mapping = Arc::make_mut(parameters.mapping.as_mut().unwrap());
+fn added_banks_widen_the_totals_for_the_highest_amount_limit() -> TestResult {
+    // The amount limit falls at 115 banks, but 114 carried inputs can have the earlier one.
+    for (first_count, bank_count) in [(11, 20), (11, 200), (200, 200), (200, 11)] {
+        let mut mapping = build_mapping(5, first_count);
         mapping.widen_totals(bank_count);
-        assert_eq!(mapping.bank_count, expected_count);
-        assert_eq!(
-            Program::Report(parameters)
-                .validate_bank_count(bank_count)
-                .is_ok(),
-            is_valid
-        );
+        let included_count = first_count.max(bank_count).min(114);
+        let parameters = ReportParameters {
+            mapping: Some(Arc::new(mapping)),
+            ..ReportParameters::new(21, 4)
+        };
+        for draw in [|_: &mut _, _| MAX_AMOUNT, |_: &mut _, _| -MAX_AMOUNT] as [Distribution; 2] {
+            Job::new(parameters.clone(), included_count, 1, draw, 1)?.verify_result()?;
+        }
     }
+    Ok(())
 }
 
 #[test]

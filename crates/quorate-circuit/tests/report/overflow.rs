@@ -140,6 +140,44 @@ fn every_kind_of_report_is_exact_or_reports_the_overflow() -> TestResult {
 }
 
 #[test]
+fn a_large_group_is_exact_within_its_limit_and_overflows_up_to_the_detectable_magnitude()
+-> TestResult {
+    let plain = build_parameters(build_groups(200), None, 4);
+    let variants = [
+        build_parameters(build_groups(200), None, 21),
+        build_parameters(build_groups(200), Some(|row| row as i64 * MAX_AMOUNT), 4),
+        ReportParameters {
+            rounding_unit_hundredths: MAX_AMOUNT as u64,
+            has_ranks_view: true,
+            ..plain.clone()
+        },
+        plain,
+    ];
+    for (variant, seed) in variants.into_iter().zip(0..) {
+        let group_limit = variant.mapping.as_ref().unwrap().compute_group_limit(11) as i64;
+        let magnitude = variant.get_detectable_magnitude() as i64;
+        for algorithm in ALGORITHMS {
+            let parameters = ReportParameters {
+                algorithm,
+                ..variant.clone()
+            };
+            let mut job = build_job(parameters, |_, _| 0, seed)?;
+            for (amount, is_overflow) in [(group_limit - 1, false), (magnitude / 11, true)] {
+                for sign in [1, -1] {
+                    (0..11).for_each(|bank| job.set_amount(bank, 40, sign * amount));
+                    assert_eq!(
+                        detect_overflow(&job)?,
+                        is_overflow,
+                        "{algorithm:?}, variant {seed}"
+                    );
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn an_overflowed_row_passes_the_filter_of_a_long_list() -> TestResult {
     for algorithm in ALGORITHMS {
         let parameters = ReportParameters {

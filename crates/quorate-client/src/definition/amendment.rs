@@ -33,7 +33,6 @@ use crate::definition::content::store_content;
 use crate::definition::options::split_names;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
-use crate::programs::report::find_amount_limit;
 use crate::requests::exchange::Exchange;
 use crate::roster::chain::follow_chain;
 use crate::state::job::{Job, download_job, download_stored_list, read_instance, read_schedule};
@@ -158,7 +157,8 @@ pub(crate) async fn check_amendment<E: Environment>(
     let (party, register) = read_register(client, id, deadline).await?;
     let mut instance = register.job;
     let current = download_job(client, party, instance.clone(), deadline).await?;
-    let amended = build_amendment(client, &changes, (party, &current), deadline).await?;
+    let roster = Roster::clone(&client.roster);
+    let amended = apply_changes(client, roster, &changes, (party, &current), deadline).await?;
     if let Some(definition) = sign_amendment(client, &instance, &amended) {
         instance.definition = definition;
     }
@@ -217,34 +217,6 @@ async fn read_register<E: Environment>(
         .ok_or_else(|| exchange.build_timeout_error())
 }
 
-/// Applies `changes` to `current`, if saved inputs can fit the result.
-async fn build_amendment<E: Environment>(
-    client: &Client<E>,
-    changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
-    (party, current): (PartyId, &Job),
-    deadline: Timestamp,
-) -> Result<AmendedJob, ClientError> {
-    let amended = apply_changes(
-        client,
-        Roster::clone(&client.roster),
-        changes,
-        (party, current),
-        deadline,
-    )
-    .await?;
-    if amended.program.get_holder_rule() == current.program.get_holder_rule()
-        && find_amount_limit(&amended.program, current.bank_count) != current.get_amount_limit()
-    {
-        let cause = format!(
-            "with {} banks, `group_by` lowers the limit of an amount, which carried inputs rely on; \
-             create a new series to add the first such report or to remove the last",
-            current.bank_count
-        );
-        return Err(ClientError::InvalidOption("reports", cause));
-    }
-    Ok(amended)
-}
-
 /// Applies `changes` to `current`, and stores the content at a quorum, which may have lost it.
 async fn prepare_amendment<E: Environment>(
     client: &Client<E>,
@@ -252,7 +224,8 @@ async fn prepare_amendment<E: Environment>(
     (party, current): (PartyId, &Job),
     deadline: Timestamp,
 ) -> Result<AmendedJob, ClientError> {
-    let amended = build_amendment(client, changes, (party, current), deadline).await?;
+    let roster = Roster::clone(&client.roster);
+    let amended = apply_changes(client, roster, changes, (party, current), deadline).await?;
     let is_unchanged = amended.specification == *current.instance.get_specification();
     match store_content(client, &amended.content, deadline).await {
         // The amendment is in effect, so its repetition needs no disk space.

@@ -28,6 +28,7 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::input::amounts_tag::AmountsFingerprint;
+use crate::input::bounds::check_bounds;
 use crate::input::commit::{Commit, ProposalOutcome};
 use crate::input::group_floor::mark_salt;
 use crate::input::upload::{Upload, UploadGoal};
@@ -181,7 +182,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
     deadline: Timestamp,
 ) -> Result<(StoredInput, Option<Upload<'a, E>>), ClientError> {
     let has_skipped_ids = !values.skipped_ids.is_empty();
-    let values = Zeroizing::new(values.values);
+    let values = Arc::new(Zeroizing::new(values.values));
     let id = job.get_id();
     let bank = client
         .roster
@@ -190,9 +191,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
     let version = job.instance.get_specification().roster_version;
     follow_chain(client, |roster| roster.get_version() >= version, deadline).await?;
     client.check_policy(job)?;
-    if client.upload_builder.is_none() {
-        job.check_amounts(&values)?;
-    }
+    let amounts = values.clone();
     let (roster, identity, owned) = (client.roster.clone(), client.identity.clone(), job.clone());
     let digest = job.instance.compute_digest();
     let build_bundle = |derived_seed: Option<Seed>| {
@@ -232,6 +231,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
     } else {
         tokio::try_join!(build_bundle(None), read_status(true))?
     };
+    let bounds = check_bounds(client, job, amounts, status.slot_count, deadline).await?;
     let terms = job.instance.occurrence.map(|_| {
         let terms = InputTerms::new(
             &job.instance,
@@ -243,7 +243,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
             &client.roster,
             &client.identity,
             client.member,
-            terms,
+            InputTerms { bounds, ..terms },
         ))
     });
     let mut input = StoredInput {
@@ -406,10 +406,11 @@ pub(super) async fn read_slot<E: Environment>(
         false => RequestBody::GetSlot(id.clone()),
     };
     let mut exchange = Exchange::start_request(client, "reading the input slot", request, deadline);
-    let (mut latest, mut may_be_sealed) = (SlotStatus::default(), true);
+    let (mut latest, mut may_be_sealed, mut slot_count) = (SlotStatus::default(), true, 0);
     for _ in 0..client.get_quorum_size() {
         if let (_, ResponseBody::Slot(mut status)) = exchange.receive_answer().await? {
             may_be_sealed &= std::mem::take(&mut status.may_be_sealed);
+            slot_count = slot_count.max(std::mem::take(&mut status.slot_count));
             latest = std::cmp::max_by_key(latest, status, |slot| {
                 (
                     slot.position,
@@ -424,7 +425,10 @@ pub(super) async fn read_slot<E: Environment>(
         }
         exchange.relay_to_undialed_parties();
     }
-    Ok(latest)
+    Ok(SlotStatus {
+        slot_count,
+        ..latest
+    })
 }
 
 /// Returns the encoded bundle, the names of the blobs that all parties store, and the fingerprint of the

@@ -203,12 +203,16 @@ impl Job {
 
 /// Returns [`Job::get_amount_limit`] of a job with `program`.
 pub(crate) fn find_amount_limit(program: &Program, bank_count: usize) -> i64 {
-    let has_groups = matches!(program, Program::ReportSet(set)
-        if set.reports.iter().any(|report| report.group_column.is_some()));
     match program.get_holder_rule() {
         Some(rule) => rule.get_amount_limit(),
-        None => compute_amount_limit(bank_count, has_groups),
+        None => compute_amount_limit(bank_count, has_groups(program)),
     }
+}
+
+/// Returns whether the parties add up rows for a report of `program`.
+pub(crate) fn has_groups(program: &Program) -> bool {
+    matches!(program, Program::ReportSet(set)
+        if set.reports.iter().any(|report| report.group_column.is_some()))
 }
 
 /// Returns the rule for `min_count` of `bank_count` banks. That of a series leaves room for a quarter more banks.

@@ -63,6 +63,7 @@ pub(crate) fn build_set(
             has_ranks_view: members
                 .iter()
                 .any(|&member| roster.get_bank(member).is_some()),
+            has_large_groups: mapping.has_large_groups(),
             mapping: Some(Arc::new(mapping)),
             ..defaults.clone()
         };

@@ -21,7 +21,7 @@ use quorate_types::time::Timestamp;
 
 use self::download::download_blob;
 use self::list::download_list;
-pub(crate) use self::list::download_stored_list;
+pub(crate) use self::list::{download_stored_list, download_through_cache};
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;

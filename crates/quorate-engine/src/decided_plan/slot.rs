@@ -222,6 +222,7 @@ impl Slot {
             is_closed: end.is_closed,
             has_undecided_input: false,
             may_be_sealed: false,
+            slot_count: 0,
         })
     }
 }

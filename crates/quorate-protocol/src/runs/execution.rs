@@ -85,6 +85,9 @@ impl Runs {
             .and_then(|_| directory.admit_inputs(context, &mut resources.content, id, &plan.value));
         let job = directory.get_job(id)?;
         let find_source = |maps| {
+            if let Some(report) = job.get_program().as_deref().and_then(Program::get_report) {
+                (plan.value).check_bounds(directory.get_roster(), report, id.get_report())?;
+            }
             Ok((
                 self.randomness.find_source(directory, job, key_epoch?)?,
                 maps,

@@ -133,6 +133,7 @@ pub(super) fn read_slot(
             .is_some();
         SlotStatus {
             has_undecided_input,
+            slot_count: job.map_or(0, |job| job.get_bank_count()),
             may_be_sealed: !context.peer_view.is_roster_confirmed(context.now),
             ..status
         }

@@ -99,6 +99,8 @@ fn reports_of_a_series_survive_a_restart_in_both_randomness_modes() {
                 .stdout
                 .contains("includes this input")
         );
+        cluster.start_banks(4..=4);
+        verify_large_groups(&cluster);
     }
 }
 
@@ -138,11 +140,73 @@ fn policies_and_recipients_apply_to_each_report() {
     cluster
         .run_as(RISK_DESK, CREATE)
         .expect_error(1, "other parameters");
-    let group = String::from_iter((0..200).map(|index| format!("X{index},,retail,C,0\n")));
-    cluster.write_file("list.csv", &(LIST.to_owned() + &group));
+    verify_large_groups(&cluster);
+}
+
+/// Runs a set whose groups have 2,000, 600 and 53 rows. The net amounts of the first two are in range, and
+/// their gross amounts are not.
+fn verify_large_groups(cluster: &TestCluster) {
+    const GROUP_ENDS: [i64; 3] = [2000, 2600, 2653];
+    const LIMIT: i64 = 1_000_000;
+    let find_group = |row| GROUP_ENDS.partition_point(|&end| end <= row);
+    let write_rows = |name: &str, header: &str, get_cells: &dyn Fn(i64) -> String| {
+        let rows = (0..GROUP_ENDS[2]).map(|row| format!("X{row},{}\n", get_cells(row)));
+        cluster.write_file(name, &(header.to_owned() + &String::from_iter(rows)));
+    };
+    write_rows("list.csv", "counterparty_id,sector,limit\n", &|row| {
+        format!("S{},{LIMIT}", find_group(row))
+    });
+    cluster.write_file(
+        "reports.toml",
+        "[[report]]\nname = 'sectors'\ngroup_by = 'sector'\n\
+        [[report]]\nname = 'breaches'\ntop = 2\ngroup_by = 'sector'\nabove = 'limit'\n",
+    );
     cluster
-        .run_as(RISK_DESK, CREATE)
-        .expect_error(2, "could overflow");
+        .run_as(RISK_DESK, &CREATE.replace(" set ", " large "))
+        .expect_success();
+    let header = "counterparty_id,exposure\n";
+    write_rows("input.csv", header, &|row| {
+        (9_000_000_000_000 + row).to_string()
+    });
+    cluster
+        .run_as("bank-01", "input submit large input.csv")
+        .expect_error(
+            2,
+            "group \"S0\" in report \"sectors\" is not below 1436151880758558.72",
+        );
+    let get_amount =
+        |bank: usize, row: i64| (row % 2 * 2 - 1) * 9_000_000_000_000 + row * bank as i64;
+    run_concurrently(1..=4, |bank| {
+        let name = format!("input-{bank}.csv");
+        write_rows(&name, header, &|row| get_amount(bank, row).to_string());
+        cluster
+            .run_as(to_party(bank), &format!("input submit large {name}"))
+            .expect_success();
+    });
+    let mut totals = [(0, 0), (0, 1), (0, 2)];
+    for row in 0..GROUP_ENDS[2] {
+        totals[find_group(row)].0 += (1..=4).map(|bank| get_amount(bank, row)).sum::<i64>();
+    }
+    totals.sort_by(|left, right| right.cmp(left));
+    for (name, min_total, limit_cell) in [
+        ("sectors", i64::MIN, String::new()),
+        ("breaches", LIMIT, format!(",{LIMIT}.00")),
+    ] {
+        let rows = (1..)
+            .zip(totals)
+            .filter(|(_, (total, _))| *total > min_total);
+        let expected =
+            rows.map(|(rank, (total, group))| format!("{rank},S{group},{total}.00{limit_cell}"));
+        let arguments = format!("job result large --report {name} --wait --format csv");
+        let actual = cluster
+            .run_as(RISK_DESK, &arguments)
+            .expect_success()
+            .stdout;
+        assert_eq!(
+            Vec::from_iter(actual.lines().skip(1)),
+            Vec::from_iter(expected)
+        );
+    }
 }
 
 #[test]

@@ -76,7 +76,7 @@ pub(crate) async fn download_stored_list<E: Environment>(
 }
 
 /// Reads `content` from the disk cache. If it is missing, one of the processes that need it downloads it.
-async fn download_through_cache<E: Environment>(
+pub(crate) async fn download_through_cache<E: Environment>(
     client: &Client<E>,
     job: &JobId,
     content: ContentId,
