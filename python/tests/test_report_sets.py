@@ -47,3 +47,17 @@ def test_min_holders_applies_to_every_report_of_a_set(clients):
     for name, rows in {"top": [("C", 4), ("B", 3)], "breaches": [("B", 3)]}.items():
         report = desk.get_report("held-set", report=name)
         assert [(row.counterparty_id, row.total_exposure) for row in report.rows] == rows
+
+
+def test_a_group_of_any_size_is_limited_by_its_net_amount(clients):
+    desk, *banks = clients
+    ids = [f"C{index}" for index in range(1000)]
+    counterparties = pd.DataFrame({"counterparty_id": ids, "sector": "retail"})
+    desk.create_report("sectors", counterparties, reports=[{"name": "all", "group_by": "sector"}])
+    with pytest.raises(InvalidInputError, match='group "retail" in report "all"'):
+        banks[0].submit_exposures("sectors", dict.fromkeys(ids, 9 * 10**12))
+    amounts = {name: (-1) ** index * 9 * 10**12 + index for index, name in enumerate(ids)}
+    for bank in banks:
+        bank.submit_exposures("sectors", amounts)
+    total = len(banks) * sum(amounts.values())
+    assert [row.total_exposure for row in desk.get_report("sectors").rows] == [total]

@@ -1,13 +1,17 @@
 //! The operations of a bank that supplies an input.
 
+use std::sync::Arc;
+
 use quorate_api::refusal::Refusal;
 use quorate_api::statement::InputReceipt;
 use quorate_files::{Exposures, InputFile, TableLayout};
 use quorate_types::time::Timestamp;
+use zeroize::Zeroizing;
 
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
+use crate::input::bounds::check_bounds;
 use crate::input::late::{SubmitOptions, submit_with_options};
 use crate::input::submission;
 use crate::input::submission::{InputValues, StoredInput, upload_input};
@@ -44,6 +48,22 @@ impl<E: Environment> Client<E> {
         exposures: &Exposures,
     ) -> Result<InputValues, ClientError> {
         report::compute_report_values(self, job, exposures)
+    }
+
+    /// Applies the checks of [`Self::submit_input`] without sending `values`: the bank's policy, and the limits
+    /// of a report's amounts and groups.
+    pub async fn check_input(
+        &self,
+        job: &Job,
+        values: Vec<i64>,
+        deadline: Timestamp,
+    ) -> Result<(), ClientError> {
+        let amounts = &Arc::new(Zeroizing::new(values));
+        self.check_policy(job)?;
+        self.follow_epochs(|client| async move {
+            (check_bounds(&client, job, amounts.clone(), job.bank_count, deadline).await).map(drop)
+        })
+        .await
     }
 
     /// Saves `values` as this bank's input, and returns once they are in the job's plan.

@@ -1,7 +1,7 @@
 //! Submits a bank's input.
 
 pub(crate) mod amounts_tag;
-mod bounds;
+pub(crate) mod bounds;
 mod commit;
 pub(crate) mod group_floor;
 pub(crate) mod late;

@@ -159,12 +159,11 @@ async fn check_input(
 ) -> Result<Json<CheckedInput>, ApiError> {
     let as_of = parameters.query.as_of.as_deref();
     let input = read_input(&state, &id, as_of, &parameters, options, request).await?;
-    state.client.check_policy(
-        &input
-            .job
-            .clone()
-            .with_restatement_consent(parameters.query.restate),
-    )?;
+    let job = (input.job.clone()).with_restatement_consent(parameters.query.restate);
+    (parameters
+        .client
+        .check_input(&job, input.values.values, parameters.deadline))
+    .await?;
     Ok(Json(CheckedInput {
         job_id: input.job.get_id().to_string(),
         row_count: input.row_count,

@@ -399,15 +399,19 @@ impl Directory {
         Some((instance.definition, chain.missed_range))
     }
 
-    /// Returns whether `digest` names a program or a list that the occurrence `id` has had, or carries an
+    /// Returns whether `digest` names a program, a table or a list that the occurrence `id` has had, or carries an
     /// input for. An amendment can replace a definition while a client downloads its content.
     pub(crate) fn is_series_blob(&self, id: &JobId, digest: Digest) -> bool {
         let earlier_jobs = self
             .jobs
             .range(id.with_occurrence(None)..=id.with_report(None))
             .rev();
-        let mut blobs =
-            earlier_jobs.flat_map(|(_, job)| job.instance.get_specification().iter_content());
+        let mut blobs = earlier_jobs.flat_map(|(_, job)| {
+            job.instance
+                .get_specification()
+                .iter_content()
+                .chain([job.get_program_blob()])
+        });
         self.retained_blobs.contains_blob(id, digest) || blobs.any(|blob| blob.digest == digest)
     }
 }

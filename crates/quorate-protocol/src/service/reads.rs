@@ -61,7 +61,7 @@ pub(super) fn load_content(
         return Ok(None);
     };
     let table = match (id.get_report(), directory.get_job(id)) {
-        (Some(_), None) => return Ok(None),
+        (Some(_), None) if !directory.is_series_blob(id, digest) => return Ok(None),
         (_, job) => job.map(|job| job.get_program_blob()),
     };
     if !(instance.get_specification().iter_content().chain(table)).any(|blob| blob.digest == digest)

@@ -187,10 +187,10 @@ impl CheckCommand {
                 (&id, self.as_of.as_deref()),
                 false,
                 (&self.file, self.input.to_options()),
-                async |client, job, file, _| {
+                async |client, job, file, deadline| {
                     let job = self.approval.apply_to(job);
-                    let (_, summary, _) = read_values(client, &job, file)?;
-                    client.check_policy(&job)?;
+                    let (values, summary, _) = read_values(client, &job, file)?;
+                    client.check_input(&job, values.values, deadline).await?;
                     print_progress(format_args!(
                         "The file and the policy fit {}",
                         describe_job(&job)

@@ -2,6 +2,7 @@
 
 use crate::command::{run_concurrently, wait_until};
 use crate::harness::{RISK_DESK, TestCluster, to_party};
+use crate::http_server::TestServer;
 
 const LIST: &str = "counterparty_id,name,sector,parent_id,limit\n\
     A,Alpha,energy,C,4\nB,Beta,retail,,7.5\nC,Gamma,energy,C,2\nD,Delta,retail,B,100\n";
@@ -151,7 +152,9 @@ fn verify_large_groups(cluster: &TestCluster) {
     let find_group = |row| GROUP_ENDS.partition_point(|&end| end <= row);
     let write_rows = |name: &str, header: &str, get_cells: &dyn Fn(i64) -> String| {
         let rows = (0..GROUP_ENDS[2]).map(|row| format!("X{row},{}\n", get_cells(row)));
-        cluster.write_file(name, &(header.to_owned() + &String::from_iter(rows)));
+        let text = header.to_owned() + &String::from_iter(rows);
+        cluster.write_file(name, &text);
+        text
     };
     write_rows("list.csv", "counterparty_id,sector,limit\n", &|row| {
         format!("S{},{LIMIT}", find_group(row))
@@ -165,15 +168,23 @@ fn verify_large_groups(cluster: &TestCluster) {
         .run_as(RISK_DESK, &CREATE.replace(" set ", " large "))
         .expect_success();
     let header = "counterparty_id,exposure\n";
-    write_rows("input.csv", header, &|row| {
+    let input = write_rows("input.csv", header, &|row| {
         (9_000_000_000_000 + row).to_string()
     });
-    cluster
-        .run_as("bank-01", "input submit large input.csv")
-        .expect_error(
-            2,
-            "group \"S0\" in report \"sectors\" is not below 1436151880758558.72",
-        );
+    let refusal = "in report \"sectors\" is not below 1436151880758558.72";
+    for command in ["check", "submit"] {
+        let arguments = format!("input {command} large input.csv");
+        cluster
+            .run_as("bank-01", &arguments)
+            .expect_error(2, refusal);
+    }
+    let server = TestServer::start_server(cluster, "bank-02");
+    for request in [
+        "POST /v1/jobs/large/input/check",
+        "PUT /v1/jobs/large/input",
+    ] {
+        (server.call_api(request, &input)).expect_error(422, "invalid_input", refusal);
+    }
     let get_amount =
         |bank: usize, row: i64| (row % 2 * 2 - 1) * 9_000_000_000_000 + row * bank as i64;
     run_concurrently(1..=4, |bank| {

@@ -235,6 +235,10 @@ async fn a_series_with_large_groups_limits_the_sums_by_sign() {
     const ROW_COUNT: usize = 1000;
     let (cluster, series) = start_series(build_list(0..ROW_COUNT, 500)).await;
     let job = wait_for_occurrence(&cluster, &series, 2).await;
+    // The parties have no job yet for an occurrence that opens later.
+    let (later_job, deadline) = (series.with_occurrence(9).unwrap(), cluster.get_deadline());
+    let outcome = cluster.banks[4].check_input(&later_job, vec![MAX_AMOUNT; ROW_COUNT], deadline);
+    assert_error(outcome.await, "the net amount of group \"G0\"");
     let limit = (compute_gross_limit(5) / 500) as i64;
     let alternate_signs =
         |amounts: [i64; 2]| Vec::from_iter((0..ROW_COUNT).map(|row| amounts[row % 2]));
