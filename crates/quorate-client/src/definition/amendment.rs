@@ -35,7 +35,10 @@ use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::requests::exchange::Exchange;
 use crate::roster::chain::follow_chain;
-use crate::state::job::{Job, download_job, download_stored_list, read_instance, read_schedule};
+use crate::state::job::{
+    Job, download_job, download_job_without_list, download_stored_list, read_instance,
+    read_schedule,
+};
 
 /// The options of `quorate job amend`. The series keeps what they omit.
 #[derive(Clone, Debug, Default, Deserialize, utoipa::IntoParams)]
@@ -102,19 +105,7 @@ pub(crate) async fn amend_series<E: Environment>(
         // Without a new definition the work is not repeated, so that a short period leaves time to propose.
         let (current, amended) = match prepared.take() {
             Some(pair) if pair.0.instance.definition == instance.definition => pair,
-            _ => {
-                let download_current = || download_job(client, party, instance.clone(), deadline);
-                let current = match download_current().await {
-                    Err(ClientError::Refused(Refusal::ContentMissing)) => {
-                        restore_content(client, &changes, &instance, deadline).await?;
-                        download_current().await?
-                    }
-                    outcome => outcome?,
-                };
-                let amended =
-                    prepare_amendment(client, &changes, (party, &current), deadline).await?;
-                (current, amended)
-            }
+            _ => prepare_current_job(client, &changes, (party, &instance), deadline).await?,
         };
         let amendment = sign_amendment(client, &instance, &amended).map(|definition| {
             instance.definition = definition.clone();
@@ -217,6 +208,34 @@ async fn read_register<E: Environment>(
         .ok_or_else(|| exchange.build_timeout_error())
 }
 
+/// Returns the job `instance`, and the result of [`prepare_amendment`] for it. Restores its content if that is lost.
+///
+/// A manifest depends on all earlier lists, so it cannot always be rebuilt. The list of `changes` then replaces it.
+async fn prepare_current_job<E: Environment>(
+    client: &Client<E>,
+    changes: &Arc<(AmendmentOptions, Option<ListSource>)>,
+    (party, instance): (PartyId, &JobInstance),
+    deadline: Timestamp,
+) -> Result<(Job, AmendedJob), ClientError> {
+    let prepare_job = |has_list: bool| async move {
+        let current = match has_list {
+            true => download_job(client, party, instance.clone(), deadline).await?,
+            false => download_job_without_list(client, party, instance.clone(), deadline).await?,
+        };
+        let amended = prepare_amendment(client, changes, (party, &current), deadline).await?;
+        Ok((current, amended))
+    };
+    match prepare_job(true).await {
+        Err(ClientError::Refused(Refusal::ContentMissing)) => {}
+        outcome => return outcome,
+    }
+    let is_restored = match restore_content(client, changes, instance, deadline).await {
+        Err(ClientError::Refused(Refusal::ContentMissing)) if changes.1.is_some() => false,
+        outcome => outcome.map(|()| true)?,
+    };
+    prepare_job(is_restored).await
+}
+
 /// Applies `changes` to `current`, and stores the content at a quorum, which may have lost it.
 async fn prepare_amendment<E: Environment>(
     client: &Client<E>,
@@ -289,10 +308,10 @@ async fn apply_changes<E: Environment>(
     deadline: Timestamp,
 ) -> Result<AmendedJob, ClientError> {
     let stored_list = match current.instance.get_specification().counterparties {
-        Some(list) => {
+        Some(list) if current.counterparties.is_some() => {
             Some(download_stored_list(client, &current.get_id(), list, party, deadline).await?)
         }
-        None => None,
+        _ => None,
     };
     let policy = client.policy.clone();
     let (changes, job) = (changes.clone(), current.clone());

@@ -146,28 +146,43 @@ pub(crate) async fn download_job<E: Environment>(
     instance: JobInstance,
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
-    let (id, specification) = (instance.get_id(), instance.get_specification());
-    let download_program = async {
-        let data =
-            download_content(client, &id, specification.program, first_party, deadline).await?;
-        let (roster, specification) = (client.roster.clone(), specification.clone());
-        let decode_program = move || specification.decode_program(&roster, &data);
-        let program = client.environment.run_blocking(decode_program).await;
-        Ok(program.map_err(Refusal::Specification)?)
-    };
+    let (id, list) = (
+        instance.get_id(),
+        instance.get_specification().counterparties,
+    );
     let download_list = async {
-        match specification.counterparties {
+        match list {
             Some(content) => {
                 (download_list(client, &id, content, first_party, deadline).await).map(Some)
             }
             None => Ok(None),
         }
     };
-    let (program, counterparties) = tokio::try_join!(download_program, download_list)?;
+    let download_program = download_job_without_list(client, first_party, instance, deadline);
+    let (job, counterparties) = tokio::try_join!(download_program, download_list)?;
+    Ok(Job {
+        counterparties,
+        ..job
+    })
+}
+
+/// Like [`download_job`], but `counterparties` is `None`.
+pub(crate) async fn download_job_without_list<E: Environment>(
+    client: &Client<E>,
+    first_party: PartyId,
+    instance: JobInstance,
+    deadline: Timestamp,
+) -> Result<Job, ClientError> {
+    let (id, specification) = (instance.get_id(), instance.get_specification().clone());
+    let data = download_content(client, &id, specification.program, first_party, deadline).await?;
+    let roster = client.roster.clone();
+    let decode_program = move || specification.decode_program(&roster, &data);
+    let program =
+        (client.environment.run_blocking(decode_program).await).map_err(Refusal::Specification)?;
     Ok(Job {
         instance: Arc::new(instance),
         program: Arc::new(program),
-        counterparties,
+        counterparties: None,
         bank_count: client.roster.get_bank_count(),
         approved_program: None,
         has_restatement_consent: false,

@@ -1,13 +1,19 @@
 //! A series whose amended program or list no party holds.
 
+use std::time::Duration;
+
 use quorate_api::refusal::Refusal;
-use quorate_client::{AmendmentOptions, ListSource};
+use quorate_api::stored_list::may_be_manifest;
+use quorate_client::{AmendmentOptions, Client, Job, ListSource, Policy};
 use quorate_component::storage::BlobName;
 
 use super::lost_content::lose_blobs;
 use super::start_archiving_cluster;
 use crate::amendments::{REPORTS, create_series, format_rows, submit_inputs};
-use crate::cluster::get_refusal;
+use crate::cluster::{Cluster, get_refusal};
+use crate::world::TestEnvironment;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[tokio::test(start_paused = true)]
 #[ignore = "second tier"]
@@ -74,4 +80,65 @@ async fn a_repeated_amendment_succeeds_while_the_disks_are_full() {
     ));
     let repeated = amend_series(2).await.unwrap();
     assert_eq!(repeated.get_specification(), amended.get_specification());
+}
+
+/// Amends `hourly` with a list of `row_count` rows, which is large enough for the reuse of its chunk.
+async fn amend_large_list(desk: &Client<TestEnvironment>, row_count: usize) -> Job {
+    let rows = (0..row_count).map(|number| format!("C{number},{}\n", "n".repeat(2000)));
+    let text = "counterparty_id,name\n".to_owned() + &String::from_iter(rows);
+    let list = Some(ListSource::File("list".to_owned(), text.into()));
+    let (id, deadline) = ("hourly".parse().unwrap(), desk.compute_deadline(TIMEOUT));
+    (desk
+        .amend_series(&id, AmendmentOptions::default(), list, deadline)
+        .await)
+        .unwrap()
+}
+
+async fn lose_manifest(cluster: &Cluster, job: &Job) {
+    let list = job.instance.get_specification().counterparties.unwrap();
+    assert!(may_be_manifest(list));
+    lose_blobs(cluster, |name| *name == BlobName::Content(list.digest)).await;
+}
+
+fn create_desk(cluster: &Cluster) -> Client<TestEnvironment> {
+    let index = cluster.banks.len();
+    let (roster, identity) = (cluster.roster.clone(), cluster.identities[index].clone());
+    let policy = Policy::new_for_local_cluster();
+    Client::new(cluster.build_environment(index), roster, identity, policy).unwrap()
+}
+
+/// The second amendment reuses the chunk of the first, which is the list of no occurrence.
+#[tokio::test(start_paused = true)]
+async fn an_amendment_replaces_a_lost_manifest_that_it_cannot_rebuild() {
+    let cluster = &start_archiving_cluster(false, 3600).await;
+    let series = create_series(cluster, None).await;
+    amend_large_list(&cluster.desk, 200).await;
+    lose_manifest(cluster, &amend_large_list(&cluster.desk, 201).await).await;
+
+    let amended = amend_large_list(&create_desk(cluster), 201).await;
+    submit_inputs(cluster, &series, amended.instance.occurrence.unwrap(), 0..4).await;
+    assert_eq!(
+        format_rows(cluster, &amended.get_id().to_string(), None).await,
+        "C200=200600 C199=199597 C198=198594"
+    );
+}
+
+/// A cache directory has no small blobs, so the creator holds the decoded list without its manifest.
+#[tokio::test(start_paused = true)]
+async fn a_creator_that_has_cached_only_the_rows_restores_a_lost_manifest() {
+    let cluster = &start_archiving_cluster(false, 3600).await;
+    let directory = tempfile::tempdir().unwrap();
+    let desk = &create_desk(cluster).with_cache_directory(directory.path());
+    let series = create_series(cluster, None).await;
+    amend_large_list(desk, 200).await;
+    submit_inputs(cluster, &series, 2, 0..4).await;
+    let amended = amend_large_list(desk, 201).await;
+    let id = amended.get_id();
+    desk.get_job(&id, cluster.get_deadline()).await.unwrap();
+    lose_manifest(cluster, &amended).await;
+
+    let repeated = amend_large_list(desk, 201).await;
+    assert_eq!(repeated.instance.definition, amended.instance.definition);
+    let downloaded = cluster.banks[0].get_job(&id, cluster.get_deadline()).await;
+    assert!(downloaded.unwrap().counterparties == amended.counterparties);
 }
