@@ -167,7 +167,7 @@ impl JobRandomness {
     }
 
     /// Returns the masks of `checkpoint` that this party cannot derive again. The variables of a packed stage are public.
-    pub(super) fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
+    pub fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
         match self.packed_party {
             Some(_) => MaskShares::default(),
             None => self.source.select_masks(checkpoint, self.attempt),

@@ -7,7 +7,9 @@ use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
 use quorate_circuit::stage::Stage;
 use quorate_circuit::{Program, ProgramContext};
 use quorate_evaluation::dealing::{Segment, SegmentId};
-use quorate_evaluation::evaluation::{CheckShare, JobRandomness, MaskShares, SegmentLayout};
+use quorate_evaluation::evaluation::{
+    CheckShare, JobRandomness, MaskShares, SegmentLayout, StateShare,
+};
 use quorate_math::{ShareIndex, SharingParameters, check_degree, index_shares};
 use quorate_types::continuity::ContinuityValue;
 use quorate_types::ids::{Attempt, Digest, JobDigest, PartySet, PlanDigest};
@@ -23,6 +25,8 @@ use crate::report_job::ReportJob;
 pub struct DealtParties {
     pub keys: Vec<PairwiseKeys>,
     masks: Vec<MaskShares>,
+    /// Those of the last stage.
+    pub state_shares: Vec<StateShare>,
 }
 
 impl DealtParties {
@@ -34,6 +38,7 @@ impl DealtParties {
                 .map(|(party, identity)| PairwiseKeys::new(&roster, identity, party))
                 .collect(),
             masks: vec![MaskShares::default(); parameters.party_count],
+            state_shares: Vec::new(),
         }
     }
 
@@ -62,6 +67,22 @@ impl DealtParties {
         cluster: &mut Cluster,
         stage: &Arc<Stage>,
     ) -> Vec<(ShareIndex, CheckShare)> {
+        let check_shares = self.evaluate_stage(cluster, stage);
+        let field = cluster.parties[0].checkpoint.get_mask_field(stage.field);
+        let state_shares = index_shares(&self.state_shares);
+        assert_eq!(
+            check_degree(field, cluster.parameters.threshold, &state_shares),
+            Ok(())
+        );
+        check_shares
+    }
+
+    /// Runs `stage` with a new segment, and returns the check shares.
+    pub fn evaluate_stage(
+        &mut self,
+        cluster: &mut Cluster,
+        stage: &Arc<Stage>,
+    ) -> Vec<(ShareIndex, CheckShare)> {
         let (plan, layout) = (PlanDigest(Digest::default()), SegmentLayout::new(stage));
         let segments = self.deal_segment(SegmentId {
             continuity: ContinuityValue::from_bytes([0; 16]),
@@ -81,20 +102,11 @@ impl DealtParties {
             ));
         }
         let check_shares = cluster.run_stage(stage, &NoHooks);
-        let mut state_shares = Vec::new();
-        for (party, segment) in cluster.parties.iter_mut().zip(&segments) {
+        self.state_shares.clear();
+        for party in &mut cluster.parties {
             let masks = &mut self.masks[party.index];
-            let select_mask = |label| {
-                let share = (masks.0.remove(&label)).or_else(|| layout.copy_mask(segment, label));
-                (label, share.expect("a retained or new mask"))
-            };
-            *masks = MaskShares(
-                MaskShares::list_masks(&party.checkpoint, Attempt(0))
-                    .into_keys()
-                    .map(select_mask)
-                    .collect(),
-            );
-            state_shares.extend(masks.compute_state_share(&party.checkpoint, stage.field));
+            *masks = party.randomness.select_masks(&party.checkpoint);
+            (self.state_shares).extend(masks.compute_state_share(&party.checkpoint, stage.field));
             party.randomness = Arc::new(JobRandomness::with_dealt_shares(
                 plan,
                 Attempt(0),
@@ -102,11 +114,6 @@ impl DealtParties {
                 None,
             ));
         }
-        let state_shares = index_shares(&state_shares);
-        assert_eq!(
-            check_degree(stage.field, cluster.parameters.threshold, &state_shares),
-            Ok(())
-        );
         check_shares
     }
 }

@@ -1,5 +1,6 @@
 //! Runs stages on the shares of several parties, in one process and in lock step.
 
+mod carried_state;
 mod cluster;
 mod conversion_mask;
 mod corrupted_share;

@@ -409,3 +409,45 @@ fn parse_output<T>(
     };
     outputs.get(step as usize).map(parse_part).transpose()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use quorate_math::SharingParameters;
+
+    use super::*;
+    use crate::Program;
+    use crate::report::{ReportParameters, TopKAlgorithm};
+
+    /// With dealt randomness, a prime stage that dropped a variable would get no certificate.
+    #[test]
+    fn each_later_prime_stage_retains_all_variables_of_the_stage_before_it() {
+        let cluster = SharingParameters::with_default_threshold(16).unwrap();
+        for (row_count, top_count, prime_count) in [(1003, 1, 1), (800_000, 1000, 3)] {
+            let parameters = ReportParameters {
+                algorithm: TopKAlgorithm::ChunkedFilter,
+                ..ReportParameters::new(row_count, top_count)
+            };
+            let pipeline = ChunkPipeline {
+                shape: parameters.find_chunk_shape(true).unwrap(),
+                layout: &Layout::new(&parameters),
+                context: &Program::Report(parameters).create_context(cluster, 16),
+            };
+            let stages = pipeline.shape.iter_stages().enumerate().skip(1);
+            let indices = Vec::from_iter(stages.filter_map(|(index, stage)| {
+                matches!(stage, PipelineStage::Publish { .. }).then_some(index)
+            }));
+            assert_eq!(indices.len(), prime_count);
+            for index in indices {
+                let [binary, prime] =
+                    [index - 1, index].map(|index| pipeline.build_stage(index, &[]).unwrap());
+                let stored = binary.outputs.iter().map(|(variable, _)| variable);
+                assert_eq!(
+                    BTreeSet::from_iter(stored.chain(&binary.retained)),
+                    BTreeSet::from_iter(&prime.retained)
+                );
+            }
+        }
+    }
+}
