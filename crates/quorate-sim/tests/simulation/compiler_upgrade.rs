@@ -17,6 +17,11 @@ use crate::common::{TestResult, select_parties, start_cluster};
 
 const PARTY_COUNT: usize = 7;
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// Chunks need a list that is much longer than `top_count`.
+const CHUNKED_SHAPE: ReportShape = ReportShape {
+    counterparty_count: 1000,
+    top_count: 5,
+};
 
 /// Returns whether a client sees a committed layer of `program` before its end.
 fn has_many_rounds(program: &RandomProgram) -> bool {
@@ -34,11 +39,13 @@ fn list_scripts(is_dealt: bool) -> Vec<JobScript> {
     };
     let create_script = |id| JobScript::new(id, shape, BankSet::with_all(PARTY_COUNT).iter());
     let algorithms = (TopKAlgorithm::ALL.into_iter())
-        // The list is too short for chunks.
-        .filter(|&algorithm| algorithm != TopKAlgorithm::ChunkedFilter)
         .filter(|&algorithm| is_dealt || algorithm != TopKAlgorithm::FilterFirst);
     let mut scripts = Vec::from_iter(algorithms.map(|algorithm| JobScript {
         algorithm,
+        shape: match algorithm {
+            TopKAlgorithm::ChunkedFilter => CHUNKED_SHAPE,
+            _ => shape,
+        },
         ..create_script("job")
     }));
     let mut programs = (0..).map(|seed| RandomProgram {

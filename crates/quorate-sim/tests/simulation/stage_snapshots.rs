@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["b2a8d9c3332d1a694af2830ad30cabc3dfd7a967dfb576669b0df57e3e8feb33"];
+const DIGESTS: &[&str] = &["5ba60d5ac17d29443a21d47ab2eb66f34b97c30a07016184b1088f1585c38278"];
 
 const BANK_COUNT: usize = 7;
 
@@ -26,9 +26,18 @@ fn list_reports(algorithm: TopKAlgorithm) -> Vec<ReportParameters> {
         algorithm,
         ..ReportParameters::new(row_count, top_count)
     };
+    // Chunks need a list that is much longer than `top_count`.
+    let factor = match algorithm {
+        TopKAlgorithm::ChunkedFilter => 20,
+        _ => 1,
+    };
+    let group_count = 100 * factor;
     let mapping = ReportMapping {
-        rows: RowMap::new((0..300).map(|row| (row % 7 > 0).then_some(row % 100)), 100),
-        limits_hundredths: Some((-50..50).collect()),
+        rows: RowMap::new(
+            (0..3 * group_count).map(|row| (row % 7 > 0).then_some(row % group_count)),
+            group_count,
+        ),
+        limits_hundredths: Some((-50..).take(group_count).collect()),
         bank_count: BANK_COUNT,
     };
     vec![
@@ -39,16 +48,16 @@ fn list_reports(algorithm: TopKAlgorithm) -> Vec<ReportParameters> {
             rounding_unit_hundredths: 1000,
             is_floored: true,
             has_ranks_view: true,
-            ..build_report(300, 10)
+            ..build_report(300 * factor, 10)
         },
         ReportParameters {
             mapping: Some(mapping.into()),
-            ..build_report(100, 10)
+            ..build_report(group_count, 10)
         },
         ReportParameters {
             converted_banks: vec![1, 2],
             unavailable_algorithm_number: Some(0),
-            ..build_report(300, 10)
+            ..build_report(300 * factor, 10)
         },
     ]
 }
@@ -67,7 +76,6 @@ fn list_programs(cluster: SharingParameters) -> Vec<Program> {
     let custom = (0..).map(|seed| RandomProgram { seed, bank_count }.build_program());
     let filtered = custom.clone().filter_map(|program| program.to_filtered());
     programs.extend(custom.take(40).chain(filtered.take(4)).map(Program::Custom));
-    programs.retain(|program| program.validate_parameters().is_ok());
     programs.retain(|program| program.validate_bank_count(BANK_COUNT).is_ok());
     programs
 }

@@ -372,17 +372,22 @@ async fn parties_that_are_cut_off_from_a_change_serve_no_replaced_key() {
     let cluster = &Cluster::start_roster(roster, identities, DirectoryConfig::default()).await;
     let series = start_series(cluster, PERIOD).await;
     sleep_seconds(5).await;
-    let is_cut = |sender, receiver, _: &_| (sender < 3) != (receiver < 3);
-    let request_share = async {
-        change_roster(cluster, build_rekeying("risk-desk", 1)).await;
-        tokio::time::sleep(quorate_component::peers::timeouts::REGISTER_LAG_TIMEOUT).await;
+    let receives_share = async || {
         let request =
             cluster.send_request(cluster.banks.len(), RequestBody::GetResult(series.get_id()));
-        tokio::time::timeout(PERIOD / 2, request).await
+        let response = tokio::time::timeout(PERIOD / 2, request).await;
+        matches!(response, Ok(ResponseBody::ResultShare(_)))
     };
-    let response = cluster.run_with_drops(is_cut, request_share).await;
+    assert!(receives_share().await, "the valid key has no share");
+    let is_cut = |sender, receiver, _: &_| (sender < 3) != (receiver < 3);
+    let replace_key = async {
+        // The threat model allows shares for 2 s after the cut.
+        let change = change_roster(cluster, build_rekeying("risk-desk", 1));
+        tokio::join!(change, sleep_seconds(2));
+        receives_share().await
+    };
     assert!(
-        !matches!(response, Ok(ResponseBody::ResultShare(_))),
+        !cluster.run_with_drops(is_cut, replace_key).await,
         "the replaced key has received a share"
     );
 }
