@@ -39,6 +39,20 @@ async fn bind_port() -> (TcpListener, UdpSocket) {
     }
 }
 
+/// Returns a listener that has both the TCP and the UDP port of its address.
+///
+/// It cannot take a port from [`bind_port`]: a child process of another test keeps a closed socket bound until its `exec`.
+fn start_listener(member: MemberId) -> (Listener, SocketAddr) {
+    loop {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap();
+        let listener = Listener::start_accepting(socket, member, None).unwrap();
+        if listener.get_sockets().get_datagram_endpoint().is_some() {
+            return (listener, address);
+        }
+    }
+}
+
 async fn start_proxy(target: SocketAddr, state: Arc<ProxyState>) -> SocketAddr {
     let (listener, socket) = bind_port().await;
     let address = listener.local_addr().unwrap();
@@ -103,9 +117,8 @@ impl Pair {
         let (mut listeners, mut addresses, proxy_state) =
             (Vec::new(), Vec::new(), Arc::<ProxyState>::default());
         for member in [0, 1].map(MemberId) {
-            let socket = bind_port().await.0.into_std().unwrap();
-            let address = socket.local_addr().unwrap();
-            listeners.push(Listener::start_accepting(socket, member, None).unwrap());
+            let (listener, address) = start_listener(member);
+            listeners.push(listener);
             addresses.push(start_proxy(address, proxy_state.clone()).await.to_string());
         }
         let (sender, messages) = unbounded_channel();
