@@ -60,6 +60,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [The storage receipt as the vote](receipt-votes.md)
 - [Amendments and restatements](amendments.md)
 - [Late inputs](late-inputs.md)
+- [Audit evidence for files and rows](audit-evidence.md)
 - [Wrong clocks](clocks.md)
 
 ## Members

@@ -2,7 +2,7 @@
 
 from quorate import _native, _shutdown
 from quorate.array import Array
-from quorate.audit import AuditVerdict, verify_documents
+from quorate.audit import AuditVerdict, ExportSummary, verify_documents
 from quorate.builder import ProgramBuilder
 from quorate.client import Client
 from quorate.errors import (
@@ -54,6 +54,7 @@ __all__ = [
     "ClusterStatus",
     "ClusterTimeoutError",
     "Counterparty",
+    "ExportSummary",
     "FailedJob",
     "InvalidInputError",
     "JobFailedError",

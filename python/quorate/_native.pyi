@@ -24,7 +24,9 @@ __all__ = [
 VERSION: str
 
 def stop_runtime() -> None: ...
-def verify_documents(documents: Sequence[bytes | _Path], roster_path: _Path) -> str: ...
+def verify_documents(
+    documents: Sequence[bytes | _Path], roster_path: _Path, input: bytes | _Path | None
+) -> str: ...
 def is_qualifier_heading(heading: str) -> bool: ...
 def matches_column(heading: str, name: str) -> bool: ...
 
@@ -87,7 +89,7 @@ class Client:
         self,
         selector: tuple[str, str | None, timedelta],
         input: tuple[ExposureTable, str],
-        flags: tuple[bool, bool],
+        flags: tuple[bool, bool, bool],
         has_restatement_consent: bool,
         timeout: tuple[str, bool],
     ) -> tuple[str, list[str]]: ...
@@ -96,12 +98,13 @@ class Client:
         selector: tuple[str, str | None, timedelta],
         program: tuple[Program, bool],
         input: tuple[File | tuple[dict[str, bytes], list[tuple[str, Cells]]], str],
-        flags: tuple[bool, bool],
+        flags: tuple[bool, bool, bool],
         timeout: tuple[str, bool],
     ) -> str: ...
     def get_report(
         self, id: str, report: str | None, should_wait: bool, timeout: str
     ) -> tuple[list[tuple[int, str, str, str | None, str | None, list[str]]], str]: ...
+    def export_audit(self, path: _Path, options: str, timeout: str) -> str: ...
     def get_changes(self, id: str, report: str | None, should_wait: bool, timeout: str) -> str: ...
     def export_csv(
         self,

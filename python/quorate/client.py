@@ -23,6 +23,7 @@ from quorate._tables import (
     convert_exposures,
     convert_qualifiers,
 )
+from quorate.audit import ExportSummary
 from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
 from quorate.program import BankArrays, Program, decode_outputs
 from quorate.records import (
@@ -170,6 +171,7 @@ class Client:
         *,
         replace: bool = False,
         carry_if_late: bool = False,
+        with_proof: bool = False,
         restate: bool = False,
         as_of: datetime | str | None = None,
         timeout: Duration | None = None,
@@ -183,6 +185,7 @@ class Client:
 
         `as_of` is the time that the amounts refer to. It selects the occurrence of a series.
         If that has closed, `carry_if_late` saves the input for the following occurrences.
+        `with_proof` makes the receipt of a file a proof, whose reader can test guesses of the file.
         A `SkippedIdsWarning` names the IDs that `skip_unknown` has skipped.
         `restate` consents to a restatement, whose recipients can compute this bank's correction.
         """
@@ -191,7 +194,7 @@ class Client:
         receipt, skipped_ids = self._get_client().submit_exposures(
             _select_job(job_id, as_of, timer.started_at),
             (table, _encode_options(options)),
-            (replace, carry_if_late),
+            (replace, carry_if_late, with_proof),
             restate,
             (_format_remaining_time(timer), timer.is_progress_timeout),
         )
@@ -207,6 +210,7 @@ class Client:
         approved_program: Program | None = None,
         replace: bool = False,
         carry_if_late: bool = False,
+        with_proof: bool = False,
         as_of: datetime | str | None = None,
         timeout: Duration | None = None,
         **options: Unpack[FileOptions],
@@ -216,7 +220,8 @@ class Client:
         `arrays` maps the name of each input to its values; in a data frame, each is a column.
         Elements are taken by position, so labelled ones are refused. `arrays` can also be the path
         or the content of a file, to which `options` apply. If the occurrence of a series has
-        closed, `carry_if_late` saves the input for the following ones.
+        closed, `carry_if_late` saves the input for the following ones. `with_proof` is as in
+        `submit_exposures`.
 
         The job must run `approved_program`, a copy that the bank has built or reviewed. Without
         it, the bank's policy must list the digest of the job's program.
@@ -236,7 +241,7 @@ class Client:
             _select_job(job_id, as_of, timer.started_at),
             (program._program, approved_program is not None),
             (table, _encode_options(options)),
-            (replace, carry_if_late),
+            (replace, carry_if_late, with_proof),
             (_format_remaining_time(timer), timer.is_progress_timeout),
         )
         return cast("AuditDocument", json.loads(receipt))
@@ -355,6 +360,23 @@ class Client:
             _encode_options(options), self._format_timeout(timeout)
         )
         return cast("list[JobStatus]", json.loads(statuses))
+
+    def export_audit(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        since: datetime | str,
+        until: datetime | str | None = None,
+        series: str | None = None,
+        timeout: Duration | None = None,
+    ) -> ExportSummary:
+        """Creates the file `path` with this member's signed results of a period.
+
+        It has the jobs that opened from `since` and before `until`. `timeout` bounds each request.
+        """
+        options = _encode_options({"series": series, "since": since, "until": until})
+        summary = self._get_client().export_audit(path, options, self._format_timeout(timeout))
+        return cast("ExportSummary", json.loads(summary))
 
     def cancel_job(self, job_id: str, *, timeout: Duration | None = None) -> None:
         """Cancels a job or an occurrence before it is due, or ends a series."""

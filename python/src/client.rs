@@ -34,8 +34,8 @@ type ReportRow = (
 type EncodedReport = (Vec<ReportRow>, String);
 /// The job ID, the time that the amounts refer to, and the time since the call started.
 type JobSelector = (String, Option<String>, Duration);
-/// Whether an input may replace other amounts, and whether it is carried if it is late.
-type SubmissionFlags = (bool, bool);
+/// Whether an input may replace other amounts, whether it is carried if it is late, and whether its receipt is a proof.
+type SubmissionFlags = (bool, bool, bool);
 /// A timeout, and whether it is the default, which progress extends.
 type SubmissionTimeout = (String, bool);
 
@@ -341,9 +341,7 @@ impl Client {
                     );
                     return Err(RefusedError::new_err(message));
                 }
-                let reader = move |job: &Job| {
-                    Ok(table.compute_values(&client, job, options.clone())?.into())
-                };
+                let reader = move |job: &Job| table.compute_values(&client, job, options.clone());
                 Ok((
                     ValueReader::new(reader),
                     if is_approved {
@@ -353,6 +351,23 @@ impl Client {
                     },
                 ))
             },
+        )
+    }
+
+    /// Returns the JSON of the export's summary.
+    fn export_audit(
+        &self,
+        python: Python<'_>,
+        path: PathBuf,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let (options, step_timeout) = (decode_options(options)?, parse_timeout(timeout)?);
+        encode_json(
+            &self.run_operation(python, timeout, async move |client, _| {
+                let export = client.start_export(&options, step_timeout).await?;
+                export.write_file(&path).await
+            })?,
         )
     }
 
@@ -517,7 +532,7 @@ impl Client {
         &self,
         python: Python<'_>,
         (id, as_of, elapsed): JobSelector,
-        (is_replacement, carries_if_late): SubmissionFlags,
+        (is_replacement, carries_if_late, has_proof): SubmissionFlags,
         (timeout, is_default): SubmissionTimeout,
         parse_table: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
         build_reader: impl FnOnce(T, Job) -> PyResult<(ValueReader, Job)> + Send + 'static,
@@ -547,15 +562,12 @@ impl Client {
                     is_replacement,
                     late_reader: carries_if_late.then_some(reader),
                 };
-                (submissions
-                    .submit_input(&client, &job, values, options, deadline)
-                    .await)
-                    .map(Ok)
+                let source = has_proof.then(|| values.require_source()).transpose()?;
+                let receipt =
+                    (submissions.submit_input(&client, &job, values, options, deadline)).await?;
+                client.build_receipt_document(&receipt, source).map(Ok)
             })??;
-        encode_json(&AuditDocument::from_receipt(
-            self.client.get_roster(),
-            &receipt,
-        ))
+        encode_json(&receipt)
     }
 
     /// Returns the decoded result, and the JSON of the fields that every result has.

@@ -185,7 +185,7 @@ impl ArrayTable {
         client: &NetworkClient,
         job: &Job,
         options: InputOptions,
-    ) -> Result<Vec<i64>, ClientError> {
+    ) -> Result<InputValues, ClientError> {
         let file = match self {
             Self::Content(bytes) => {
                 InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into(), options)?
@@ -199,10 +199,13 @@ impl ArrayTable {
                 let currency = job.instance.get_specification().currency.as_deref();
                 let as_of = job.get_input_as_of_time();
                 check_qualifier_columns(TABLE_NAME, qualifiers, currency, as_of)?;
-                return Ok(program.flatten_input(bank, &decode_input(arrays))?);
+                return Ok(program.flatten_input(bank, &decode_input(arrays))?.into());
             }
         };
-        Ok(client.read_program_values(job, &file)?.0)
+        Ok(InputValues::from_file(
+            client.read_program_values(job, &file)?.0,
+            &file,
+        ))
     }
 }
 

@@ -303,6 +303,7 @@ mod tests {
             has_skipped_ids: None,
             approved_recipients: Vec::new(),
             missed_occurrence: None,
+            file_commitment: None,
             terms: Some(Signed::new(roster, identity, MemberId(0), terms).into()),
         }
     }

@@ -62,6 +62,8 @@ pub struct InputRecord {
     pub approved_recipients: Vec<MemberId>,
     /// For a *late input*, the earlier occurrence that its amounts refer to. It counts as carried from there.
     pub missed_occurrence: Option<u32>,
+    /// A hash of the bank's file and of a key that only the bank has. An input that no file has given has none.
+    pub file_commitment: Option<Digest>,
 }
 
 impl InputRecord {

@@ -26,6 +26,7 @@ mod roster;
 mod state;
 
 pub use client::Client;
+pub use client::audit::{AuditExport, ExportOptions, ExportSummary};
 pub use definition::amendment::{AmendmentCheck, AmendmentOptions, ListSource, PolicyRefusal};
 pub use definition::creation::JobParameters;
 pub use definition::options::JobOptions;
@@ -35,6 +36,7 @@ pub use host::api_tokens::{OWNER_TOKEN_NAME, TokenError, TokenRole, TokenStore, 
 pub use host::config_files::ClientConfig;
 pub use host::environment::{Channel, ChannelEvent, Environment};
 pub use host::local_steps::run_blocking;
+pub use input::file_opening::FileOpening;
 pub use input::late::{SubmitOptions, ValueReader};
 pub use input::parsing_turn::ParsingTurn;
 pub use input::submission::{InputValues, StoredInput};
@@ -46,7 +48,7 @@ pub use output::audit::{
 };
 pub use output::result::JobResult;
 pub use output::series_results::{FailedJob, ResultCursor};
-pub use output::verdict::{AuditVerdict, verify_documents};
+pub use output::verdict::{AuditVerdict, verify_documents, verify_files};
 pub use programs::program::compute_program_digest;
 pub use programs::program_summary::{ArraySummary, ProgramSummary};
 pub use programs::report::ReportOptions;

@@ -8,6 +8,7 @@ use zeroize::Zeroizing;
 
 use crate::error::{FileError, FileErrorKind};
 use crate::exposures::Exposures;
+use crate::file_source::FileSource;
 use crate::options::InputOptions;
 use crate::program_input::{check_program_qualifiers, has_program_header, parse_program_table};
 use crate::table::{TableLayout, TableSource, read_file_bytes};
@@ -51,6 +52,11 @@ impl InputFile {
             options,
             exposures,
         })
+    }
+
+    /// Hashes the file.
+    pub fn compute_source(&self) -> FileSource {
+        FileSource::new(&self.bytes, &self.options)
     }
 
     /// Returns the input to a report.

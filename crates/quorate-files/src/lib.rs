@@ -10,6 +10,7 @@ mod counterparties;
 mod csv_columns;
 mod error;
 mod exposures;
+mod file_source;
 mod format_currencies;
 mod group_ids;
 mod input_file;
@@ -35,6 +36,7 @@ pub use counterparties::{Counterparty, CounterpartyList, Groups, MAX_COUNTERPART
 pub use csv_columns::{CsvColumn, CsvColumns, UnknownColumnError};
 pub use error::{FileError, FileErrorKind};
 pub use exposures::Exposures;
+pub use file_source::FileSource;
 pub use input_file::InputFile;
 pub use list_options::ListFileOptions;
 pub use options::InputOptions;

@@ -16,7 +16,16 @@ use crate::guard::get_header;
 use crate::token::{Token, hash_bearer_token};
 
 /// The query parameters that name the object of a request. Others can hold an amount.
-const LOGGED_PARAMETERS: [&str; 5] = ["report", "new_id", "bank", "fingerprint", "role"];
+const LOGGED_PARAMETERS: [&str; 8] = [
+    "report",
+    "new_id",
+    "bank",
+    "fingerprint",
+    "role",
+    "series",
+    "since",
+    "until",
+];
 const MAX_LOGGED_LENGTH: usize = 256;
 
 /// The classes of operations.
@@ -37,7 +46,9 @@ impl Permission {
                 Self::ReadStatus
             }
             "" | "/specification" | "/counterparties" | "/program" if is_read => Self::ReadStatus,
-            "/result" | "/changes" | "/results" | "/outputs" if is_read => Self::ReadResults,
+            "/result" | "/changes" | "/results" | "/outputs" | "/v1/audit/export" if is_read => {
+                Self::ReadResults
+            }
             "/input" | "/input/check" | "/arrays" => Self::Submit,
             _ => Self::Administer,
         }

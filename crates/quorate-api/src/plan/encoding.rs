@@ -27,12 +27,13 @@ enum VersionedFields {
         Option<bool>,
         Vec<MemberId>,
     ),
-    Late {
+    Extended {
         occurrence: Option<u32>,
         terms: Option<Arc<Signed<InputTerms>>>,
         has_skipped_ids: Option<bool>,
         approved_recipients: Vec<MemberId>,
-        missed_occurrence: u32,
+        missed_occurrence: Option<u32>,
+        file_commitment: Option<Digest>,
     },
 }
 
@@ -40,14 +41,15 @@ impl From<InputRecord> for EncodedRecord {
     fn from(record: InputRecord) -> Self {
         let fields = match (record.occurrence, record.terms, record.has_skipped_ids) {
             (occurrence, terms, has_skipped_ids)
-                if let Some(missed_occurrence) = record.missed_occurrence =>
+                if record.missed_occurrence.is_some() || record.file_commitment.is_some() =>
             {
-                VersionedFields::Late {
+                VersionedFields::Extended {
                     occurrence,
                     terms,
                     has_skipped_ids,
                     approved_recipients: record.approved_recipients,
-                    missed_occurrence,
+                    missed_occurrence: record.missed_occurrence,
+                    file_commitment: record.file_commitment,
                 }
             }
             (occurrence, terms, flag) if !record.approved_recipients.is_empty() => {
@@ -69,7 +71,8 @@ impl From<InputRecord> for EncodedRecord {
 
 impl From<EncodedRecord> for InputRecord {
     fn from(EncodedRecord(bundle, amounts_tag, committed_at, fields): EncodedRecord) -> Self {
-        let (mut approved_recipients, mut missed_occurrence) = (Vec::new(), None);
+        let (mut approved_recipients, mut missed_occurrence, mut file_commitment) =
+            (Vec::new(), None, None);
         let (occurrence, terms, has_skipped_ids) = match fields {
             VersionedFields::None => (None, None, None),
             VersionedFields::Occurrence(occurrence) => (Some(occurrence), None, None),
@@ -79,14 +82,16 @@ impl From<EncodedRecord> for InputRecord {
                 approved_recipients = recipients;
                 (occurrence, terms, flag)
             }
-            VersionedFields::Late {
+            VersionedFields::Extended {
                 occurrence,
                 terms,
                 has_skipped_ids,
                 approved_recipients: recipients,
                 missed_occurrence: missed,
+                file_commitment: commitment,
             } => {
-                (approved_recipients, missed_occurrence) = (recipients, Some(missed));
+                (approved_recipients, missed_occurrence, file_commitment) =
+                    (recipients, missed, commitment);
                 (occurrence, terms, has_skipped_ids)
             }
         };
@@ -99,6 +104,7 @@ impl From<EncodedRecord> for InputRecord {
             has_skipped_ids,
             approved_recipients,
             missed_occurrence,
+            file_commitment,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The state that all operations of one organization share. The submodules have the public operations,
 //! and the modules of the crate have their steps.
 
+pub(crate) mod audit;
 mod clock;
 mod epochs;
 mod inputs;

@@ -3,6 +3,7 @@
 pub(crate) mod amounts_tag;
 pub(crate) mod bounds;
 mod commit;
+pub(crate) mod file_opening;
 pub(crate) mod group_floor;
 pub(crate) mod late;
 pub(crate) mod link_probe;

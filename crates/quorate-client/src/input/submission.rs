@@ -15,6 +15,7 @@ use quorate_api::request::{InputProposal, RequestBody, ResponseBody, SlotStatus}
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::InputReceipt;
 use quorate_circuit::Program;
+use quorate_files::{FileSource, InputFile};
 use quorate_types::identity::Identity;
 use quorate_types::ids::{BankId, Digest, MemberId};
 use quorate_types::roster::Roster;
@@ -30,6 +31,7 @@ use crate::host::environment::Environment;
 use crate::input::amounts_tag::AmountsFingerprint;
 use crate::input::bounds::check_bounds;
 use crate::input::commit::{Commit, ProposalOutcome};
+use crate::input::file_opening::FileOpening;
 use crate::input::group_floor::mark_salt;
 use crate::input::upload::{Upload, UploadGoal};
 use crate::input::upload_seeds::Seed;
@@ -45,6 +47,24 @@ pub struct InputValues {
     pub values: Vec<i64>,
     /// The IDs of the bank's file that the job's list lacks. Other members learn only whether there are any.
     pub skipped_ids: Vec<String>,
+    /// The file that the values were read from. The input commits to it.
+    pub source: Option<FileSource>,
+}
+
+impl InputValues {
+    /// Returns the `values` of a program that were read from `file`.
+    pub fn from_file(values: Vec<i64>, file: &InputFile) -> Self {
+        Self {
+            source: Some(file.compute_source()),
+            ..values.into()
+        }
+    }
+
+    /// Returns the file that a proof of this input names.
+    pub fn require_source(&self) -> Result<FileSource, ClientError> {
+        let cause = "only an input that is read from a CSV file or a workbook has a proof";
+        (self.source.clone()).ok_or_else(|| ClientError::InvalidOption("proof", cause.to_owned()))
+    }
 }
 
 impl From<Vec<i64>> for InputValues {
@@ -52,6 +72,7 @@ impl From<Vec<i64>> for InputValues {
         Self {
             values,
             skipped_ids: Vec::new(),
+            source: None,
         }
     }
 }
@@ -71,6 +92,7 @@ pub struct StoredInput {
     bank: BankId,
     fingerprint: AmountsFingerprint,
     amounts_tag: Digest,
+    file_commitment: Option<Digest>,
     terms: Option<Arc<Signed<InputTerms>>>,
     has_skipped_ids: bool,
     is_replacement: bool,
@@ -182,7 +204,8 @@ pub(crate) async fn upload_input<'a, E: Environment>(
     deadline: Timestamp,
 ) -> Result<(StoredInput, Option<Upload<'a, E>>), ClientError> {
     let has_skipped_ids = !values.skipped_ids.is_empty();
-    let values = Arc::new(Zeroizing::new(values.values));
+    let (source, values) = (values.source, Arc::new(Zeroizing::new(values.values)));
+    let commitment_identity = tag_identity.clone();
     let id = job.get_id();
     let bank = client
         .roster
@@ -246,11 +269,15 @@ pub(crate) async fn upload_input<'a, E: Environment>(
             InputTerms { bounds, ..terms },
         ))
     });
+    let amounts_tag = fingerprint.create_tag(mark_salt(bundle.header.digest));
+    let opening =
+        source.map(|file| FileOpening::new(&commitment_identity, digest, amounts_tag, file));
     let mut input = StoredInput {
         terms,
         job: job.instance.clone(),
         bank,
-        amounts_tag: fingerprint.create_tag(mark_salt(bundle.header.digest)),
+        amounts_tag,
+        file_commitment: opening.as_ref().map(FileOpening::compute_commitment),
         fingerprint,
         has_skipped_ids,
         is_replacement,
@@ -383,6 +410,7 @@ fn build_proposal<E: Environment>(
     let record = InputRecord {
         approved_recipients: Vec::new(),
         missed_occurrence: input.missed_occurrence,
+        file_commitment: input.file_commitment,
         bundle: input.bundle.clone(),
         amounts_tag: input.amounts_tag,
         committed_at: client.get_wall_time(),

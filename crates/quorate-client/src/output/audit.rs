@@ -12,13 +12,14 @@ use quorate_types::roster::{Roster, SignatureVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::client::{get_bank_name, get_bank_names, get_party_names};
+use crate::input::file_opening::FileOpening;
 use crate::state::status::format_time;
 use crate::state::summary::JobSummary;
 
 /// The largest document that [`AuditDocument::parse_bytes`] accepts.
 pub const MAX_AUDIT_DOCUMENT_BYTES: usize = 16 << 20;
 
-/// A receipt or a certificate. Every readable field is derived from `proof`, and none is an amount.
+/// A receipt or a certificate. Every readable field but `opening` is derived from `proof`, and none is an amount.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AuditDocument {
@@ -41,6 +42,9 @@ pub struct AuditDocument {
     /// The postcard encoding of the [`InputReceipt`] or [`ResultCertificate`].
     #[serde(with = "hex")]
     pub proof: Vec<u8>,
+    /// Makes a receipt an *input proof*, which shows the file of the input. Its holder can test guesses of that file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opening: Option<FileOpening>,
 }
 
 /// The kind of an [`AuditDocument`].
@@ -137,6 +141,12 @@ pub enum AuditError {
     /// A readable field was changed.
     #[error("the readable fields differ from the signed proof")]
     AlteredFields,
+    /// The opening of a proof is not that of its input.
+    #[error("the input does not commit to the file that `opening` names")]
+    WrongOpening,
+    /// An export breaks this rule in the one-based line.
+    #[error("line {0}: {1}")]
+    Export(usize, String),
 }
 
 impl AuditDocument {
@@ -154,6 +164,7 @@ impl AuditDocument {
             plan: None,
             signers: get_signer_names(roster, &receipt.signatures),
             proof: encode_value(receipt),
+            opening: None,
         }
     }
 
@@ -177,16 +188,18 @@ impl AuditDocument {
             }),
             signers: get_signer_names(roster, &certificate.signatures),
             proof: encode_value(certificate),
+            opening: None,
         }
     }
 
     /// Parses the file at `path`, without verifying it.
     pub fn read_file(path: &Path) -> Result<Self, AuditError> {
+        Self::read_stream(File::open(path)?)
+    }
+
+    pub(crate) fn read_stream(reader: impl Read) -> Result<Self, AuditError> {
         let mut bytes = Vec::new();
-        let limit_bytes = MAX_AUDIT_DOCUMENT_BYTES as u64 + 1;
-        File::open(path)?
-            .take(limit_bytes)
-            .read_to_end(&mut bytes)?;
+        (reader.take(MAX_AUDIT_DOCUMENT_BYTES as u64 + 1)).read_to_end(&mut bytes)?;
         Self::parse_bytes(&bytes)
     }
 
@@ -200,15 +213,20 @@ impl AuditDocument {
 
     /// Verifies that 2t+1 parties of a version of `roster` signed the proof, and that all fields match it.
     pub fn verify_proof(&self, roster: &Roster) -> Result<(), AuditError> {
-        let roster = &(self.roster_fingerprint.parse().ok())
-            .and_then(|fingerprint| roster.find_version(fingerprint))
-            .ok_or_else(|| AuditError::OtherRoster(self.roster_fingerprint.clone()))?;
+        let roster = &find_roster_version(roster, &self.roster_fingerprint)?;
         let version = self.format.get_signature_version();
         let mut expected = match self.format {
             AuditFormat::InputReceipt | AuditFormat::InputReceiptV1 => {
                 let receipt: InputReceipt = postcard::from_bytes(&self.proof)?;
                 receipt.verify_version(roster, version)?;
-                Self::from_receipt(roster, &receipt)
+                let commitment = self.opening.as_ref().map(FileOpening::compute_commitment);
+                if commitment.is_some() && commitment != receipt.record.file_commitment {
+                    return Err(AuditError::WrongOpening);
+                }
+                Self {
+                    opening: self.opening.clone(),
+                    ..Self::from_receipt(roster, &receipt)
+                }
             }
             AuditFormat::ResultCertificate | AuditFormat::ResultCertificateV1 => {
                 let certificate: ResultCertificate = postcard::from_bytes(&self.proof)?;
@@ -305,6 +323,16 @@ impl AuditDocument {
             ),
         })
     }
+}
+
+/// Returns the version of `roster` that a document names by `fingerprint`.
+pub(crate) fn find_roster_version(
+    roster: &Roster,
+    fingerprint: &str,
+) -> Result<Roster, AuditError> {
+    (fingerprint.parse().ok())
+        .and_then(|fingerprint| roster.find_version(fingerprint))
+        .ok_or_else(|| AuditError::OtherRoster(fingerprint.to_owned()))
 }
 
 fn summarize_input(bank: String, record: &InputRecord) -> InputSummary {

@@ -1,6 +1,7 @@
 //! Fetches results, and verifies their audit documents.
 
 pub(crate) mod audit;
+pub(crate) mod export;
 pub(crate) mod reconstruction;
 pub(crate) mod result;
 pub(crate) mod series_results;

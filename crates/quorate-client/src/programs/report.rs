@@ -245,6 +245,7 @@ pub(crate) fn compute_report_values<E: Environment>(
     Ok(InputValues {
         values: job.finish_values(exposures, amounts, groups)?,
         skipped_ids,
+        source: exposures.get_source().cloned(),
     })
 }
 

@@ -118,8 +118,15 @@ fn serialize_time<S: Serializer>(
     time: &(impl Into<Option<Timestamp>> + Copy),
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    let format_time = |time| humantime::format_rfc3339_micros(to_system_time(time)).to_string();
-    (*time).into().map(format_time).serialize(serializer)
+    (*time)
+        .into()
+        .map(format_precise_time)
+        .serialize(serializer)
+}
+
+/// Returns `time` in RFC 3339, to the microsecond.
+pub(crate) fn format_precise_time(time: Timestamp) -> String {
+    humantime::format_rfc3339_micros(to_system_time(time)).to_string()
 }
 
 /// Returns `time` in RFC 3339, to the second.
@@ -184,6 +191,15 @@ pub(crate) async fn list_filtered_jobs<E: Environment>(
         !page.is_empty()
     })
     .await
+}
+
+/// Like [`list_filtered_jobs`], but waits until a quorum confirms the page.
+pub(crate) async fn list_confirmed_jobs<E: Environment>(
+    client: &Client<E>,
+    filter: JobFilter,
+    deadline: Timestamp,
+) -> Result<Vec<JobStatus>, ClientError> {
+    read_page(client, filter, "listing the jobs", deadline, |_| false).await
 }
 
 /// Returns the newest occurrence of the series `id` whose result can be fetched.

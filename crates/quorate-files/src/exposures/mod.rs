@@ -17,6 +17,7 @@ use zeroize::Zeroize;
 use self::totals::GroupTotals;
 use crate::counterparties::{CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError};
+use crate::file_source::FileSource;
 use crate::net_table::{BATCH_SIZE, NetTable};
 use crate::options::InputOptions;
 use crate::qualifiers::Qualifiers;
@@ -39,6 +40,7 @@ pub struct Exposures {
     group_totals: GroupTotals,
     is_empty_allowed: bool,
     is_skip_allowed: bool,
+    source: Option<FileSource>,
 }
 
 impl Exposures {
@@ -62,8 +64,17 @@ impl Exposures {
         source: TableSource<'_>,
         options: &InputOptions,
     ) -> Result<Self, FileError> {
-        reader::read_exposures(file_name, source, options)
-            .map_err(|error| error.attach_file(file_name))
+        let mut exposures = reader::read_exposures(file_name, source, options)
+            .map_err(|error| error.attach_file(file_name))?;
+        if let TableSource::Bytes(bytes) = source {
+            exposures.source = Some(FileSource::new(bytes, options));
+        }
+        Ok(exposures)
+    }
+
+    /// Returns the file that the exposures were read from, if any.
+    pub fn get_source(&self) -> Option<&FileSource> {
+        self.source.as_ref()
     }
 
     /// Parses pairs of an ID and an amount. The line of an error is the index plus one.

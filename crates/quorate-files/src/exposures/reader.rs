@@ -113,6 +113,7 @@ pub(super) fn read_exposures(
         group_totals,
         is_empty_allowed: options.allow_empty,
         is_skip_allowed: options.skip_unknown,
+        source: None,
     };
     options.check_control_totals(row_count, exposures.get_total())?;
     let table = &exposures.net_exposures;

@@ -2,8 +2,10 @@
 
 use axum::Json;
 use axum::extract::{Request, State};
-use quorate_client::{AuditDocument, InputValues, Job, JobId, SubmitOptions, ValueReader};
-use quorate_files::{Exposures, InputOptions, TableLayout, format_amount};
+use quorate_client::{
+    AuditDocument, ClientError, InputValues, Job, JobId, SubmitOptions, ValueReader,
+};
+use quorate_files::{Exposures, FileSource, InputOptions, TableLayout, format_amount};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use utoipa::{IntoParams, ToSchema};
@@ -25,6 +27,9 @@ pub(super) struct SubmitQuery {
     /// If the occurrence has closed, saves the input for the following ones, which report the bank as stale.
     #[serde(default)]
     carry_if_late: bool,
+    /// Makes the receipt an input proof, which shows the body to be the input. Its reader can test guesses of the body.
+    #[serde(default)]
+    with_proof: bool,
     /// Consents to a restatement, whose recipients can compute this bank's correction.
     #[serde(default)]
     restate: bool,
@@ -33,6 +38,14 @@ pub(super) struct SubmitQuery {
 }
 
 impl SubmitQuery {
+    /// Returns the file of `values`, if the request is for its proof.
+    pub(super) fn find_proof_source(
+        &self,
+        values: &InputValues,
+    ) -> Result<Option<FileSource>, ClientError> {
+        self.with_proof.then(|| values.require_source()).transpose()
+    }
+
     pub(super) fn build_options(&self, reader: ValueReader) -> SubmitOptions {
         SubmitOptions {
             is_replacement: self.replace,
@@ -126,6 +139,7 @@ async fn submit_input(
         ..
     } = parameters;
     let job = input.job.clone().with_restatement_consent(query.restate);
+    let source = query.find_proof_source(&input.values)?;
     let (skipped_sender, skipped_ids) = watch::channel(input.values.skipped_ids.clone());
     let (owned_client, exposures) = (client.clone(), input.exposures);
     let options = query.build_options(ValueReader::new(move |job| {
@@ -137,7 +151,7 @@ async fn submit_input(
         ((state.submissions).submit_input(&client, &job, input.values, options, deadline)).await?;
     let skipped_ids = skipped_ids.borrow().clone();
     Ok(Json(SavedInput {
-        receipt: AuditDocument::from_receipt(state.client.get_roster(), &receipt),
+        receipt: client.build_receipt_document(&receipt, source)?,
         skipped_ids,
         job_id: receipt.job.get_id().to_string(),
         is_late: receipt.record.missed_occurrence.is_some(),

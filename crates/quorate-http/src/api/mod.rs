@@ -1,5 +1,6 @@
 //! The routes under `/v1` and their OpenAPI document.
 
+mod audit;
 mod cluster;
 mod inputs;
 mod jobs;
@@ -133,6 +134,7 @@ pub(crate) fn build_router(state: ApiState, authenticator: Authenticator) -> Rou
         .merge(inputs::build_router())
         .merge(results::build_router())
         .merge(programs::build_router())
+        .merge(audit::build_router())
         .merge(tokens::build_router())
         .route_layer(require_token)
         .merge(monitoring::build_router())

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use quorate_client::{AuditDocument, JobDescription, JobOptions, ValueReader};
+use quorate_client::{AuditDocument, InputValues, JobDescription, JobOptions, ValueReader};
 use quorate_files::{InputOptions, ProgramResult};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -105,19 +105,24 @@ async fn submit_arrays(
     let parse_values = move || {
         job.require_custom_program()?;
         let file = upload.parse_input_file(options)?;
-        let reader =
-            ValueReader::new(move |job| Ok(owned_client.read_program_values(job, &file)?.0.into()));
+        let reader = ValueReader::new(move |job| {
+            Ok(InputValues::from_file(
+                owned_client.read_program_values(job, &file)?.0,
+                &file,
+            ))
+        });
         Ok((reader.read_values(&job)?, reader, job, upload.into_permit()))
     };
     let (values, reader, job, _permit) =
         state.run_blocking(&client, deadline, parse_values).await?;
+    let source = query.find_proof_source(&values)?;
     let receipt = (state.submissions)
         .submit_input(&client, &job, values, query.build_options(reader), deadline)
         .await?;
     Ok(Json(SavedArrays {
         job_id: receipt.job.get_id().to_string(),
         is_late: receipt.record.missed_occurrence.is_some(),
-        receipt: AuditDocument::from_receipt(client.get_roster(), &receipt),
+        receipt: client.build_receipt_document(&receipt, source)?,
     }))
 }
 

@@ -53,6 +53,7 @@ pub(crate) fn build_plan() -> Plan {
     let record = InputRecord {
         approved_recipients: Vec::new(),
         missed_occurrence: None,
+        file_commitment: None,
         terms: None,
         bundle: BundleId {
             header: content,

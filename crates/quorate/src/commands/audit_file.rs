@@ -77,7 +77,8 @@ impl AuditFile {
             let id = &document.job.id;
             path.push(match document.revision {
                 Some(revision) => {
-                    format!("{id}.{}.receipt-{revision}.json", document.inputs[0].bank)
+                    let kind = document.opening.as_ref().map_or("receipt", |_| "proof");
+                    format!("{id}.{}.{kind}-{revision}.json", document.inputs[0].bank)
                 }
                 None => format!("{id}.certificate.json"),
             });

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use quorate_api::job_id::JobId;
 use quorate_client::{
-    AuditDocument, InputValues, Job, NetworkClient, ParsingTurn, SubmissionTurn, SubmitOptions,
-    ValueReader, format_time,
+    InputValues, Job, NetworkClient, ParsingTurn, SubmissionTurn, SubmitOptions, ValueReader,
+    format_time,
 };
 use quorate_files::{
     CounterpartyList, Exposures, InputFile, InputOptions, TableLayout, format_amount,
@@ -58,6 +58,9 @@ pub struct SubmitCommand {
     /// Save the signed receipt in this file or directory
     #[arg(long, value_name = "PATH")]
     receipt: Option<PathBuf>,
+    /// Save a receipt that also shows FILE to be the input; its reader can test guesses of FILE
+    #[arg(long, value_name = "PATH")]
+    proof: Option<PathBuf>,
     #[command(flatten)]
     approval: ApprovalOption,
     #[command(flatten)]
@@ -123,11 +126,9 @@ enum FileSummary {
 
 impl SubmitCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
-        let receipt_file = self
-            .receipt
-            .as_deref()
-            .map(AuditFile::create_file)
-            .transpose()?;
+        let [receipt_file, proof_file] = [&self.receipt, &self.proof]
+            .map(|path| path.as_deref().map(AuditFile::create_file).transpose());
+        let (receipt_file, proof_file) = (receipt_file?, proof_file?);
         run_with_input(
             &self.connection,
             (&self.id, self.as_of.as_deref()),
@@ -140,7 +141,7 @@ impl SubmitCommand {
                     is_replacement: self.replace,
                     late_reader: self.carry_if_late.then_some(reader),
                 };
-                let started_at = Instant::now();
+                let (source, started_at) = (values.source.clone(), Instant::now());
                 let receipt = client.submit_input(&job, values, options, deadline).await?;
                 let content = match summary {
                     FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
@@ -166,8 +167,9 @@ impl SubmitCommand {
                         format!("Saved {content} for {job}")
                     },
                 );
-                if let Some(mut file) = receipt_file {
-                    let document = AuditDocument::from_receipt(client.get_roster(), &receipt);
+                for (file, source) in [(receipt_file, None), (proof_file, source)] {
+                    let Some(mut file) = file else { continue };
+                    let document = client.build_receipt_document(&receipt, source)?;
                     (file.save_document(client, &document, deadline).await)
                         .map_err(UnsavedReceiptError)?;
                 }
@@ -291,8 +293,14 @@ fn read_values(
             element_count: values.len(),
             layout,
         };
-        let reader = move |job: &Job| Ok(client.read_program_values(job, &file)?.0.into());
-        return Ok((values.into(), summary, ValueReader::new(reader)));
+        let values = InputValues::from_file(values, &file);
+        let reader = move |job: &Job| {
+            Ok(InputValues::from_file(
+                client.read_program_values(job, &file)?.0,
+                &file,
+            ))
+        };
+        return Ok((values, summary, ValueReader::new(reader)));
     }
     let exposures = file.into_exposures()?;
     let (summary, reported_ids) = (summarize_exposures(&exposures), OnceLock::new());

@@ -12,6 +12,7 @@ async fn submit_values(
     is_replacement: bool,
 ) -> Result<u32, ClientError> {
     let values = InputValues {
+        source: None,
         values: vec![1; job.require_counterparties()?.len()],
         skipped_ids: skipped_ids.iter().map(|&id| id.to_owned()).collect(),
     };

@@ -241,6 +241,7 @@ async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
     let record = InputRecord {
         approved_recipients: Vec::new(),
         missed_occurrence: None,
+        file_commitment: None,
         bundle: upload.bundle,
         amounts_tag: Digest::default(),
         committed_at: cluster.lock_world().now,

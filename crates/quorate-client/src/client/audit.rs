@@ -1,0 +1,277 @@
+//! The operations that give an auditor evidence: the proof of an input's file, and the export of a period.
+
+use std::io::Write;
+use std::path::Path;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use quorate_api::job_filter::JobFilter;
+use quorate_api::job_id::JobId;
+use quorate_api::refusal::Refusal;
+use quorate_api::request::JobState;
+use quorate_api::statement::InputReceipt;
+use quorate_circuit::Program;
+use quorate_files::FileSource;
+use quorate_transport::membership::ConfigError;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::client::Client;
+use crate::definition::options::parse_time;
+use crate::error::ClientError;
+use crate::host::environment::Environment;
+use crate::input::file_opening::FileOpening;
+use crate::output::audit::AuditDocument;
+use crate::output::export::{ExportScope, LineSigner, Statement};
+use crate::state::job::read_definition;
+use crate::state::status::{JobStatus, format_precise_time, format_time, list_confirmed_jobs};
+
+/// The jobs whose results are fetched concurrently, and held in memory.
+const BATCH_JOB_COUNT: usize = 16;
+
+/// Selects the jobs of an export. The names are those of `quorate audit export`.
+#[derive(Clone, Debug, Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ExportOptions {
+    /// The jobs that opened at or after this UTC time.
+    #[param(format = DateTime)]
+    pub since: String,
+    /// The jobs that opened before this UTC time, by default the present.
+    #[param(format = DateTime)]
+    pub until: Option<String>,
+    /// Only the occurrences of this series, or only this job.
+    #[param(value_type = Option<String>)]
+    pub series: Option<JobId>,
+}
+
+/// How many lines of each kind an export has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ExportSummary {
+    /// The signed reports and outputs of programs.
+    pub result_count: usize,
+    /// The jobs and reports that have failed, have not finished, or are for other recipients.
+    pub no_result_count: usize,
+}
+
+/// An export in progress, from the newest job to the oldest.
+pub struct AuditExport<E: Environment> {
+    client: Client<E>,
+    timeout: Duration,
+    /// The next page, or `None` after the last line.
+    filter: Option<JobFilter>,
+    /// The scope, until the first line has it.
+    scope: Option<ExportScope>,
+    signer: LineSigner,
+    summary: ExportSummary,
+}
+
+impl<E: Environment> Client<E> {
+    /// Returns the document of this bank's `receipt`. With the `source` of the input, that is an input proof.
+    pub fn build_receipt_document(
+        &self,
+        receipt: &InputReceipt,
+        source: Option<FileSource>,
+    ) -> Result<AuditDocument, ClientError> {
+        let (latest, record) = (self.clone(), &receipt.record);
+        let find_opening = |file: FileSource| {
+            let job = receipt.job.compute_digest();
+            let openings = [&self.identity, &latest.identity]
+                .map(|identity| FileOpening::new(identity, job, record.amounts_tag, file.clone()));
+            let cause = "these amounts were saved earlier, from another file or with other options; \
+                         nothing changed, and only that submission has a proof";
+            (openings.into_iter())
+                .find(|opening| record.file_commitment == Some(opening.compute_commitment()))
+                .ok_or_else(|| ClientError::InvalidOption("proof", cause.to_owned()))
+        };
+        Ok(AuditDocument {
+            opening: source.map(find_opening).transpose()?,
+            ..AuditDocument::from_receipt(latest.get_roster(), receipt)
+        })
+    }
+
+    /// Starts to export the jobs that `options` select. `timeout` bounds each step, not the export.
+    pub async fn start_export(
+        &self,
+        options: &ExportOptions,
+        timeout: Duration,
+    ) -> Result<AuditExport<E>, ClientError> {
+        let since = parse_time("since", Some(&options.since))?.unwrap_or_default();
+        let until = parse_time("until", options.until.as_deref())?;
+        if until.is_some_and(|until| until <= since) {
+            return Err(ClientError::InvalidOption(
+                "until",
+                "it must be later than `since`".to_owned(),
+            ));
+        }
+        let deadline = self.compute_deadline(timeout);
+        let read_time = |client: Self| async move {
+            if let Some(id) = &options.series {
+                read_definition(&client, id, deadline).await?;
+            }
+            client.compare_clocks(deadline).await?;
+            Ok(client.get_wall_time())
+        };
+        let now = self.follow_epochs(read_time).await?;
+        // Jobs can still open after the present, so the export says nothing about them.
+        let until = until.map_or(now, |until| until.min(now));
+        Ok(AuditExport {
+            client: self.clone().with_progress_timeout(timeout),
+            timeout,
+            filter: Some(JobFilter {
+                id: options.series.clone(),
+                since: Some(since),
+                until: Some(until),
+                max_count: Some(BATCH_JOB_COUNT),
+                ..JobFilter::default()
+            }),
+            scope: Some(ExportScope {
+                since: format_precise_time(since),
+                until: format_precise_time(until),
+                series: options.series.as_ref().map(JobId::to_string),
+                exported_at: format_time(now),
+            }),
+            signer: LineSigner::default(),
+            summary: ExportSummary::default(),
+        })
+    }
+}
+
+impl<E: Environment> AuditExport<E> {
+    /// Returns the next lines, or `None` after the last one. After an error, the call can be repeated.
+    pub async fn read_lines(&mut self) -> Result<Option<String>, ClientError> {
+        let Some(filter) = &self.filter else {
+            return Ok(None);
+        };
+        let (client, timeout) = (&self.client, self.timeout);
+        let deadline = client.compute_deadline(timeout);
+        let read_page =
+            |client| async move { list_confirmed_jobs(&client, filter.clone(), deadline).await };
+        let jobs = client.follow_epochs(read_page).await?;
+        let batch = try_join_all(
+            jobs.iter()
+                .map(|job| build_statements(client, job, timeout)),
+        )
+        .await?;
+        self.filter = jobs.get(BATCH_JOB_COUNT - 1).map(|last| JobFilter {
+            after: Some((last.opened_at, last.id.clone())),
+            ..filter.clone()
+        });
+        let statements = (self.scope.take().map(Statement::Start).into_iter())
+            .chain(batch.into_iter().flatten())
+            .chain(self.filter.is_none().then_some(Statement::End));
+        // The clone has the keys and the roster after any change.
+        let (client, mut text) = (client.clone(), String::new());
+        let roster = client.get_roster().clone();
+        for statement in statements {
+            self.summary.result_count += usize::from(matches!(statement, Statement::Result { .. }));
+            self.summary.no_result_count +=
+                usize::from(matches!(statement, Statement::NoResult { .. }));
+            let line =
+                (self.signer).sign_statement((&roster, &client.identity, client.member), statement);
+            text += &line.map_err(build_encoding_error)?;
+        }
+        Ok(Some(text))
+    }
+
+    /// Writes the remaining lines to a new file at `path`, which appears only when it is complete and durable.
+    pub async fn write_file(mut self, path: &Path) -> Result<ExportSummary, ClientError> {
+        let build_error = |error: std::io::Error| ConfigError::new(path, error);
+        if path.symlink_metadata().is_ok() {
+            return Err(build_error(std::io::ErrorKind::AlreadyExists.into()).into());
+        }
+        let absolute_path = std::path::absolute(path).map_err(build_error)?;
+        let directory = absolute_path.parent().unwrap_or(path);
+        let mut file = NamedTempFile::new_in(directory).map_err(build_error)?;
+        while let Some(text) = self.read_lines().await? {
+            file.write_all(text.as_bytes()).map_err(build_error)?;
+        }
+        let finish_file = || {
+            file.as_file().sync_all()?;
+            file.persist_noclobber(path)?;
+            std::fs::File::open(directory)?.sync_all()
+        };
+        finish_file().map_err(build_error)?;
+        Ok(self.summary)
+    }
+}
+
+/// Returns one statement for each result that this member gets of the job with `status`, and at least one.
+async fn build_statements<E: Environment>(
+    client: &Client<E>,
+    status: &JobStatus,
+    timeout: Duration,
+) -> Result<Vec<Statement>, ClientError> {
+    let (id, compute_deadline) = (&status.id, || client.compute_deadline(timeout));
+    let deny_result = |report: Option<String>, cause: String| Statement::NoResult {
+        job_id: id.to_string(),
+        report,
+        cause,
+    };
+    if status.state < JobState::Failed {
+        return Ok(vec![deny_result(
+            None,
+            format!("the job is {}", status.state),
+        )]);
+    }
+    let job = match client.get_job_for_display(id, compute_deadline()).await {
+        Err(error) if is_final(&error) => {
+            return Ok(vec![deny_result(
+                None,
+                status.failure.clone().unwrap_or(error.to_string()),
+            )]);
+        }
+        job => job?,
+    };
+    // A set has failed if any report has, and the others have results.
+    let names = match (&*job.program, &status.failure) {
+        (Program::ReportSet(set), _) if !status.is_cancelled => {
+            Vec::from_iter(set.reports.iter().map(|report| Some(report.name.clone())))
+        }
+        (_, Some(cause)) => return Ok(vec![deny_result(None, cause.clone())]),
+        _ => vec![None],
+    };
+    let mut statements = Vec::new();
+    for name in names {
+        let read_result = async {
+            let result = client
+                .get_named_result(id, name.as_deref(), true, compute_deadline())
+                .await?;
+            let certificate =
+                AuditDocument::from_certificate(client.clone().get_roster(), &result.certificate);
+            let encode_result = move || {
+                let content = match result.job.get_custom_program() {
+                    Some(_) => serde_json::to_value(result.to_program_result()?),
+                    None => serde_json::to_value(result.to_report()?),
+                };
+                content.map_err(build_encoding_error)
+            };
+            Ok(Statement::Result {
+                job_id: id.to_string(),
+                content: client.environment.run_blocking(encode_result).await?,
+                certificate: Box::new(certificate),
+            })
+        };
+        statements.push(match read_result.await {
+            Err(error) if is_final(&error) => deny_result(name, error.to_string()),
+            statement => statement?,
+        });
+    }
+    Ok(statements)
+}
+
+/// Returns whether `error` shows that this member will never get the result. Any other error ends the
+/// export, which must not state that a result is absent because it was unavailable.
+fn is_final(error: &ClientError) -> bool {
+    matches!(
+        error,
+        ClientError::JobFailed(..)
+            | ClientError::Refused(
+                Refusal::NotRecipient(_) | Refusal::DeletedJob(_) | Refusal::Specification(_)
+            )
+    )
+}
+
+fn build_encoding_error(error: serde_json::Error) -> ClientError {
+    ClientError::InvalidInput(format!("a result has no JSON form: {error}"))
+}
