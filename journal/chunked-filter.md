@@ -38,3 +38,9 @@ Dealt chunks have 65,536 rows: with twice as many, 16 parties peaked at 1.6 GB f
 
 The circuit was exact in cleartext and with PRSS at once, but every dealt job failed its certificates. The hash of a snapshot's masks assumed that they all have the field of the last stage,
 and the pipeline carries bits across a prime stage. Published variables now have no mask, and such a stage repeats the previous hash.
+
+## Faults
+
+A model-labelled review found no mask that covers two values, and no revealed value that depends on the amounts. On four processes with dealt randomness and 200,003 rows,
+nine jobs were exact: without a fault, and with kills, a change of the quorum, a lost disk or a restart of all parties while they ran.
+The same nine were exact in a build with a `RETRY_PROBABILITY` of 0.5, in which jobs took up to five retries. No test in the repository forces that retry with dealt randomness.

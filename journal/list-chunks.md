@@ -33,3 +33,8 @@ One run each of the development build, on a loaded machine, so only the sizes ar
 
 - Clients parse and decode a list on one thread, and `job result` decodes all of it for 200 names. The manifest has the row counts that reading only their chunks needs.
 - An input is still one blob. Its ranges are now appended as they arrive, in place of one copy at the end on the event loop; that gain was not measured.
+
+## A lost manifest
+
+Repeating an amendment rebuilds its manifest only from the list that it replaced. After two amendments for one occurrence, the client could not read that list,
+and every further amendment was refused. An amendment with a list now replaces a lost one that it cannot rebuild. The occurrences that have opened with the lost list still take no input.

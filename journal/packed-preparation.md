@@ -56,6 +56,20 @@ The aim was 112 MB, 0.55 times the wait and 0.45 times the CPU time. All three a
 Thirty jobs at 31 parties followed in each run, within a limit of 130 s for both. Only one packed run ended in time, with a wait of 42.7 s, 106 MB per job
 and a peak of 1,481 MB. The limit cut off the other five, so that load has no comparison. Why a job then takes 106 MB instead of 91 is not known.
 
+## Faults
+
+At `36ba1b72`, 22 processes ran 14 reports of 16,400 rows. In 12 of them, seven parties were killed, frozen or wiped before, during or after the preparation, or all were restarted.
+All results were exact, 3 to 10 s after the last submission started. The two runs without a fault took 5 and 7 s.
+
+`quorate-bench chaos --parties 16 --jobs 3 --seed 3` ran twice with and without packing, side by side. Other work saturated the host's cores, and no result was wrong.
+
+| `--duration` | episodes | violations of Timeliness and Resumption, one lane | two lanes |
+| --- | --- | --- | --- |
+| 150s | the packed run had a rolling wipe more | 27 | 47 |
+| 200s | equal | 1 | 0 |
+
+So such violations occur without packing too. These runs do not show whether packing adds to them on an overloaded host.
+
 ## What failed
 
 - **A lone cold job on idle links waits longer**, for the 12 rounds of its preparation. The parties choose the generation at the job's creation, when they cannot know that it will be due at once.
