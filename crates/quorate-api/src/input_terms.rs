@@ -13,7 +13,7 @@ use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-pub use self::bounds::{AmountBounds, GroupBounds};
+pub use self::bounds::{AmountBounds, GroupBounds, ReportBounds};
 use self::encoding::EncodedTerms;
 use crate::limits::MAX_DURATION;
 use crate::list_change::{ChangedRows, InputRows, ListChange};
@@ -246,7 +246,9 @@ impl Plan {
 
 #[cfg(test)]
 mod tests {
-    use quorate_circuit::report::{ReportParameters, ReportSet, RowMap};
+    use quorate_circuit::report::{
+        AMOUNT_LIMIT_HUNDREDTHS, ReportMapping, ReportParameters, ReportSet, RowMap,
+    };
     use quorate_math::SharingParameters;
     use quorate_types::identity::Identity;
     use quorate_types::ids::{MemberId, encode_value};
@@ -398,6 +400,53 @@ mod tests {
                     .ok_or(PolicyViolation::HolderRule);
                 assert_eq!(record.check_use(&roster, &job, program, None), expected);
             }
+        }
+    }
+
+    #[test]
+    fn the_group_limit_of_an_input_counts_only_for_the_report_and_list_that_it_was_checked_for() {
+        let (roster, identities, job) = build_job(Some(ContentId::from_bytes(b"list")));
+        let specification = job.get_specification();
+        let mapping = ReportMapping {
+            bank_count: 3,
+            rows: RowMap::new([Some(0); 2000], 1),
+            limits_hundredths: None,
+        };
+        let report = ReportParameters {
+            has_large_groups: true,
+            mapping: Some(mapping.into()),
+            ..ReportParameters::new(1, 1)
+        };
+        let program = Program::Report(report.clone());
+        // The gross limit of a single bank leaves no room for others, but its group limit does.
+        let groups = GroupBounds {
+            bank_count: 1,
+            program: specification.program.digest,
+            report_mask: 0b10,
+        };
+        let terms = InputTerms {
+            bounds: Some(AmountBounds {
+                amount_limit: AMOUNT_LIMIT_HUNDREDTHS as u64,
+                groups: Some(groups),
+            }),
+            ..InputTerms::new(&job, &program, Digest::default(), &Policy::default())
+        };
+        assert_eq!(
+            postcard::from_bytes(&encode_value(&terms)),
+            Ok(terms.clone())
+        );
+        let record = build_record(&roster, &identities[0], terms);
+        let other = ContentId::from_bytes(b"other");
+        let (mut other_list, mut other_program) = (specification.clone(), specification.clone());
+        (other_list.counterparties, other_program.program) = (Some(other), other);
+        for (specification, index, expected) in [
+            (specification, 1, true),
+            (specification, 0, false),
+            (&other_list, 1, false),
+            (&other_program, 1, false),
+        ] {
+            let bounds = ReportBounds::new(specification, &report, Some(index));
+            assert_eq!(bounds.can_carry(&record, 3), expected);
         }
     }
 

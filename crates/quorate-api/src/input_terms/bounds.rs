@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::get_bank_names;
 use crate::plan::{InputRecord, JobFailure, Plan};
+use crate::specification::Specification;
 
 /// The checks that the amounts of an input have passed. They follow from the job and the client's roster,
 /// never from the amounts.
@@ -22,7 +23,7 @@ pub struct AmountBounds {
 }
 
 /// The sums of an input by sign are within [`compute_gross_limit`], and the net amounts of some reports' groups
-/// are within [`quorate_circuit::report::ReportMapping::compute_group_limit`].
+/// are within [`ReportParameters::compute_group_limit`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupBounds {
     /// The argument of both limits.
@@ -31,6 +32,85 @@ pub struct GroupBounds {
     pub program: Digest,
     /// Bit i is set if report i is one of them.
     pub report_mask: u64,
+}
+
+/// Bounds what one input adds to a row of one report.
+pub struct ReportBounds<'a> {
+    specification: &'a Specification,
+    /// The bit of the report in [`GroupBounds::report_mask`], or zero.
+    report_bit: u64,
+    has_large_groups: bool,
+    group_size: usize,
+    /// The group limit times the number of banks.
+    group_capacity: u128,
+    detectable_magnitude: u128,
+}
+
+impl<'a> ReportBounds<'a> {
+    /// Prepares for `report` of the job with `specification`. `report_index` is its index in a set.
+    pub fn new(
+        specification: &'a Specification,
+        report: &ReportParameters,
+        report_index: Option<u8>,
+    ) -> Self {
+        Self {
+            specification,
+            report_bit: (report_index.and_then(|index| 1u64.checked_shl(index.into())))
+                .unwrap_or(0),
+            has_large_groups: report.has_large_groups,
+            group_size: report.get_max_group_size(),
+            group_capacity: report.compute_group_limit(1),
+            detectable_magnitude: report.get_detectable_magnitude(),
+        }
+    }
+
+    /// Returns whether the report runs with the carried `record`, if the others of `bank_count` banks submit to it.
+    pub fn can_carry(&self, record: &InputRecord, bank_count: usize) -> bool {
+        let fresh_bound = bank_count.saturating_sub(1) as u128 * self.bound_fresh_input(bank_count);
+        self.bound_input(record, bank_count) + fresh_bound <= self.detectable_magnitude
+    }
+
+    /// Returns the bound of `record`. Its client knew at least `bank_count` banks, unless the job is in a series.
+    fn bound_input(&self, record: &InputRecord, bank_count: usize) -> u128 {
+        let Some((terms, bounds)) = record
+            .get_terms()
+            .and_then(|terms| Some((terms, terms.bounds?)))
+        else {
+            return match record.occurrence {
+                Some(_) => self.bound_rows(AMOUNT_LIMIT_HUNDREDTHS.unsigned_abs()),
+                // An input to a single job has no terms, and its client knew this report.
+                None => self.bound_fresh_input(bank_count),
+            };
+        };
+        let group_limit = bounds.groups.map_or(u128::MAX, |groups| {
+            // Another list can put other counterparties into the groups of an equal table.
+            let is_checked = groups.program == self.specification.program.digest
+                && terms.rows.map(|rows| rows.list) == self.specification.counterparties
+                && groups.report_mask & self.report_bit != 0;
+            match is_checked {
+                true => self.compute_group_limit(groups.bank_count),
+                false => compute_gross_limit(groups.bank_count),
+            }
+        });
+        self.bound_rows(bounds.amount_limit).min(group_limit)
+    }
+
+    fn bound_fresh_input(&self, bank_count: usize) -> u128 {
+        let bound =
+            self.bound_rows(compute_amount_limit(bank_count, self.group_size > 1).unsigned_abs());
+        match self.has_large_groups {
+            true => bound.min(self.compute_group_limit(bank_count)),
+            false => bound,
+        }
+    }
+
+    fn bound_rows(&self, amount_limit: u64) -> u128 {
+        u128::from(amount_limit) * self.group_size as u128
+    }
+
+    fn compute_group_limit(&self, bank_count: usize) -> u128 {
+        self.group_capacity / bank_count.max(1) as u128
+    }
 }
 
 impl Plan {
@@ -43,58 +123,24 @@ impl Plan {
         report_index: Option<u8>,
     ) -> Result<(), JobFailure> {
         let specification = self.job.get_specification();
-        let group_size = report.get_max_group_size();
-        let compute_group_limit = |bank_count| {
-            (report.mapping.as_ref())
-                .map_or(u128::MAX, |mapping| mapping.compute_group_limit(bank_count))
-        };
-        let bound_rows = |amount_limit: u64| u128::from(amount_limit) * group_size as u128;
-        let report_bit = report_index.and_then(|index| 1u64.checked_shl(index.into()));
-
-        // An input to a single job has no terms. Its client knew this report, and the creator's roster.
+        let report = ReportBounds::new(specification, report, report_index);
+        // Every client has followed the chain to the creator's roster.
         let known_count = (specification.find_roster(roster))
             .map_or(0, |roster| roster.get_bank_count().min(self.inputs.len()));
-        let mut single_job_bound =
-            bound_rows(compute_amount_limit(known_count, group_size > 1).unsigned_abs());
-        if report.has_large_groups {
-            single_job_bound = single_job_bound.min(compute_group_limit(known_count));
-        }
-        let group_capacity = compute_group_limit(1);
-        let bound_group = |record: &InputRecord| {
-            let Some(bounds) = record.get_terms().and_then(|terms| terms.bounds) else {
-                return match record.occurrence {
-                    Some(_) => bound_rows(AMOUNT_LIMIT_HUNDREDTHS.unsigned_abs()),
-                    None => single_job_bound,
-                };
-            };
-            let group_limit = bounds.groups.map_or(u128::MAX, |groups| {
-                // Another list can put other counterparties into the groups of an equal table.
-                let list = record.get_terms().and_then(|terms| Some(terms.rows?.list));
-                let is_checked = (groups.program, list)
-                    == (specification.program.digest, specification.counterparties)
-                    && report_bit.is_some_and(|bit| groups.report_mask & bit != 0);
-                match is_checked {
-                    true => group_capacity / groups.bank_count.max(1) as u128,
-                    false => compute_gross_limit(groups.bank_count),
-                }
-            });
-            bound_rows(bounds.amount_limit).min(group_limit)
-        };
-        let bounds = Vec::from_iter(
-            (self.inputs.iter().enumerate())
-                .filter_map(|(bank, input)| Some((bank, bound_group(input.as_ref()?)))),
-        );
-        let magnitude = report.get_detectable_magnitude();
-        if bounds.iter().map(|(_, bound)| bound).sum::<u128>() <= magnitude {
+        let bounds = Vec::from_iter((self.inputs.iter().enumerate()).filter_map(
+            |(bank, input)| Some((bank, report.bound_input(input.as_ref()?, known_count))),
+        ));
+        if bounds.iter().map(|(_, bound)| bound).sum::<u128>() <= report.detectable_magnitude {
             return Ok(());
         }
-        let mean_bound = magnitude / bounds.len() as u128;
+        let mean_bound = report.detectable_magnitude / bounds.len() as u128;
         let banks =
             (bounds.iter()).filter_map(|&(bank, bound)| (bound > mean_bound).then_some(bank));
         Err(JobFailure::Execution(format!(
             "a total could overflow undetected: the inputs of {} were not checked for groups of \
-             {group_size} rows and {} banks; the report resumes once they submit again",
+             {} rows and {} banks; the report resumes once they submit again",
             summarize_banks(&get_bank_names(roster, banks)),
+            report.group_size,
             self.inputs.len()
         )))
     }

@@ -71,6 +71,13 @@ impl ReportParameters {
         (self.mapping.as_ref()).map_or(1, |mapping| mapping.rows.get_max_group_size())
     }
 
+    /// Returns [`ReportMapping::compute_group_limit`], which without a mapping applies to a row.
+    pub fn compute_group_limit(&self, bank_count: usize) -> u128 {
+        (self.mapping.as_ref()).map_or(MAX_MAGNITUDE / bank_count.max(1) as u128, |mapping| {
+            mapping.compute_group_limit(bank_count)
+        })
+    }
+
     /// Returns the largest absolute total that is either exact or reported as an overflow.
     pub fn get_detectable_magnitude(&self) -> u128 {
         let max_limit = (self.mapping.as_deref()).map_or(0, ReportMapping::get_max_limit);

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use quorate_api::input_terms::ReportBounds;
 use quorate_api::list_change::{ChangedRows, ListChange};
 use quorate_api::plan::InputRecord;
 use quorate_api::request::{RequestBody, ResponseBody};
-use quorate_api::specification::JobInstance;
+use quorate_api::specification::{JobInstance, Specification, decode_table};
 use quorate_api::stored_list::{EncodedList, StoredList};
+use quorate_circuit::Program;
 use quorate_types::ids::{BankId, PartyId};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde::Serialize;
 
@@ -55,6 +58,8 @@ pub(super) async fn check_policies<E: Environment>(
         refusals: Vec::new(),
         unchecked_banks: Vec::new(),
     };
+    let bank_count = client.roster.get_bank_count();
+    let bounds = list_report_bounds(&client.roster, instance.get_specification(), &amended);
     let mut changes: Vec<(ChangedRows, Arc<ListChange>)> = Vec::new();
     for (bank, record) in read_newest_inputs(client, &instance, deadline).await? {
         let bank = get_bank_name(&client.roster, bank);
@@ -62,8 +67,9 @@ pub(super) async fn check_policies<E: Environment>(
             check.unchecked_banks.push(bank.clone());
         }
         let Some(record) = record else { continue };
-        let mut violation =
-            (record.check_job(&client.roster, &instance, program, has_groups)).err();
+        let mut violation = (record.check_job(&client.roster, &instance, program, has_groups))
+            .err()
+            .map(|violation| violation.to_string());
         let refuses_new_inputs = violation.is_some();
         if !refuses_new_inputs && instance.can_carry_from(record.get_source_occurrence()) {
             let rows = record.find_changed_rows(&instance, program);
@@ -80,17 +86,43 @@ pub(super) async fn check_policies<E: Environment>(
             }
             let change = changes.iter().find(|(other, _)| Some(*other) == rows);
             let change = change.map(|(_, change)| &**change);
-            violation = (record.check_use(&client.roster, &instance, program, change)).err();
+            violation = (record.check_use(&client.roster, &instance, program, change))
+                .err()
+                .map(|violation| violation.to_string())
+                .or_else(|| {
+                    let (name, _) = (bounds.iter())
+                        .find(|(_, bounds)| !bounds.can_carry(&record, bank_count))?;
+                    Some(format!(
+                        "the input was not checked for groups as large as those of report {name:?}"
+                    ))
+                });
         }
-        check
-            .refusals
-            .extend(violation.map(|violation| PolicyRefusal {
-                bank,
-                refuses_new_inputs,
-                cause: violation.to_string(),
-            }));
+        check.refusals.extend(violation.map(|cause| PolicyRefusal {
+            bank,
+            refuses_new_inputs,
+            cause,
+        }));
     }
     Ok(check)
+}
+
+/// Returns the name and the bounds of each report with large groups whose table the amendment builds.
+fn list_report_bounds<'a>(
+    roster: &Roster,
+    specification: &'a Specification,
+    amended: &'a AmendedJob,
+) -> Vec<(&'a str, ReportBounds<'a>)> {
+    let Program::ReportSet(set) = &amended.program else {
+        return Vec::new();
+    };
+    ((0..).zip(&set.reports).zip(&amended.content.tables))
+        .filter(|((_, report), _)| report.parameters.has_large_groups)
+        .filter_map(|((index, report), table)| {
+            let (program, _) = decode_table(roster, roster.get_bank_count(), report, table).ok()?;
+            let bounds = ReportBounds::new(specification, program.get_report()?, Some(index));
+            Some((report.name.as_str(), bounds))
+        })
+        .collect()
 }
 
 fn index_list(list: EncodedList) -> Option<StoredList> {

@@ -3,7 +3,10 @@
 use std::ops::RangeInclusive;
 
 use quorate_circuit::report::{AMOUNT_LIMIT_HUNDREDTHS, compute_gross_limit};
-use quorate_client::{AmendmentOptions, ClientError, Job, JobOptions, ListSource};
+use quorate_client::{
+    AmendmentOptions, ClientError, Job, JobOptions, ListSource, RestatementOptions, SubmitOptions,
+    ValueReader,
+};
 
 use super::*;
 use crate::series::{PERIOD, wait_for_occurrence};
@@ -44,7 +47,10 @@ fn connect_bank(
     let member = roster.find_by_keys(&identity.get_public_keys()).unwrap();
     let (environment, policy) = (
         cluster.build_environment(member.0.into()),
-        Policy::new_for_local_cluster(),
+        Policy {
+            restatement_window_seconds: 3600,
+            ..Policy::new_for_local_cluster()
+        },
     );
     Client::new(environment, roster.clone().into(), identity, policy).unwrap()
 }
@@ -208,7 +214,23 @@ async fn an_input_is_carried_into_larger_groups_only_within_its_bounds() {
         submit_amounts(&cluster, 4..5, &job, vec![amount; ROW_COUNT])
             .await
             .unwrap();
-        let job = amend_list(&cluster, &series, build_list(0..ROW_COUNT, new_size)).await;
+        let list = build_list(0..ROW_COUNT, new_size);
+        let (id, source) = (
+            series.get_id().with_occurrence(None),
+            ListSource::File("list".into(), list.clone().into()),
+        );
+        let check = cluster.desk.check_amendment(
+            &id,
+            AmendmentOptions::default(),
+            Some(source),
+            cluster.get_deadline(),
+        );
+        let refusals = check.await.unwrap().refusals;
+        assert_eq!(refusals.len(), if is_carried { 0 } else { 5 });
+        for refusal in refusals {
+            assert!(!refusal.refuses_new_inputs && refusal.cause.contains("report \"groups\""));
+        }
+        let job = amend_list(&cluster, &series, list).await;
         submit_amounts(&cluster, 0..4, &job, vec![1; ROW_COUNT])
             .await
             .unwrap();
@@ -268,5 +290,72 @@ async fn a_series_with_large_groups_limits_the_sums_by_sign() {
     assert_eq!(
         get_largest_total(&cluster, &job).await.unwrap(),
         500 * i128::from(limit + 3)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_input_is_checked_against_the_groups_of_its_unopened_occurrence() {
+    const ROW_COUNT: usize = 2000;
+    let (cluster, series) = start_series(build_list(0..ROW_COUNT, ROW_COUNT)).await;
+    let job = wait_for_occurrence(&cluster, &series, 2).await;
+    submit_amounts(&cluster, 0..5, &job, vec![1; ROW_COUNT])
+        .await
+        .unwrap();
+    get_largest_total(&cluster, &job).await.unwrap();
+    let submit_late = async |amount| {
+        let options = SubmitOptions {
+            is_replacement: true,
+            late_reader: Some(ValueReader::new(
+                move |_| Ok(vec![amount; ROW_COUNT].into()),
+            )),
+        };
+        // These values go only to the closed occurrence.
+        let (values, deadline) = (vec![2; ROW_COUNT], cluster.get_deadline());
+        cluster.banks[4]
+            .submit_input(&job, values, options, deadline)
+            .await
+    };
+    assert_error(
+        submit_late(MAX_AMOUNT).await,
+        "the net amount of group \"G0\"",
+    );
+    submit_late(5).await.unwrap();
+    let job = wait_for_occurrence(&cluster, &series, 3).await;
+    submit_amounts(&cluster, 0..4, &job, vec![1; ROW_COUNT])
+        .await
+        .unwrap();
+    assert_eq!(
+        get_largest_total(&cluster, &job).await.unwrap(),
+        9 * ROW_COUNT as i128
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restatement_keeps_the_limits_of_large_groups() {
+    const ROW_COUNT: usize = 2000;
+    let (cluster, series) = start_series(build_list(0..ROW_COUNT, ROW_COUNT)).await;
+    let job = wait_for_occurrence(&cluster, &series, 2).await;
+    submit_amounts(&cluster, 0..5, &job, vec![1; ROW_COUNT])
+        .await
+        .unwrap();
+    get_largest_total(&cluster, &job).await.unwrap();
+    let options = RestatementOptions {
+        new_id: "corrected".parse().unwrap(),
+        bank: "bank-05".into(),
+        deadline: None,
+    };
+    let id = job.get_id();
+    let restatement = cluster
+        .desk
+        .restate_occurrence(&id, options, cluster.get_deadline());
+    let job = restatement.await.unwrap().with_restatement_consent(true);
+    let outcome = submit_amounts(&cluster, 4..5, &job, vec![MAX_AMOUNT; ROW_COUNT]).await;
+    assert_error(outcome, "the net amount of group \"G0\"");
+    submit_amounts(&cluster, 4..5, &job, vec![5; ROW_COUNT])
+        .await
+        .unwrap();
+    assert_eq!(
+        get_largest_total(&cluster, &job).await.unwrap(),
+        9 * ROW_COUNT as i128
     );
 }
