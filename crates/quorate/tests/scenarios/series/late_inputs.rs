@@ -7,7 +7,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, RequestBody, ResponseBody};
 use quorate_client::{
     AmendmentOptions, AuditDocument, ClientError, InputReceipt, InputUsage, Job, JobState,
-    ListSource, SubmitOptions, ValueReader,
+    ListSource, Series, SubmitOptions, ValueReader,
 };
 use quorate_files::Exposures;
 use quorate_protocol::directory::DirectoryConfig;
@@ -15,7 +15,9 @@ use quorate_types::time::Timestamp;
 
 use super::{PERIOD, create_series, wait_for_occurrence};
 use crate::amendments::choose_parameters;
-use crate::cluster::{Cluster, build_values, get_refusal, get_total, sleep_seconds};
+use crate::cluster::{
+    Cluster, build_parameters, build_values, get_refusal, get_total, sleep_seconds,
+};
 
 const LATE_BANK: usize = 3;
 const CONFIG: DirectoryConfig = DirectoryConfig {
@@ -318,4 +320,26 @@ async fn an_input_that_races_the_deadline_is_in_its_occurrence_or_the_next() {
         (previous_amount, late_count) = (amount, late_count + u32::from(is_late));
     }
     assert!((2..8).contains(&late_count), "{late_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_input_is_repaired_before_its_occurrence_opens() {
+    for is_dealt in [false, true] {
+        let cluster = &Cluster::start_with_parameters(choose_parameters(is_dealt), CONFIG).await;
+        let mut parameters = build_parameters("hourly");
+        parameters.deadline = PERIOD / 2;
+        parameters.series = Some(Series::new(12 * PERIOD, 24 * PERIOD).with_start_at_creation());
+        let series = cluster.create_job(&parameters).await.unwrap();
+        sleep_seconds(6).await;
+        cluster.stop_parties([LATE_BANK]);
+        submit_late(cluster, &series, 200, false).await.unwrap();
+        cluster.start_parties([LATE_BANK]);
+        for party in 0..4 {
+            sleep_seconds(20).await;
+            cluster.lock_world().wipe_disk(party);
+            cluster.start_parties([party]);
+        }
+        assert_eq!(run_occurrence(cluster, &series, 2).await, (203, true));
+        cluster.stop_parties(0..4);
+    }
 }
