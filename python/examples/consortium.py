@@ -29,11 +29,21 @@ class Consortium:
         arguments = parser.parse_args()
         self._directory: Path = arguments.directory
         self.counterparty_count: int = getattr(arguments, "counterparties", 0)
+        self.ids = [f"C{index:06}" for index in range(self.counterparty_count)]
         with self._connect_as(RISK_DESK) as client:
             self.banks = client.banks
 
     def run_program(self, program: quorate.Program, inputs: Mapping[str, BankArrays]) -> Outputs:
         """Creates a job, submits each bank's arrays, and returns the risk desk's outputs."""
+        return self.run_job(program, inputs).outputs
+
+    def run_job(
+        self,
+        program: quorate.Program,
+        inputs: Mapping[str, BankArrays],
+        counterparties: list[str] | bytes | None = None,
+    ) -> quorate.ProgramResult:
+        """Like `run_program`, with the IDs or the file of a list, and the whole result."""
         job_id = f"example-{uuid.uuid4()}"
 
         def submit_input(bank: str) -> None:
@@ -41,14 +51,14 @@ class Consortium:
                 client.submit_arrays(job_id, inputs[bank], approved_program=program)
 
         with self._connect_as(RISK_DESK) as risk_desk, ThreadPoolExecutor(len(inputs)) as executor:
-            risk_desk.create_program_job(job_id, program)
+            risk_desk.create_program_job(job_id, program, counterparties)
             start_time = time.monotonic()
             list(executor.map(submit_input, inputs))
-            outputs = risk_desk.get_outputs(job_id).outputs
+            result = risk_desk.get_outputs(job_id)
             print(
                 f"Submitted and computed in {time.monotonic() - start_time:.1f} s", file=sys.stderr
             )
-            return outputs
+            return result
 
     def _connect_as(self, member: str) -> quorate.Client:
         return quorate.Client(self._directory / member / "client.toml", timeout="30m")

@@ -4,25 +4,24 @@ The risk desk learns one index per sector, and no total.
 """
 
 import numpy as np
-import numpy.typing as npt
 from consortium import RISK_DESK, Consortium
 
 import quorate
+from quorate.program import BankArrays
 
 SECTOR_COUNT = 11
 
 
-def build_program(banks: list[str], sectors: npt.NDArray[np.int64]) -> quorate.Program:
+def build_program(banks: list[str]) -> quorate.Program:
     """Returns the program. Shares are rounded down, which lowers an index by less than 2e-6."""
     builder = quorate.ProgramBuilder(banks)
-    exposures = builder.declare_input("exposure", len(sectors), minimum=0, maximum=5 * 10**11)
+    builder.declare_list(max_row_count=50_000)
+    exposures = builder.declare_input("exposure", minimum=0, maximum=5 * 10**11, by_id=True)
     totals = exposures.sum(axis=0)
-    indices = []
-    for sector in np.unique(sectors):
-        members = totals[sectors == sector]
-        shares = quorate.divide(members, members.sum(), decimal_places=6, limit=1)
-        indices.append(shares @ shares)
-    builder.declare_output("herfindahl_index", quorate.stack(indices).rescale(4), RISK_DESK)
+    sector_totals = totals.sum_groups("sector", max_group_count=20)
+    shares = quorate.divide(totals, sector_totals.expand_groups(), decimal_places=6, limit=1)
+    indices = (shares * shares).sum_groups("sector", max_group_count=20)
+    builder.declare_output("herfindahl_index", indices.rescale(4), RISK_DESK)
     return builder.build_program()
 
 
@@ -33,11 +32,17 @@ def run_example() -> None:
     shape = (len(consortium.banks), consortium.counterparty_count)
     sectors = generator.permutation(consortium.counterparty_count) % SECTOR_COUNT
     exposures = (1e6 * generator.pareto(1.1, shape)).clip(max=5e11).astype(np.int64)
-    inputs = {bank: {"exposure": exposures[index]} for index, bank in enumerate(consortium.banks)}
+    inputs: dict[str, BankArrays] = {
+        bank: {"counterparty_id": consortium.ids, "exposure": exposures[index]}
+        for index, bank in enumerate(consortium.banks)
+    }
+    rows = "".join(map("{},{}\n".format, consortium.ids, sectors))
+    list_file = f"counterparty_id,sector\n{rows}".encode()
 
-    outputs = consortium.run_program(build_program(consortium.banks, sectors), inputs)
+    result = consortium.run_job(build_program(consortium.banks), inputs, list_file)
 
-    for sector, index in zip(np.unique(sectors), outputs["herfindahl_index"], strict=True):
+    name = "herfindahl_index"
+    for sector, index in sorted(zip(map(int, result.ids[name]), result.outputs[name], strict=True)):
         members = exposures.sum(axis=0)[sectors == sector].astype(object)
         shares = members * 10**6 // members.sum()
         np.testing.assert_equal(int(index * 10**4), shares @ shares // 10**8)

@@ -11,7 +11,13 @@ from quorate import _native
 from quorate._cells import convert_amount, convert_cell, convert_id, iter_values
 from quorate._deadline import iter_until_deadline
 from quorate._iterators import read_iterator
-from quorate._labels import get_axes, has_columns, require_column_values, require_positional_rows
+from quorate._labels import (
+    get_axes,
+    has_columns,
+    require_column_values,
+    require_positional,
+    require_positional_rows,
+)
 from quorate.errors import InvalidInputError
 from quorate.records import Counterparty
 
@@ -34,6 +40,11 @@ Exposures: TypeAlias = (
 )
 CounterpartyTable: TypeAlias = File | list[tuple[str, _native.Cells]]
 ExposureTable: TypeAlias = CounterpartyTable | tuple[_native.Cells | None, _native.Cells]
+ArrayTable: TypeAlias = (
+    CounterpartyTable
+    | tuple[dict[str, bytes], list[tuple[str, _native.Cells]]]
+    | tuple[_native.Cells, dict[str, bytes]]
+)
 Columns: TypeAlias = list[tuple[str, Iterable[Any]]]
 
 _ID_COLUMN = "counterparty_id"
@@ -115,6 +126,28 @@ def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
     ]
     require_positional_rows(table, other_columns)
     return {name: list(iter_until_deadline(_find_column(columns, name))) for name in names}
+
+
+def convert_id_frame(table: Any) -> list[tuple[str, _native.Cells]]:
+    """Returns the columns of a data frame with a program's inputs by ID."""
+    if not has_columns(table):
+        raise InvalidInputError(
+            f"the arrays are a {type(table).__name__}, expected a data frame, or a mapping with "
+            f"{_ID_COLUMN} and the input names"
+        )
+    return _convert_columns(_list_columns(table))
+
+
+def split_ids(arrays: Mapping[str, Any]) -> tuple[_native.Cells, int, dict[str, Any]]:
+    """Returns the IDs in a mapping with a program's inputs by ID, their number, and the inputs."""
+    inputs = dict(arrays)
+    ids = inputs.pop(_ID_COLUMN, None)
+    if isinstance(ids, str | bytes | Set | Mapping) or not isinstance(ids, Iterable):
+        raise InvalidInputError(f"the program has inputs by ID, so {_ID_COLUMN} must list the IDs")
+    require_positional(_ID_COLUMN, ids)
+    values = iter_values(ids) if hasattr(ids, "to_list") else _iter_rows(ids)
+    cells = list(map(convert_id, values))
+    return _collect_cells(cells), len(cells), inputs
 
 
 def convert_qualifiers(table: Any, names: list[str]) -> list[tuple[str, _native.Cells]]:

@@ -49,7 +49,7 @@ class Array:
 
     @property
     def shape(self) -> tuple[int, ...]:
-        """The length of each axis."""
+        """The length of each axis. One over the list or its groups has its largest length."""
         return tuple(self._builder.get_type(self._index)[0])
 
     @property
@@ -80,6 +80,8 @@ class Array:
     def __len__(self) -> int:
         if self.ndim == 0:
             raise TypeError("a scalar has no length")
+        if self._builder.is_list_axis(self._index, 0):
+            raise TypeError("the length depends on the list; use the result of declare_list")
         return self.shape[0]
 
     def __bool__(self) -> NoReturn:
@@ -214,6 +216,18 @@ class Array:
     def max(self, axis: Axes = None, keepdims: bool = False) -> Array:
         """Returns the largest elements along `axis`, or the largest of all."""
         return self._reduce("maximum", axis, keepdims)
+
+    def sum_groups(self, column: str, max_group_count: int) -> Array:
+        """Returns the sums over the counterparties with one value in `column` of the list.
+
+        An axis over these groups, in order of first appearance, replaces that over the list.
+        """
+        fields = {"operand": self, "column": column, "max_group_count": max_group_count}
+        return self._derive("list", sum_groups=fields)
+
+    def expand_groups(self) -> Array:
+        """Returns, for each counterparty, the element that belongs to its group."""
+        return self._derive("list", expand_groups={"operand": self})
 
     def clip(self, minimum: Operand, maximum: Operand) -> Array:
         """Returns the elements limited to a range, which also narrows `bounds`."""

@@ -19,6 +19,26 @@ class ProgramBuilder:
         """Starts a program for a cluster with these banks, in the order of its roster."""
         self._builder = _native.Builder(list(banks))
 
+    def declare_list(self, max_row_count: int) -> Array:
+        """Makes this a program over a counterparty list, and returns the list's public length.
+
+        It must be the first call. The program and its digest hold for any list of up to
+        `max_row_count` rows, so a series of it can be amended.
+        """
+        return self._push_list_operation("declaration", {"max_row_count": max_row_count})
+
+    def read_list_column(
+        self, name: str, *, minimum: Number, maximum: Number, decimal_places: int = 0
+    ) -> Array:
+        """Returns the public numbers in the column `name` of the list."""
+        fields = {
+            "name": name,
+            "minimum": scale_values("minimum", minimum, decimal_places).item(),
+            "maximum": scale_values("maximum", maximum, decimal_places).item(),
+            "decimal_place_count": decimal_places,
+        }
+        return self._push_list_operation("column", fields, decimal_places)
+
     def declare_input(
         self,
         name: str,
@@ -29,6 +49,7 @@ class ProgramBuilder:
         decimal_places: int = 0,
         bank: str | None = None,
         default: Number | None = None,
+        by_id: bool = False,
     ) -> Array:
         """Returns a secret input.
 
@@ -41,6 +62,8 @@ class ProgramBuilder:
             bank: The only supplier. By default every bank supplies the input, and the returned
                 array has an additional first axis over the banks.
             default: The value of every element of an absent bank. Without it the job then fails.
+            by_id: Whether a bank supplies `shape` for each counterparty of `declare_list`, so that
+                an axis over the list precedes it. A counterparty that it omits is zero.
         """
         decimal_places = operator.index(decimal_places)
         if not 0 <= decimal_places <= MAX_DECIMAL_PLACES:
@@ -55,6 +78,8 @@ class ProgramBuilder:
         }
         for key, value in (("minimum", minimum), ("maximum", maximum), ("default", default)):
             fields[key] = None if value is None else scale_values(key, value, decimal_places).item()
+        if by_id:
+            return self._push_list_operation("input", fields, decimal_places)
         index = self._builder.push_operation(encode_record({"input": fields}))
         return Array(self._builder, index, decimal_places)
 
@@ -89,3 +114,7 @@ class ProgramBuilder:
     def build_program(self) -> Program:
         """Checks the program as a whole against the limits, and compiles it."""
         return Program(self._builder.build_program())
+
+    def _push_list_operation(self, name: str, fields: object, decimal_places: int = 0) -> Array:
+        index = self._builder.push_operation(encode_record({"list": {name: fields}}))
+        return Array(self._builder, index, decimal_places)

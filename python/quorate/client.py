@@ -21,7 +21,6 @@ from quorate._tables import (
     File,
     convert_counterparties,
     convert_exposures,
-    convert_qualifiers,
 )
 from quorate.audit import ExportSummary
 from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
@@ -35,9 +34,8 @@ from quorate.records import (
     Duration,
     ExposureOptions,
     FailedJob,
-    FileOptions,
-    JobOptions,
     JobStatus,
+    ProgramOptions,
     ProgramResult,
     ProposalOptions,
     Report,
@@ -108,13 +106,19 @@ class Client:
         self,
         job_id: str,
         program: Program,
+        counterparties: Counterparties | None = None,
         *,
         timeout: Duration | None = None,
-        **options: Unpack[JobOptions],
+        **options: Unpack[ProgramOptions],
     ) -> None:
-        """Creates a job that runs `program`, or a series of them."""
+        """Creates a job that runs `program`, or a series of them.
+
+        A program with inputs by ID needs its list as `counterparties`, as in `create_report`.
+        """
+        with self._start_timer(timeout) as timer:
+            table = None if counterparties is None else convert_counterparties(counterparties)
         self._get_client().create_program_job(
-            job_id, program._program, _encode_options(options), self._format_timeout(timeout)
+            job_id, program._program, table, _encode_options(options), _format_remaining_time(timer)
         )
 
     def amend_series(
@@ -213,7 +217,7 @@ class Client:
         with_proof: bool = False,
         as_of: datetime | str | None = None,
         timeout: Duration | None = None,
-        **options: Unpack[FileOptions],
+        **options: Unpack[ExposureOptions],
     ) -> AuditDocument:
         """Saves this bank's input to a program, and returns the signed receipt.
 
@@ -223,27 +227,29 @@ class Client:
         closed, `carry_if_late` saves the input for the following ones. `with_proof` is as in
         `submit_exposures`.
 
+        With inputs by ID, a data frame has the columns of the file, and a mapping also has
+        `counterparty_id`, with the ID of each row of those inputs.
+
         The job must run `approved_program`, a copy that the bank has built or reviewed. Without
         it, the bank's policy must list the digest of the job's program.
         """
         client, timer = self._get_client(), self._start_timer(timeout, is_submission=True)
         program = approved_program or self.get_program(job_id, timeout=timeout)
-        table: File | tuple[dict[str, bytes], list[tuple[str, _native.Cells]]]
-        if isinstance(arrays, str | os.PathLike | bytes):
-            table = arrays
-        elif options:
-            raise InvalidInputError(f"the options {list(options)} apply only to a file")
-        else:
-            with timer:
-                encoded = program._encode_input(client.get_name(), arrays)
-                table = encoded, convert_qualifiers(arrays, list(encoded))
-        receipt = client.submit_arrays(
+        with timer:
+            table = program._convert_input(client.get_name(), arrays)
+        if isinstance(table, tuple):
+            id_options = ("skip_unknown", "allow_empty") if isinstance(table[1], dict) else ()
+            if names := [name for name in options if name not in id_options]:
+                raise InvalidInputError(f"the options {names} apply only to a file")
+        receipt, skipped_ids = client.submit_arrays(
             _select_job(job_id, as_of, timer.started_at),
             (program._program, approved_program is not None),
             (table, _encode_options(options)),
             (replace, carry_if_late, with_proof),
             (_format_remaining_time(timer), timer.is_progress_timeout),
         )
+        if skipped_ids:
+            warnings.warn(SkippedIdsWarning(job_id, skipped_ids), stacklevel=2)
         return cast("AuditDocument", json.loads(receipt))
 
     def get_report(
@@ -320,10 +326,12 @@ class Client:
         self, job_id: str, *, wait: bool = True, timeout: Duration | None = None
     ) -> ProgramResult:
         """Returns the outputs that a program gives this member, or raises `UnfinishedError`."""
-        outputs, fields = self._get_client().get_outputs(
+        (outputs, list_fields), fields = self._get_client().get_outputs(
             job_id, wait, self._format_timeout(timeout)
         )
-        return ProgramResult(outputs=decode_outputs(outputs), **json.loads(fields))
+        return ProgramResult(
+            outputs=decode_outputs(outputs), **json.loads(list_fields), **json.loads(fields)
+        )
 
     def get_program(self, job_id: str, *, timeout: Duration | None = None) -> Program:
         """Downloads the program of a job, for review."""
@@ -332,7 +340,7 @@ class Client:
     def get_counterparties(
         self, job_id: str, *, timeout: Duration | None = None
     ) -> list[Counterparty]:
-        """Downloads the counterparty list of a report."""
+        """Downloads the counterparty list of a job."""
         rows = self._get_client().get_counterparties(job_id, self._format_timeout(timeout))
         return [Counterparty(*row) for row in rows]
 
@@ -485,6 +493,11 @@ def _format_number(text: str) -> str:
     return digits.rstrip("0").rstrip(".") if "." in digits else digits
 
 
+def _format_amount(name: str, value: object) -> str:
+    text, kind = convert_amount(value, name)
+    return _format_number(text) if kind == NUMBER else text
+
+
 def _format_reports(reports: Any) -> str:
     """Returns the TOML text of a report set."""
     if not isinstance(reports, str | os.PathLike):
@@ -514,9 +527,11 @@ def _encode_options(options: Mapping[str, object]) -> str:
             encoded[name] = ",".join(value) or None
         elif name == "column":
             encoded[name] = ",".join(f"{key}={heading}" for key, heading in value.items()) or None
+        elif name == "expect_total" and isinstance(value, Mapping):
+            totals = (f"{key}={_format_amount(name, total)}" for key, total in value.items())
+            encoded[name] = ",".join(totals) or None
         elif name in ("round_to", "expect_total", "scale", "negative"):
-            text, kind = convert_amount(value, name)
-            encoded[name] = _format_number(text) if kind == NUMBER else text
+            encoded[name] = _format_amount(name, value)
         elif isinstance(value, date):
             encoded[name] = _format_time(name, value)
     present = {name: value for name, value in encoded.items() if value is not None}

@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeAlias, cast
 
@@ -10,11 +10,21 @@ import numpy as np
 
 from quorate import _native
 from quorate._fixed_point import Numbers, scale_values, unscale_values
-from quorate._tables import DataFrame, convert_arrays
+from quorate._tables import (
+    ArrayTable,
+    Counterparties,
+    DataFrame,
+    File,
+    convert_arrays,
+    convert_counterparties,
+    convert_id_frame,
+    convert_qualifiers,
+    split_ids,
+)
 from quorate.errors import InvalidInputError
 from quorate.records import Outputs
 
-BankArrays: TypeAlias = Mapping[str, Numbers] | DataFrame
+BankArrays: TypeAlias = Mapping[str, Numbers | Sequence[str]] | DataFrame
 
 
 class Program:
@@ -44,25 +54,47 @@ class Program:
         """Returns the inputs, outputs and costs, as `quorate program inspect --json` does."""
         return cast("dict[str, Any]", json.loads(self._program.inspect_program()))
 
-    def evaluate_outputs(self, inputs: Mapping[str, BankArrays]) -> Outputs:
-        """Computes all outputs in cleartext, from the arrays of each bank that is not absent."""
-        encoded = {bank: self._encode_input(bank, arrays) for bank, arrays in inputs.items()}
-        return decode_outputs(self._program.evaluate_outputs(encoded))
+    def evaluate_outputs(
+        self,
+        inputs: Mapping[str, BankArrays | File],
+        counterparties: Counterparties | None = None,
+    ) -> Outputs:
+        """Computes all outputs in cleartext, from the arrays of each bank that is not absent.
 
-    def _encode_input(self, bank: str, arrays: BankArrays) -> dict[str, bytes]:
+        A program with inputs by ID needs its list as `counterparties`.
+        """
+        tables = {bank: self._convert_input(bank, arrays) for bank, arrays in inputs.items()}
+        table = None if counterparties is None else convert_counterparties(counterparties)
+        return decode_outputs(self._program.evaluate_outputs(tables, table))
+
+    def _convert_input(self, bank: str, arrays: BankArrays | File) -> ArrayTable:
+        if isinstance(arrays, str | os.PathLike | bytes):
+            return arrays
+        inputs = self._program.list_inputs(bank)
+        names = [name for name, *_ in inputs]
+        if not any(is_by_id for *_, is_by_id in inputs):
+            values = arrays if isinstance(arrays, Mapping) else convert_arrays(arrays, names)
+            return self._encode_arrays(bank, values), convert_qualifiers(arrays, names)
+        if not isinstance(arrays, Mapping):
+            return convert_id_frame(arrays)
+        ids, id_count, values = split_ids(arrays)
+        return ids, self._encode_arrays(bank, values, id_count)
+
+    def _encode_arrays(
+        self, bank: str, arrays: Mapping[str, Any], id_count: int = 0
+    ) -> dict[str, bytes]:
         """Checks names and shapes. The native module checks the ranges."""
         inputs = self._program.list_inputs(bank)
-        names = [name for name, _, _ in inputs]
-        if not isinstance(arrays, Mapping):
-            arrays = convert_arrays(arrays, names)
+        names = [name for name, *_ in inputs]
         if arrays.keys() != set(names):
             raise InvalidInputError(f"{bank} has the inputs {list(arrays)}, expected {names}")
         encoded = {}
-        for name, shape, decimal_places in inputs:
+        for name, shape, decimal_places, is_by_id in inputs:
+            expected_shape = (id_count, *shape[1:]) if is_by_id else tuple(shape)
             values = scale_values(name, arrays[name], decimal_places)
-            if values.shape != tuple(shape):
+            if values.shape != expected_shape:
                 raise InvalidInputError(
-                    f"{name} has the shape {values.shape}, expected {tuple(shape)}"
+                    f"{name} has the shape {values.shape}, expected {expected_shape}"
                 )
             encoded[name] = values.tobytes()
         return encoded

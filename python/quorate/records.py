@@ -51,9 +51,14 @@ class ExposureOptions(FileOptions, total=False):
     negative: int | str
     copies: int
     expect_rows: int
-    expect_total: float | Decimal | str
+    # For a program with several columns, a mapping from their names to totals.
+    expect_total: float | Decimal | str | Mapping[str, float | Decimal | str]
     allow_empty: bool
     skip_unknown: bool
+
+
+class ProgramOptions(JobOptions, TableOptions, total=False):
+    """The options of a program, and of the file of its list."""
 
 
 class ReportOptions(JobOptions, TableOptions, total=False):
@@ -252,6 +257,12 @@ class ProgramResult(Result):
     """The result of a program: the outputs that this recipient gets, by name."""
 
     outputs: Outputs = field(repr=False)
+    # By output, the IDs along its axis over the list or its groups, or the ID of each index.
+    ids: dict[str, list[str]] = field(default_factory=dict, repr=False)
+    # By bank, the listed IDs that its carried input lacks. They count as zero.
+    missing_ids: dict[str, list[str]] = field(default_factory=dict, repr=False)
+    # The banks that skipped IDs which the list lacks.
+    skipping_banks: list[str] = field(default_factory=list)
 
 
 class RowChange(NamedTuple):

@@ -8,7 +8,7 @@ from typing import Literal, TypeAlias, overload
 from numpy.lib.array_utils import normalize_axis_index
 
 from quorate._fixed_point import Number, scale_constant, unscale_value
-from quorate.array import Array, Operand, convert_operands
+from quorate.array import Array, Operand, convert_operands, encode_record
 from quorate.errors import ProgramError
 
 QuantileMethod: TypeAlias = Literal["linear", "lower", "higher", "inverted_cdf"]
@@ -71,7 +71,8 @@ def compute_quantile(
 ) -> Array:
     """Returns one or several quantiles along `axis` or of all elements, as `numpy.quantile` does.
 
-    The result is exact. An interpolation adds the decimal places of `quantile`.
+    The result is exact. An interpolation adds the decimal places of `quantile`. Along the list,
+    `method` must be one that does not interpolate.
     """
     if axis is None:
         array, axis = array.reshape(-1), 0
@@ -80,11 +81,16 @@ def compute_quantile(
     fractions = [Fraction(value, 10**places) for value in scaled.ravel().tolist()]
     if not fractions or min(fractions) < 0 or max(fractions) > 1:
         raise ProgramError(f"quantile is {quantile}, expected values from 0 to 1")
+    order = [axis, *(other for other in range(array.ndim) if other != axis)]
+    if array._builder.is_list_axis(array._index, axis):
+        formulas = encode_record([_build_rank_formula(value, method) for value in fractions])
+        index = array._builder.select_list_ranks(array._index, formulas, axis)
+        result = Array(array._builder, index, array.decimal_places).transpose(order)
+        return result.reshape(scaled.shape + result.shape[1:])
     positions = [_compute_position(value, array.shape[axis], method) for value in fractions]
     lower_ranks, upper_ranks = list(map(math.floor, positions)), list(map(math.ceil, positions))
     ranks = sorted({*lower_ranks, *upper_ranks})
     index = array._builder.select_ranks(array._index, ranks, axis)
-    order = [axis, *(other for other in range(array.ndim) if other != axis)]
     elements = Array(array._builder, index, array.decimal_places).transpose(order)
     result = elements[[ranks.index(rank) for rank in lower_ranks]]
     if lower_ranks != upper_ranks:
@@ -97,13 +103,19 @@ def compute_quantile(
 
 def _compute_position(quantile: Fraction, length: int, method: QuantileMethod) -> Fraction:
     """Returns the zero-based rank of `quantile`, which has a fraction if it is interpolated."""
-    position = quantile * (length - 1)
-    positions = {
-        "linear": position,
-        "lower": Fraction(math.floor(position)),
-        "higher": Fraction(math.ceil(position)),
-        "inverted_cdf": Fraction(max(math.ceil(quantile * length) - 1, 0)),
-    }
-    if method not in positions:
-        raise ProgramError(f"method is {method!r}, expected one of {list(positions)}")
-    return positions[method]
+    if method == "linear":
+        return quantile * (length - 1)
+    formula = _build_rank_formula(quantile, method)
+    return Fraction(max((formula["factor"] * length + formula["offset"]) // formula["divisor"], 0))
+
+
+def _build_rank_formula(quantile: Fraction, method: QuantileMethod) -> dict[str, int]:
+    """Returns the terms of the rank `floor((factor * length + offset) / divisor)`."""
+    factor, divisor = quantile.as_integer_ratio()
+    offsets = {"lower": -factor, "higher": divisor - factor - 1, "inverted_cdf": -1}
+    if method not in offsets:
+        raise ProgramError(
+            f"method is {method!r}, expected one of {list(offsets)}, "
+            "or 'linear' for an axis that is not over the list"
+        )
+    return {"factor": factor, "offset": offsets[method], "divisor": divisor}

@@ -77,6 +77,16 @@ impl Builder {
         get_index(self.0.select_ranks(Array(operand), ranks, axis))
     }
 
+    /// `ranks` is the JSON of the formulas.
+    fn select_list_ranks(&mut self, operand: usize, ranks: &str, axis: isize) -> PyResult<usize> {
+        let ranks = decode_json(ranks).map_err(convert_program_error)?;
+        get_index(self.0.select_list_ranks(Array(operand), ranks, axis))
+    }
+
+    fn is_list_axis(&self, array: usize, axis: usize) -> bool {
+        self.0.is_list_axis(Array(array), axis)
+    }
+
     fn apply_bristol_circuit(&mut self, text: &str, operands: Vec<usize>) -> PyResult<Vec<usize>> {
         let circuit = BooleanCircuit::from_bristol(text).map_err(convert_program_error)?;
         let operands: Vec<_> = operands.into_iter().map(Array).collect();

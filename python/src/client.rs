@@ -1,5 +1,6 @@
 //! The operations of [`NetworkClient`] as blocking methods. Records cross the boundary as JSON.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -269,12 +270,14 @@ impl Client {
         python: Python<'_>,
         id: &str,
         program: &Program,
+        table: Option<CounterpartyTable>,
         options: &str,
         timeout: &str,
     ) -> PyResult<()> {
         let program = program.0.clone();
         self.create_job(python, id, options, timeout, |id, options| {
-            options.build_program(id, program)
+            let list = table.map(CounterpartyTable::into_source).transpose()?;
+            options.build_program_with_list(id, program, list.as_ref())
         })
     }
 
@@ -313,7 +316,8 @@ impl Client {
         Ok((receipt, skipped_ids.try_iter().last().unwrap_or_default()))
     }
 
-    /// `program` is the one that `input` was encoded for, with whether the caller approves it.
+    /// `program` is the one that `input` was encoded for, with whether the caller approves it. Returns
+    /// the receipt and the skipped IDs.
     fn submit_arrays(
         &self,
         python: Python<'_>,
@@ -322,10 +326,11 @@ impl Client {
         input: (ArrayTable, String),
         flags: SubmissionFlags,
         timeout: SubmissionTimeout,
-    ) -> PyResult<String> {
+    ) -> PyResult<(String, Vec<String>)> {
         let (table, options): (_, InputOptions) = (input.0, decode_options(&input.1)?);
         let (client, is_approved, program) = (self.client.clone(), program.1, program.0.0.clone());
-        self.submit_values(
+        let (sender, skipped_ids) = std::sync::mpsc::channel();
+        let receipt = self.submit_values(
             python,
             selector,
             flags,
@@ -333,7 +338,7 @@ impl Client {
             || Ok(table),
             move |table, job| {
                 let digest = compute_program_digest(&program);
-                let job_digest = job.instance.get_specification().program.digest;
+                let job_digest = job.instance.get_specification().get_program_digest();
                 if job_digest != digest {
                     let id = job.get_id();
                     let message = format!(
@@ -341,7 +346,13 @@ impl Client {
                     );
                     return Err(RefusedError::new_err(message));
                 }
-                let reader = move |job: &Job| table.compute_values(&client, job, options.clone());
+                let reader = move |job: &Job| {
+                    let (values, _) = client.compute_program_values(job, |target| {
+                        table.read_input(target, options.clone())
+                    })?;
+                    sender.send(values.skipped_ids.clone()).ok();
+                    Ok(values)
+                };
                 Ok((
                     ValueReader::new(reader),
                     if is_approved {
@@ -351,7 +362,8 @@ impl Client {
                     },
                 ))
             },
-        )
+        )?;
+        Ok((receipt, skipped_ids.try_iter().last().unwrap_or_default()))
     }
 
     /// Returns the JSON of the export's summary.
@@ -463,16 +475,24 @@ impl Client {
         Ok(Some((encode_json(&cursor)?, fields.to_string(), report)))
     }
 
-    /// Returns the outputs, and the JSON of the other fields.
+    /// Returns the outputs with the JSON of the fields that only a program has, and that of the others.
     fn get_outputs(
         &self,
         python: Python<'_>,
         id: &str,
         should_wait: bool,
         timeout: &str,
-    ) -> PyResult<(Vec<EncodedOutput>, String)> {
+    ) -> PyResult<((Vec<EncodedOutput>, String), String)> {
         self.fetch_result(python, (id, None), should_wait, timeout, |result| {
-            result.to_outputs().map(encode_outputs)
+            let result = result.to_program_result()?;
+            let ids =
+                BTreeMap::from_iter(result.ids.into_iter().map(|(name, ids)| (name, ids.ids)));
+            let fields = json!({
+                "ids": ids,
+                "missing_ids": result.missing_ids,
+                "skipping_banks": result.skipping_banks,
+            });
+            Ok((encode_outputs(result.outputs), fields.to_string()))
         })
     }
 

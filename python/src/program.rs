@@ -6,17 +6,21 @@ use std::path::PathBuf;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use quorate_circuit::custom::{BankInput, CustomProgram, Notation, OutputArray};
-use quorate_client::{ProgramSummary, compute_program_digest};
-use quorate_files::parse_file;
+use quorate_client::{ClientError, ProgramSummary, compute_program_digest};
+use quorate_files::{InputOptions, InputTarget, ListFileOptions, parse_file};
 
 use crate::error::{convert_input_error, convert_program_error, encode_json};
 use crate::runtime::wait_for_task;
+use crate::tables::{ArrayTable, CounterpartyTable};
 
 /// The elements of each input, by name.
 pub(crate) type EncodedInput = BTreeMap<String, PyBackedBytes>;
 
 /// The name, the shape, the decimal places and the elements of an output.
 pub(crate) type EncodedOutput = (String, Vec<usize>, u8, Vec<u8>);
+
+/// The name, the shape and the decimal places of an input, and whether its first axis is over the list.
+type InputDescription = (String, Vec<usize>, u8, bool);
 
 #[pyclass(frozen, module = "quorate._native")]
 pub(crate) struct Program(pub CustomProgram);
@@ -45,14 +49,14 @@ impl Program {
         encode_json(&summary.map_err(convert_program_error)?)
     }
 
-    /// Returns the name, the shape and the decimal places of each input of `bank`.
-    fn list_inputs(&self, bank: &str) -> PyResult<Vec<(String, Vec<usize>, u8)>> {
+    fn list_inputs(&self, bank: &str) -> PyResult<Vec<InputDescription>> {
         let inputs = self.0.iter_inputs(self.find_bank(bank)?);
         let entries = inputs.map(|input| {
             (
                 input.name.clone(),
                 input.shape.clone(),
                 get_decimal_places(input.notation),
+                self.0.get_list().is_some_and(|list| list.has_input(input)),
             )
         });
         Ok(entries.collect())
@@ -61,16 +65,15 @@ impl Program {
     fn evaluate_outputs(
         &self,
         python: Python<'_>,
-        inputs: BTreeMap<String, EncodedInput>,
+        inputs: BTreeMap<String, ArrayTable>,
+        list: Option<CounterpartyTable>,
     ) -> PyResult<Vec<EncodedOutput>> {
-        let inputs = (inputs.iter())
-            .map(|(bank, arrays)| Ok((self.find_bank(bank)?, decode_input(arrays))))
+        let tables = (inputs.into_iter())
+            .map(|(bank, table)| Ok((self.find_bank(&bank)?, table)))
             .collect::<PyResult<_>>()?;
         let program = self.0.clone();
-        let outputs = wait_for_task(python, move || {
-            program.evaluate_outputs(&inputs).map(encode_outputs)
-        })?;
-        outputs.map_err(convert_input_error)
+        let outputs = wait_for_task(python, move || evaluate_tables(program, tables, list))?;
+        outputs.map(encode_outputs).map_err(convert_input_error)
     }
 }
 
@@ -80,6 +83,35 @@ impl Program {
             convert_input_error(format!("{name:?} is not one of the program's banks"))
         })
     }
+}
+
+fn evaluate_tables(
+    program: CustomProgram,
+    tables: Vec<(usize, ArrayTable)>,
+    list: Option<CounterpartyTable>,
+) -> Result<Vec<OutputArray>, ClientError> {
+    let options = ListFileOptions::default();
+    let (program, list) = match list {
+        Some(list) => {
+            let (program, file) =
+                (list.into_source()?).bind_program(&program, &options, &options)?;
+            (program, Some(file.list))
+        }
+        None if program.get_list().is_some() => {
+            let cause = "the program has inputs by ID, and needs counterparties";
+            return Err(ClientError::InvalidInput(cause.to_owned()));
+        }
+        None => (program, None),
+    };
+    let mut inputs = BTreeMap::new();
+    for (bank, table) in tables {
+        let target = InputTarget::new(&program, bank, list.as_ref());
+        inputs.insert(
+            bank,
+            table.read_input(target, InputOptions::default())?.arrays,
+        );
+    }
+    Ok(program.evaluate_outputs(&inputs)?)
 }
 
 pub(crate) fn decode_integers(bytes: &[u8]) -> Vec<i64> {

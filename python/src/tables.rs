@@ -5,11 +5,10 @@ use std::path::PathBuf;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use quorate_api::refusal::Refusal;
 use quorate_client::{ClientError, InputValues, Job, JobOptions, ListSource, NetworkClient};
 use quorate_files::{
-    Exposures, FileError, InputFile, InputOptions, ListFile, MemoryCell, MemoryColumn, TableSource,
-    check_qualifier_columns, parse_file,
+    Exposures, FileError, FileErrorKind, InputFile, InputOptions, InputTarget, ListFile,
+    MemoryCell, MemoryColumn, ProgramInput, TableSource, check_qualifier_columns, parse_file,
 };
 
 use crate::list_orders::ListOrders;
@@ -95,6 +94,13 @@ pub(crate) enum ArrayTable {
         EncodedInput,
         #[pyo3(from_py_with = take_columns)] Vec<MemoryColumn>,
     ),
+    /// The IDs, and the arrays. An input by ID has one row for each.
+    ArraysById(
+        #[pyo3(from_py_with = take_cells)] Vec<MemoryCell>,
+        EncodedInput,
+    ),
+    /// The columns of a file with inputs by ID.
+    Frame(#[pyo3(from_py_with = take_columns)] Vec<MemoryColumn>),
 }
 
 #[pyfunction]
@@ -179,33 +185,42 @@ impl ParsedExposures {
 }
 
 impl ArrayTable {
-    /// Returns the values that the bank of `client` submits to the program of `job`.
-    pub(crate) fn compute_values(
+    /// Returns the input to the program of `target`.
+    pub(crate) fn read_input(
         &self,
-        client: &NetworkClient,
-        job: &Job,
+        target: InputTarget<'_>,
         options: InputOptions,
-    ) -> Result<InputValues, ClientError> {
-        let file = match self {
+    ) -> Result<ProgramInput, FileError> {
+        let require_list = || {
+            target.find_input_list().ok_or_else(|| FileError {
+                file_name: TABLE_NAME.to_owned(),
+                line: None,
+                kind: FileErrorKind::ProgramInput("this bank has no inputs by ID".to_owned()),
+            })
+        };
+        match self {
             Self::Content(bytes) => {
                 InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into(), options)?
+                    .parse_arrays(target)
             }
-            Self::File(path) => InputFile::read_file(path, options)?,
+            Self::File(path) => InputFile::read_file(path, options)?.parse_arrays(target),
             Self::Arrays(arrays, qualifiers) => {
-                let program = job.require_custom_program()?;
-                let bank = program
-                    .find_bank(client.get_name())
-                    .ok_or(Refusal::NotBank)?;
-                let currency = job.instance.get_specification().currency.as_deref();
-                let as_of = job.get_input_as_of_time();
-                check_qualifier_columns(TABLE_NAME, qualifiers, currency, as_of)?;
-                return Ok(program.flatten_input(bank, &decode_input(arrays))?.into());
+                check_qualifier_columns(TABLE_NAME, qualifiers, target.currency, target.as_of)?;
+                Ok(ProgramInput {
+                    arrays: decode_input(arrays),
+                    ..ProgramInput::default()
+                })
             }
-        };
-        Ok(InputValues::from_file(
-            client.read_program_values(job, &file)?.0,
-            &file,
-        ))
+            Self::ArraysById(ids, arrays) => {
+                let ids = Vec::from_iter(ids.iter().map(MemoryCell::get_text));
+                let arrays = (&ids[..], decode_input(arrays));
+                target.align_arrays(TABLE_NAME, arrays, &options, require_list()?)
+            }
+            Self::Frame(columns) => {
+                let source = TableSource::Columns(columns);
+                target.parse_table(TABLE_NAME, source, &options, require_list()?)
+            }
+        }
     }
 }
 

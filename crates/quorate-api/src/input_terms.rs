@@ -56,7 +56,7 @@ impl InputTerms {
         let (is_floored, programs) = match program {
             Program::Report(report) => (report.is_floored, Vec::new()),
             Program::ReportSet(set) => (set.is_floored, Vec::new()),
-            Program::Custom(_) => (false, vec![specification.program.digest.to_string()]),
+            Program::Custom(_) => (false, vec![specification.get_program_digest().to_string()]),
         };
         Self {
             header,
@@ -91,7 +91,7 @@ impl InputRecord {
         self.terms.as_ref().is_none_or(|signed| {
             let (terms, specification) = (&signed.value, job.get_specification());
             let is_own_program =
-                |digest: &String| *digest == specification.program.digest.to_string();
+                |digest: &String| *digest == specification.get_program_digest().to_string();
             roster.get_bank(signed.signer) == Some(bank)
                 && (terms.header, terms.job) == (self.bundle.header.digest, job.compute_digest())
                 && terms.rows.map(|rows| rows.list) == specification.counterparties
@@ -278,6 +278,7 @@ mod tests {
             series: None,
             waits_for_deadline: false,
             is_filtered_first: false,
+            list_program: None,
             kept_options: Default::default(),
             origin: Origin::Creation,
         };

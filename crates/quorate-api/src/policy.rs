@@ -1,6 +1,7 @@
 //! A bank's own rules for the jobs that it submits to.
 
 use quorate_circuit::Program;
+use quorate_circuit::custom::ProgramList;
 use quorate_circuit::report::ReportSet;
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
@@ -31,12 +32,12 @@ pub struct Policy {
     pub max_report_top_count: Option<usize>,
     /// Whether a report may release the totals of all counterparties, beyond `max_top_count`.
     pub allow_all_totals: bool,
-    /// Whether a counterparty list or a report of a set may have groups. Its author can use them to choose the
+    /// Whether a counterparty list, a report of a set or a program may have groups. Its author can use them to choose the
     /// counterparties that reach the top.
     pub allow_groups: bool,
     /// Whether a report of a set may rank only some rows, which its author chooses.
     pub allow_subsets: bool,
-    /// Whether a report of a set may have limits. Its author can use them to choose the rows.
+    /// Whether a report of a set may have limits, and a program may read numbers from the list. Its author can use them to choose the rows.
     pub allow_limits: bool,
     /// Whether a report floors each bank's net amounts at zero.
     pub floor: FloorRule,
@@ -158,6 +159,9 @@ pub enum PolicyViolation {
     /// See [`Policy::programs`].
     #[error("its program, with the digest {0}, is not in `programs` and has no other approval")]
     Program(String),
+    /// A column that a user's program reads needs the named permission.
+    #[error("its program reads the column {0} of the list, and `{1}` is false")]
+    ListColumn(String, &'static str),
     /// See [`Policy::max_skipped_percent`].
     #[error("its list lacks {0} of the file's {1} IDs, and `max_skipped_percent` is {2}")]
     SkippedIds(usize, usize, u8),
@@ -337,15 +341,16 @@ impl Policy {
             ));
         }
         match program {
-            Program::Custom(_) => {
-                let digest = job.get_specification().program.digest;
+            Program::Custom(program) => {
+                let digest = job.get_specification().get_program_digest();
                 let is_approved = self
                     .programs
                     .iter()
                     .any(|listed| listed.parse().ok() == Some(digest));
                 is_approved
                     .then_some(())
-                    .ok_or_else(|| PolicyViolation::Program(digest.to_string()))
+                    .ok_or_else(|| PolicyViolation::Program(digest.to_string()))?;
+                (program.get_list()).map_or(Ok(()), |list| self.check_list_columns(list))
             }
             Program::ReportSet(set) => self.check_set(set),
             Program::Report(report) => {
@@ -359,6 +364,17 @@ impl Policy {
                 }
             }
         }
+    }
+
+    /// The digest of a program covers the names of the columns that it reads, but not their cells.
+    fn check_list_columns(&self, list: &ProgramList) -> Result<(), PolicyViolation> {
+        let groups = (list.iter_group_columns().filter(|_| !self.allow_groups))
+            .map(|(name, _)| (name, "allow_groups"));
+        let numbers = (list.iter_number_columns().filter(|_| !self.allow_limits))
+            .map(|column| (column.name.as_str(), "allow_limits"));
+        groups.chain(numbers).next().map_or(Ok(()), |(name, key)| {
+            Err(PolicyViolation::ListColumn(name.to_owned(), key))
+        })
     }
 
     fn check_floor(&self, is_floored: bool) -> Result<(), PolicyViolation> {

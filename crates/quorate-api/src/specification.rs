@@ -13,7 +13,7 @@ use std::time::Duration;
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_circuit::report::ReportView;
-use quorate_types::ids::{BankId, BankSet, Digest, JobDigest, MemberId};
+use quorate_types::ids::{BankId, BankSet, Digest, JobDigest, MemberId, encode_value};
 use quorate_types::names::summarize_banks;
 use quorate_types::roster::Roster;
 use quorate_types::signed::{Signable, Signed};
@@ -44,6 +44,8 @@ pub struct Specification {
     /// Whether a user's program runs as [`CustomProgram::to_filtered`]. The choice is not part of the
     /// program, whose digest banks approve. A report has its algorithm in its parameters.
     pub is_filtered_first: bool,
+    /// For a user's program over a list, its [`compute_program_digest`], which no amendment changes.
+    pub list_program: Option<Digest>,
     /// The counterparty list, which parties store and never interpret.
     pub counterparties: Option<ContentId>,
     /// The only members that get the result.
@@ -161,6 +163,11 @@ impl Specification {
         std::iter::once(self.program).chain(self.counterparties)
     }
 
+    /// Returns the digest by which a bank approves the program.
+    pub fn get_program_digest(&self) -> Digest {
+        self.list_program.unwrap_or(self.program.digest)
+    }
+
     /// Returns the view that `member` gets, if it is a recipient.
     pub fn find_view(&self, member: MemberId) -> Option<usize> {
         let mut recipients = self.recipients.iter();
@@ -251,6 +258,7 @@ impl Specification {
         if let Program::Custom(custom) = &mut program {
             assign_bank_indices(custom, roster)?;
         }
+        self.check_list_program(&program)?;
         if let Program::ReportSet(set) = &program {
             (set.reports.iter()).try_for_each(|report| self.check_report(roster, report))?;
         }
@@ -267,6 +275,23 @@ impl Specification {
         self.select_stages(program)
     }
 
+    /// Checks that a user's program has a list and [`Self::list_program`] exactly if it is over a list.
+    fn check_list_program(&self, program: &Program) -> Result<(), SpecificationError> {
+        let cause = match program {
+            _ if self.list_program != find_list_program(program) => {
+                "its digest is not that of the specification"
+            }
+            Program::Custom(custom) => match (custom.get_list(), self.counterparties) {
+                (Some(list), Some(_)) if list.get_content().is_some() => return Ok(()),
+                (Some(_), _) => "it has inputs by ID, and needs a counterparty list",
+                (None, Some(_)) => "its inputs are positional, so it takes no counterparty list",
+                (None, None) => return Ok(()),
+            },
+            _ => return Ok(()),
+        };
+        Err(SpecificationError::Program(cause.to_owned()))
+    }
+
     /// Applies [`Self::is_filtered_first`] to the decoded `program`.
     pub fn select_stages(&self, program: Program) -> Result<Program, SpecificationError> {
         let selected = match &program {
@@ -277,6 +302,25 @@ impl Specification {
         };
         let cause = "is_filtered_first is set, but the job does not run a user's program";
         selected.ok_or_else(|| SpecificationError::Program(cause.to_owned()))
+    }
+}
+
+/// Returns the digest by which a bank approves `program`. It covers the banks, the operations and the
+/// recipients, and depends neither on the spacing of a program file nor on a counterparty list.
+pub fn compute_program_digest(program: &CustomProgram) -> Digest {
+    // The encoding of `Program::Custom`, whose constructor would plan the stages again.
+    const VARIANT_INDEX: u32 = 1;
+    Digest::from_bytes(&encode_value(&(
+        VARIANT_INDEX,
+        program.to_unbound_definition(),
+    )))
+}
+
+/// Returns [`Specification::list_program`] of a job that runs `program`.
+pub fn find_list_program(program: &Program) -> Option<Digest> {
+    match program {
+        Program::Custom(custom) => custom.get_list().map(|_| compute_program_digest(custom)),
+        _ => None,
     }
 }
 
@@ -322,7 +366,7 @@ fn assign_bank_indices(
     };
     if version.get_bank_count() > actual.len() {
         let indices = version.get_banks().iter().map(BankId::to_index).collect();
-        *program = CustomProgram::with_bank_indices(program.get_definition().clone(), indices)
+        *program = CustomProgram::with_bank_indices(program.get_source().clone(), indices)
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
     }
     Ok(())

@@ -49,13 +49,12 @@ pub use output::audit::{
 pub use output::result::JobResult;
 pub use output::series_results::{FailedJob, ResultCursor};
 pub use output::verdict::{AuditVerdict, verify_documents, verify_files};
-pub use programs::program::compute_program_digest;
-pub use programs::program_summary::{ArraySummary, ProgramSummary};
+pub use programs::program_summary::{ArraySummary, ListSummary, ProgramSummary};
 pub use programs::report::ReportOptions;
 pub use quorate_api::job_id::JobId;
 pub use quorate_api::policy::{FloorRule, Policy, PolicyViolation};
 pub use quorate_api::request::JobState;
-pub use quorate_api::specification::Series;
+pub use quorate_api::specification::{Series, compute_program_digest};
 pub use quorate_api::statement::{InputReceipt, ResultCertificate};
 pub use roster::consent::PartyConsent;
 pub use roster::options::{ProposalOptions, parse_fingerprint};

@@ -1,24 +1,23 @@
 //! A bank's input file, whose header says whether it is for a report or for a user's program.
 
 use std::path::Path;
-use std::time::SystemTime;
 
-use quorate_circuit::custom::{BankInput, CustomProgram};
 use zeroize::Zeroizing;
 
 use crate::error::{FileError, FileErrorKind};
 use crate::exposures::Exposures;
 use crate::file_source::FileSource;
+use crate::list_input::{InputTarget, ProgramInput, has_id_column};
 use crate::options::InputOptions;
 use crate::program_input::{check_program_qualifiers, has_program_header, parse_program_table};
-use crate::table::{TableLayout, TableSource, read_file_bytes};
+use crate::table::{TableSource, read_file_bytes};
 
 /// An input file that is validated as far as that is possible without its job.
 pub struct InputFile {
     file_name: String,
     bytes: Zeroizing<Vec<u8>>,
     options: InputOptions,
-    /// The error is that of a missing header, if the file has the header of a program's input.
+    /// A file that may fit a program has the error that a report would give.
     exposures: Result<Exposures, FileError>,
 }
 
@@ -36,14 +35,7 @@ impl InputFile {
     ) -> Result<Self, FileError> {
         let exposures =
             match Exposures::parse_table(file_name, TableSource::Bytes(&bytes), &options) {
-                Err(error)
-                    if matches!(
-                        error.kind,
-                        FileErrorKind::MissingHeader(_) | FileErrorKind::InvalidOption("column", _)
-                    ) && has_program_header(&bytes, &options) =>
-                {
-                    Err(error)
-                }
+                Err(error) if may_fit_program(&error, &bytes, &options) => Err(error),
                 outcome => Ok(outcome?),
             };
         Ok(Self {
@@ -54,32 +46,41 @@ impl InputFile {
         })
     }
 
-    /// Hashes the file.
-    pub fn compute_source(&self) -> FileSource {
-        FileSource::new(&self.bytes, &self.options)
-    }
-
     /// Returns the input to a report.
     pub fn into_exposures(self) -> Result<Exposures, FileError> {
         self.exposures
     }
 
-    /// Refuses the input to a program if it contradicts the `currency` or the `as_of` time of its job.
-    pub fn check_program_qualifiers(
-        &self,
-        currency: Option<&str>,
-        as_of: Option<SystemTime>,
-    ) -> Result<(), FileError> {
-        check_program_qualifiers(&self.bytes, &self.options, currency, as_of)
-            .map_err(|error| error.attach_file(&self.file_name))
+    /// Returns the input to the program of `target`, by ID or by position as the program declares.
+    pub fn parse_arrays(&self, target: InputTarget<'_>) -> Result<ProgramInput, FileError> {
+        let (file_name, options) = (&self.file_name, &self.options);
+        let source = Some(FileSource::new(&self.bytes, options));
+        if let Some(list) = target.find_input_list() {
+            let input =
+                target.parse_table(file_name, TableSource::Bytes(&self.bytes), options, list)?;
+            return Ok(ProgramInput { source, ..input });
+        }
+        let (arrays, layout) =
+            parse_program_table(file_name, &self.bytes, options, target.program, target.bank)?;
+        check_program_qualifiers(&self.bytes, options, target.currency, target.as_of)
+            .map_err(|error| error.attach_file(file_name))?;
+        Ok(ProgramInput {
+            arrays,
+            layout,
+            source,
+            ..ProgramInput::default()
+        })
     }
+}
 
-    /// Returns the arrays that the zero-based `bank` supplies to `program`, and where they were found.
-    pub fn parse_arrays(
-        &self,
-        program: &CustomProgram,
-        bank: usize,
-    ) -> Result<(BankInput, TableLayout), FileError> {
-        parse_program_table(&self.file_name, &self.bytes, &self.options, program, bank)
+/// Returns whether a file that a report refuses with `error` can be the input to a program, whose columns
+/// only the job knows.
+fn may_fit_program(error: &FileError, bytes: &[u8], options: &InputOptions) -> bool {
+    let names_totals = (options.expect_total.as_ref()).is_some_and(|text| text.contains('='));
+    match error.kind {
+        FileErrorKind::MissingHeader(_) | FileErrorKind::InvalidOption("column", _) => {
+            has_program_header(bytes, options) || has_id_column(bytes, options)
+        }
+        _ => names_totals,
     }
 }

@@ -28,7 +28,7 @@ pub struct InputOptions {
     /// Refuses exposures with another number of data rows.
     pub expect_rows: Option<usize>,
     /// Refuses exposures whose rows have another sum, such as `-1250.75`. A match confirms that every
-    /// row is an exposure.
+    /// row is an exposure. For a program with several columns, it is `NAME=AMOUNT,NAME=AMOUNT`.
     pub expect_total: Option<String>,
     /// Accepts exposures for a series although all their net amounts are zero.
     pub allow_empty: bool,
@@ -148,7 +148,7 @@ impl InputOptions {
         };
         Err(FileErrorKind::InvalidOption(
             name,
-            "it applies only to a report".to_owned(),
+            "it applies only to amounts by ID".to_owned(),
         ))
     }
 }

@@ -4,14 +4,18 @@ use std::borrow::Cow;
 use std::time::SystemTime;
 
 use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
+use zeroize::Zeroizing;
 
 use crate::amount::{
     AmountError, DecimalParser, Rounding, SIGNIFICANT_DIGIT_COUNT, format_decimal,
     round_significant_digits,
 };
+use crate::counterparties::ID_COLUMN;
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
+use crate::exposures::EXPOSURE_COLUMNS;
 use crate::options::InputOptions;
 use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
+use crate::scale::Scale;
 use crate::table::{
     Cell, Column, ColumnType, Row, TableLayout, TableSource, TableSummary, read_table_with_headings,
 };
@@ -88,7 +92,7 @@ pub(crate) fn check_program_qualifiers(
     qualifiers.check_job(currency, as_of)
 }
 
-/// Returns whether `bytes` is a table with the columns of a program's input.
+/// Returns whether `bytes` is a table with the columns of a program's positional input.
 pub(crate) fn has_program_header(bytes: &[u8], options: &InputOptions) -> bool {
     let mut has_row = false;
     let outcome = read_elements(bytes, options, |_| {
@@ -110,23 +114,13 @@ pub fn parse_program_table(
     bank: usize,
 ) -> Result<(BankInput, TableLayout), FileError> {
     let read_rows = |parser| {
-        let arrays = program.iter_inputs(bank).map(ArrayReader::new).collect();
-        let mut reader = InputReader {
-            arrays,
-            parser,
-            ambiguity: None,
-        };
+        let mut reader = InputReader::new(program.iter_inputs(bank), parser);
         read_elements(bytes, options, |row| reader.read_row(row.line, row.cells))
             .map(|summary| (reader, summary.layout))
     };
     let read_file = || {
         options.refuse_report_options()?;
-        let rounding = if options.round {
-            Rounding::HalfAwayFromZero
-        } else {
-            Rounding::Exact
-        };
-        let (mut reader, layout) = read_rows(DecimalParser::new(rounding))?;
+        let (mut reader, layout) = read_rows(create_parser(options))?;
         // A later value may have shown what an earlier `1,234` means.
         if reader.ambiguity.is_some() && reader.parser.has_proven_mark() {
             (reader, _) = read_rows(reader.parser)?;
@@ -138,6 +132,51 @@ pub fn parse_program_table(
         Ok((arrays.collect::<Result<_, _>>()?, layout))
     };
     read_file().map_err(|error: LineError| error.attach_file(file_name))
+}
+
+/// Returns the one element of `input` from the amounts of an exposure file. Their cells are equal or empty.
+pub(crate) fn parse_scalar_column(
+    source: TableSource<'_>,
+    options: &InputOptions,
+    input: &Input,
+) -> Result<Vec<i64>, LineError> {
+    let build_error = |cause: &str| FileErrorKind::ProgramInput(format!("{} {cause}", input.name));
+    let [id_heading, heading, _, _, scale_heading, _] =
+        options.parse_headings(&EXPOSURE_COLUMNS)?;
+    if scale_heading.is_some_and(|heading| !heading.is_empty())
+        || options
+            .parse_scale()?
+            .is_some_and(|scale| scale != Scale::default())
+    {
+        return Err(build_error("is no amount by ID, so the file cannot have a scale").into());
+    }
+    let mut reader = InputReader::new([input], create_parser(options));
+    let mut first: Option<(usize, Zeroizing<String>)> = None;
+    let (columns, headings) = ([ID_COLUMN, VALUE_COLUMN], [id_heading, heading]);
+    read_table_with_headings(source, &columns, headings, options, |row| {
+        let value = row.cells[1];
+        match &first {
+            _ if value.text.is_empty() => Ok(()),
+            Some((_, text)) if value.text == **text => Ok(()),
+            Some((line, _)) => Err(build_error(&format!(
+                "is one value for the whole file, but differs from line {line}"
+            ))),
+            None => {
+                first = Some((row.line, value.text.to_owned().into()));
+                let [name, index] = [&input.name, ""].map(|text| Cell::new(text, false));
+                reader.read_row(row.line, [name, index, value])
+            }
+        }
+    })?;
+    reader.ambiguity.map_or(Ok(()), Err)?;
+    Ok(reader.arrays.remove(0).finish_array()?.1)
+}
+
+fn create_parser(options: &InputOptions) -> DecimalParser {
+    DecimalParser::new(match options.round {
+        true => Rounding::HalfAwayFromZero,
+        false => Rounding::Exact,
+    })
 }
 
 struct InputReader<'a> {
@@ -155,7 +194,15 @@ struct ArrayReader<'a> {
     values: Vec<i64>,
 }
 
-impl InputReader<'_> {
+impl<'a> InputReader<'a> {
+    fn new(inputs: impl IntoIterator<Item = &'a Input>, parser: DecimalParser) -> Self {
+        Self {
+            arrays: inputs.into_iter().map(ArrayReader::new).collect(),
+            parser,
+            ambiguity: None,
+        }
+    }
+
     fn read_row(
         &mut self,
         line: usize,

@@ -1,15 +1,19 @@
 //! The outputs of a user's program, as a table, CSV or JSON.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
-use quorate_circuit::custom::{Notation, OutputArray};
+use quorate_circuit::custom::{CustomProgram, ListAxis, Notation, OutputArray, OutputLabels};
+use quorate_types::names::summarize_banks;
 use serde::{Serialize, Serializer};
 
 use crate::amount::format_decimal;
-use crate::output::{write_csv, write_result_csv};
+use crate::counterparties::CounterpartyList;
+use crate::output::{escape_formula, escape_terminal_text, write_csv, write_result_csv};
 use crate::report::{OutputFormat, list_notes};
 
-const COLUMN_NAMES: [&str; 3] = ["output", "index", "value"];
+/// A result without IDs lacks the last one.
+const COLUMN_NAMES: [&str; 4] = ["output", "index", "value", "id"];
 
 /// A longer cell of a table does not widen its column.
 const MAX_COLUMN_WIDTH: usize = 128;
@@ -26,12 +30,74 @@ pub struct ProgramResult {
     /// In JSON, each has its `name`, its `shape` and its row-major `values` as strings.
     #[serde(serialize_with = "serialize_outputs")]
     pub outputs: Vec<OutputArray>,
+    /// The IDs of the outputs that refer to the list, by name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub ids: BTreeMap<String, OutputIds>,
     /// The banks whose inputs were used.
     pub included_banks: Vec<String>,
     /// The banks whose inputs took their defaults.
     pub absent_banks: Vec<String>,
     /// The banks whose inputs were carried forward.
     pub stale_banks: Vec<String>,
+    /// The banks that skipped IDs which the list lacks.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub skipping_banks: Vec<String>,
+    /// By bank, the IDs of the list that its carried input lacks. They count as zero.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub missing_ids: BTreeMap<String, Vec<String>>,
+}
+
+/// The counterparties or the groups that an output refers to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct OutputIds {
+    /// The axis that `ids` describes. With `None`, the values are indices, and `ids` has the ID of each.
+    pub axis: Option<usize>,
+    /// The IDs of counterparties, or the values of the column that the program groups by.
+    pub ids: Vec<String>,
+}
+
+impl OutputIds {
+    /// Returns the IDs of those `outputs` that refer to the `list` that `program` is bound to.
+    pub fn label_outputs(
+        program: &CustomProgram,
+        list: &CounterpartyList,
+        outputs: &[OutputArray],
+    ) -> BTreeMap<String, Self> {
+        let label_output = |output: &OutputArray| {
+            let (program_list, declared) = (program.get_list()?, &program.get_definition().outputs);
+            let get_id = |axis: &ListAxis, index: usize| match axis {
+                ListAxis::Rows => {
+                    (index < list.len()).then(|| list.get_counterparty(index).id.to_owned())
+                }
+                ListAxis::Groups(column) => (program_list
+                    .get_content()?
+                    .groups
+                    .get(column)?
+                    .ids
+                    .get(index))
+                .cloned(),
+            };
+            let declared = declared.iter().find(|other| other.name == output.name)?;
+            let (axis, ids): (_, Option<_>) = match program_list.find_labels(declared)? {
+                OutputLabels::Axis(index, axis) => {
+                    let rows = 0..output.shape[index];
+                    (Some(index), rows.map(|row| get_id(axis, row)).collect())
+                }
+                OutputLabels::Indices(axis) => {
+                    let rows = output.values.iter();
+                    (None, rows.map(|&row| get_id(axis, row as usize)).collect())
+                }
+            };
+            Some((output.name.clone(), Self { axis, ids: ids? }))
+        };
+        outputs.iter().filter_map(label_output).collect()
+    }
+
+    /// Returns the ID of the value with the row-major `index` in an output of `shape`.
+    fn get_id(&self, shape: &[usize], index: usize) -> &str {
+        let stride: usize = (self.axis).map_or(1, |axis| shape[axis + 1..].iter().product());
+        &self.ids[index / stride % self.ids.len()]
+    }
 }
 
 #[derive(Serialize)]
@@ -45,15 +111,17 @@ impl ProgramResult {
     /// Returns the result in `format`, ending in a line break. A table and CSV have one row per
     /// value, with its row-major index.
     pub fn render_text(&self, format: OutputFormat) -> String {
-        let rows = self.iter_rows();
+        let names = self.get_column_names();
         match format {
             OutputFormat::Json => {
-                serde_json::to_string_pretty(self).expect("a result has no maps") + "\n"
+                serde_json::to_string_pretty(self).expect("all keys are strings") + "\n"
             }
-            OutputFormat::Csv => write_csv(&COLUMN_NAMES, rows),
+            OutputFormat::Csv => write_csv(names, self.iter_csv_rows()),
             OutputFormat::Table => {
-                let rows: Vec<_> = std::iter::once(COLUMN_NAMES.map(Cow::from))
-                    .chain(rows)
+                let header =
+                    std::array::from_fn(|index| Cow::from(*names.get(index).unwrap_or(&"")));
+                let rows: Vec<_> = std::iter::once(header)
+                    .chain(self.iter_rows(|id| escape_terminal_text(id).into()))
                     .collect();
                 let mut table = crate::align_columns(&rows, &[1, 2], MAX_COLUMN_WIDTH);
                 table.extend(self.list_notes().into_iter().map(|note| note + "\n"));
@@ -66,32 +134,59 @@ impl ProgramResult {
     /// `absent_banks` and `stale_banks` if there are any.
     pub fn render_csv(&self) -> String {
         write_result_csv(
-            &COLUMN_NAMES,
-            self.iter_rows(),
+            self.get_column_names(),
+            self.iter_csv_rows(),
             [&self.absent_banks, &self.stale_banks],
         )
     }
 
-    fn iter_rows(&self) -> impl Iterator<Item = [Cow<'_, str>; 3]> {
-        self.outputs.iter().map(format_output).flat_map(|output| {
-            let values = output.values.into_iter().enumerate();
-            values.map(move |(index, value)| {
-                [
-                    Cow::from(output.name),
-                    index.to_string().into(),
-                    value.into(),
-                ]
+    fn get_column_names(&self) -> &'static [&'static str] {
+        &COLUMN_NAMES[..COLUMN_NAMES.len() - usize::from(self.ids.is_empty())]
+    }
+
+    fn iter_csv_rows(&self) -> impl Iterator<Item = impl Iterator<Item = Cow<'_, str>>> {
+        let column_count = self.get_column_names().len();
+        (self.iter_rows(escape_formula)).map(move |row| row.into_iter().take(column_count))
+    }
+
+    fn iter_rows(
+        &self,
+        escape_id: fn(&str) -> Cow<'_, str>,
+    ) -> impl Iterator<Item = [Cow<'_, str>; 4]> {
+        self.outputs
+            .iter()
+            .map(format_output)
+            .flat_map(move |output| {
+                let ids = self.ids.get(output.name);
+                let values = output.values.into_iter().enumerate();
+                values.map(move |(index, value)| {
+                    let id = escape_id(ids.map_or("", |ids| ids.get_id(output.shape, index)));
+                    [
+                        output.name.into(),
+                        index.to_string().into(),
+                        value.into(),
+                        id,
+                    ]
+                })
             })
-        })
     }
 
     /// Returns the lines that qualify the outputs: the occurrence, currency, time and missing inputs.
     pub fn list_notes(&self) -> Vec<String> {
-        list_notes(
+        let mut notes = list_notes(
             &self.job_id,
             [&self.currency, &self.as_of],
             [&self.absent_banks, &self.stale_banks],
-        )
+        );
+        notes.extend(self.missing_ids.iter().map(|(bank, ids)| {
+            let count = ids.len();
+            format!("listed IDs that the input of {bank} lacks, and that count as zero: {count}")
+        }));
+        if !self.skipping_banks.is_empty() {
+            let banks = summarize_banks(&self.skipping_banks);
+            notes.push(format!("banks that skipped unlisted IDs: {banks}"));
+        }
+        notes
     }
 }
 

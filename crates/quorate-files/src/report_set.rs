@@ -259,7 +259,10 @@ impl ReportDefinition {
     }
 
     fn build_error(&self, cause: &str) -> FileErrorKind {
-        FileErrorKind::ReportSet(format!("report {:?}: {cause}", truncate_cell(&self.name)))
+        FileErrorKind::ReportSet(match self.name.as_str() {
+            "" => cause.to_owned(),
+            name => format!("report {:?}: {cause}", truncate_cell(name)),
+        })
     }
 }
 

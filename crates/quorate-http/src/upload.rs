@@ -202,8 +202,17 @@ impl Upload {
         )?)
     }
 
-    pub(crate) fn parse_program(&self) -> Result<CustomProgram, ApiError> {
-        CustomProgram::from_json(&self.bytes).map_err(build_body_error)
+    /// Returns the program, and the list in its further member `counterparties`.
+    pub(crate) fn parse_program(&self) -> Result<(CustomProgram, Option<ListSource>), ApiError> {
+        #[derive(Deserialize)]
+        struct ProgramBody {
+            counterparties: Option<String>,
+        }
+
+        let program = CustomProgram::from_json(&self.bytes).map_err(build_body_error)?;
+        let body: ProgramBody = serde_json::from_slice(&self.bytes).map_err(build_body_error)?;
+        let to_source = |text: String| ListSource::File("counterparties".to_owned(), text.into());
+        Ok((program, body.counterparties.map(to_source)))
     }
 
     pub(crate) fn parse_proposal(&self) -> Result<quorate_client::ProposalOptions, ApiError> {

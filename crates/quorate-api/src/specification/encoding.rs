@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorate_types::ids::BankSet;
+use quorate_types::ids::{BankSet, Digest};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,16 @@ enum VersionedFields {
         KeptOptions,
         u32,
     ),
+    /// The same fields, followed by [`Specification::list_program`].
+    ListProgram(
+        Option<(Duration, Duration, Alignment)>,
+        bool,
+        Origin,
+        bool,
+        KeptOptions,
+        u32,
+        Digest,
+    ),
 }
 
 impl From<Specification> for EncodedSpecification {
@@ -70,6 +80,15 @@ impl From<Specification> for EncodedSpecification {
             currency: value.currency,
             as_of: value.as_of,
             series: match series {
+                _ if let Some(digest) = value.list_program => VersionedFields::ListProgram(
+                    series,
+                    value.waits_for_deadline,
+                    value.origin,
+                    value.is_filtered_first,
+                    value.kept_options,
+                    value.roster_version,
+                    digest,
+                ),
                 _ if value.roster_version > 0 => VersionedFields::RosterVersion(
                     series,
                     value.waits_for_deadline,
@@ -104,13 +123,15 @@ impl From<Specification> for EncodedSpecification {
 
 impl From<EncodedSpecification> for Specification {
     fn from(value: EncodedSpecification) -> Self {
-        let roster_version = match value.series {
-            VersionedFields::RosterVersion(.., version) => version,
-            _ => 0,
+        let (roster_version, list_program) = match value.series {
+            VersionedFields::RosterVersion(.., version) => (version, None),
+            VersionedFields::ListProgram(.., version, digest) => (version, Some(digest)),
+            _ => (0, None),
         };
         let (is_filtered_first, kept_options) = match &value.series {
             VersionedFields::KeptOptions(.., is_filtered_first, options)
-            | VersionedFields::RosterVersion(.., is_filtered_first, options, _) => {
+            | VersionedFields::RosterVersion(.., is_filtered_first, options, _)
+            | VersionedFields::ListProgram(.., is_filtered_first, options, _, _) => {
                 (*is_filtered_first, options.clone())
             }
             fields => (
@@ -133,7 +154,8 @@ impl From<EncodedSpecification> for Specification {
             VersionedFields::Extended(series, waits_for_deadline, origin)
             | VersionedFields::FilteredFirst(series, waits_for_deadline, origin)
             | VersionedFields::KeptOptions(series, waits_for_deadline, origin, ..)
-            | VersionedFields::RosterVersion(series, waits_for_deadline, origin, ..) => {
+            | VersionedFields::RosterVersion(series, waits_for_deadline, origin, ..)
+            | VersionedFields::ListProgram(series, waits_for_deadline, origin, ..) => {
                 (series, waits_for_deadline, origin)
             }
         };
@@ -143,6 +165,7 @@ impl From<EncodedSpecification> for Specification {
             counterparties: value.counterparties,
             recipients: value.recipients,
             roster_version,
+            list_program,
             suppliers: value.suppliers,
             deadline: value.deadline,
             min_bank_count: value.min_bank_count,
@@ -176,6 +199,7 @@ mod tests {
             id: "job".parse().unwrap(),
             program: ContentId::from_bytes(program),
             is_filtered_first: false,
+            list_program: None,
             counterparties: None,
             recipients: Vec::new(),
             roster_version: 0,

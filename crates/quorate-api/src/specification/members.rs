@@ -12,10 +12,15 @@ impl Specification {
             .ok_or(SpecificationError::RosterVersion(self.roster_version))
     }
 
+    /// Returns whether the job is a report or a set, and does not run a user's program.
+    pub fn is_report(&self) -> bool {
+        self.counterparties.is_some() && self.list_program.is_none()
+    }
+
     /// Returns whether the job is over whichever banks the roster has. A user's program names its banks,
     /// and a restatement has those of its source.
     pub fn follows_roster(&self) -> bool {
-        self.counterparties.is_some() && self.get_restatement().is_none()
+        self.is_report() && self.get_restatement().is_none()
     }
 
     /// Returns the suppliers of a job with `bank_count` slots, removed banks included.

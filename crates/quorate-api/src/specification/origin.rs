@@ -92,6 +92,7 @@ impl Definition {
             || new.roster_version < old.roster_version
             || new.suppliers != &old.list_suppliers(members.get_bank_count()) & &members.get_banks()
             || old.counterparties.is_some() != new.counterparties.is_some()
+            || old.list_program != new.list_program
         {
             return Err(SpecificationError::FixedField);
         }

@@ -1,12 +1,14 @@
 //! Builds a program one operation at a time.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::list::ListTyping;
 use super::typing::TypeTable;
 use super::{
-    Array, ArrayType, BinaryOperator, BooleanCircuit, CustomProgram, Definition, Input, Notation,
-    Operation, Output, Reduction,
+    Array, ArrayType, BinaryOperator, BooleanCircuit, CustomProgram, Definition, Input, ListColumn,
+    ListOperation, Notation, Operation, Output, RankFormula, Reduction,
 };
 use crate::ProgramError;
 
@@ -19,6 +21,7 @@ type Outcome<T = Array> = Result<T, ProgramError>;
 #[derive(Clone, Debug)]
 pub struct ProgramBuilder {
     table: TypeTable,
+    list: ListTyping,
     operations: Vec<Operation>,
     outputs: Vec<Output>,
 }
@@ -41,6 +44,7 @@ impl ProgramBuilder {
                 banks,
                 types: Vec::new(),
             },
+            list: ListTyping::default(),
             operations: Vec::new(),
             outputs: Vec::new(),
         }
@@ -55,7 +59,7 @@ impl ProgramBuilder {
 
     /// Appends any operation. The other methods are shorthands for this one.
     pub fn push_operation(&mut self, operation: Operation) -> Outcome {
-        let array = self.table.push_operation(&operation)?;
+        let array = self.list.push_operation(&mut self.table, &operation)?;
         self.operations.push(operation);
         Ok(array)
     }
@@ -63,6 +67,43 @@ impl ProgramBuilder {
     /// Returns a secret input.
     pub fn declare_input(&mut self, input: Input) -> Outcome {
         self.push_operation(Operation::Input(input))
+    }
+
+    /// Makes this a program over a counterparty list of up to `max_row_count` rows, and returns its public
+    /// length. It must be the first call. [`Self::get_type`] gives the shapes for the longest list.
+    pub fn declare_list(&mut self, max_row_count: usize) -> Outcome {
+        self.push_operation(Operation::List(ListOperation::Declaration {
+            max_row_count,
+        }))
+    }
+
+    /// Returns a secret input by ID, which has an axis over the list before [`Input::shape`].
+    pub fn declare_list_input(&mut self, input: Input) -> Outcome {
+        self.push_operation(Operation::List(ListOperation::Input(input)))
+    }
+
+    /// Returns the public numbers of a `column` of the list.
+    pub fn read_list_column(&mut self, column: ListColumn) -> Outcome {
+        self.push_operation(Operation::List(ListOperation::Column(column)))
+    }
+
+    /// Returns the sums of `operand` over the counterparties with one value in `column` of the list.
+    pub fn sum_groups(&mut self, operand: Array, column: &str, max_group_count: usize) -> Outcome {
+        self.push_operation(Operation::List(ListOperation::SumGroups {
+            operand,
+            column: column.to_owned(),
+            max_group_count,
+        }))
+    }
+
+    /// Returns, for each counterparty, the element of `operand` that belongs to its group.
+    pub fn expand_groups(&mut self, operand: Array) -> Outcome {
+        self.push_operation(Operation::List(ListOperation::ExpandGroups { operand }))
+    }
+
+    /// Returns whether the length of `axis` of `array` depends on the list.
+    pub fn is_list_axis(&self, array: Array, axis: usize) -> bool {
+        self.list.is_list_axis(array, axis)
     }
 
     /// Discloses `array` to `recipients`, as plain integers.
@@ -84,6 +125,7 @@ impl ProgramBuilder {
     /// Appends an output with any notation.
     pub fn push_output(&mut self, output: Output) -> Outcome<()> {
         output.validate_value(&self.table)?;
+        self.list.validate_output(&output)?;
         self.outputs.push(output);
         Ok(())
     }
@@ -286,6 +328,21 @@ impl ProgramBuilder {
         })
     }
 
+    /// Like [`Self::select_ranks`], for an `axis` over the list or its groups.
+    pub fn select_list_ranks(
+        &mut self,
+        operand: Array,
+        ranks: Vec<RankFormula>,
+        axis: isize,
+    ) -> Outcome {
+        self.push_atomically(|builder| {
+            let operand = builder.swap_with_last_axis(operand, axis)?;
+            let elements = builder
+                .push_operation(Operation::List(ListOperation::Quantiles { operand, ranks }))?;
+            builder.swap_with_last_axis(elements, axis)
+        })
+    }
+
     /// Returns the nearest-rank quantile along `axis`, which the result lacks: the smallest element that
     /// at least `numerator / denominator` of the elements do not exceed.
     pub fn compute_quantile(
@@ -294,17 +351,25 @@ impl ProgramBuilder {
         [numerator, denominator]: [u32; 2],
         axis: isize,
     ) -> Outcome {
-        if denominator == 0 || numerator > denominator {
+        let Some(divisor) =
+            NonZeroU64::new(denominator.into()).filter(|_| numerator <= denominator)
+        else {
             return Err(ProgramError::InvalidParameters(format!(
                 "the quantile is {numerator}/{denominator}, expected 0 to 1"
             )));
-        }
+        };
         let mut shape = self.get_type(operand)?.shape.clone();
-        let length = shape.remove(self.require_axis(operand, axis)?) as u64;
-        let rank = (length * u64::from(numerator))
-            .div_ceil(denominator.into())
-            .saturating_sub(1);
-        let elements = self.select_ranks(operand, [rank as usize], axis)?;
+        let axis_index = self.require_axis(operand, axis)?;
+        let length = shape.remove(axis_index);
+        let rank = RankFormula {
+            factor: numerator.into(),
+            offset: -1,
+            divisor,
+        };
+        let elements = match self.is_list_axis(operand, axis_index) {
+            true => self.select_list_ranks(operand, vec![rank], axis)?,
+            false => self.select_ranks(operand, [rank.compute_rank(length)], axis)?,
+        };
         self.reshape_array(elements, shape)
     }
 
@@ -403,6 +468,7 @@ impl ProgramBuilder {
         push_operations(self).inspect_err(|_| {
             self.operations.truncate(operation_count);
             self.table.types.truncate(operation_count);
+            self.list.truncate_operations(operation_count);
         })
     }
 

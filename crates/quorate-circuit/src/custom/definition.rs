@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::de::{Deserializer, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
 
-use super::{BooleanCircuit, MAX_OPERATION_COUNT};
+use super::{BooleanCircuit, ListOperation, MAX_OPERATION_COUNT};
 
 /// A program that has not been validated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -283,6 +283,15 @@ pub enum Operation {
     OrderStatistics { operand: Array, ranks: Arc<[usize]> },
     /// The elements at the secret `indices` along the last axis of `operand`. The other axes are broadcast.
     TakeAlongAxis { operand: Array, indices: Array },
+    /// Index `j` of `axis` has the sum of `operand` over all `i` with the public `indices[i] == j`. That
+    /// axis ends at the largest of `indices`.
+    SumByIndex {
+        operand: Array,
+        axis: usize,
+        indices: Arc<[usize]>,
+    },
+    /// An operation of a program over a counterparty list.
+    List(ListOperation),
 }
 
 impl Operation {
@@ -330,6 +339,16 @@ impl Operation {
             Self::RowTopKIndices { .. } => "row_top_k_indices",
             Self::OrderStatistics { .. } => "order_statistics",
             Self::TakeAlongAxis { .. } => "take_along_axis",
+            Self::SumByIndex { .. } => "sum_by_index",
+            Self::List(operation) => match operation {
+                ListOperation::Declaration { .. } => "list declaration",
+                ListOperation::Input(_) => "list input",
+                ListOperation::Column(_) => "list column",
+                ListOperation::SumGroups { .. } => "sum_groups",
+                ListOperation::ExpandGroups { .. } => "expand_groups",
+                ListOperation::Quantiles { .. } => "quantiles",
+                ListOperation::Content(_) => "list content",
+            },
         }
     }
 
@@ -363,7 +382,14 @@ impl Operation {
             | Self::Broadcast { operand, .. }
             | Self::Transpose { operand, .. }
             | Self::Slice { operand, .. }
-            | Self::Take { operand, .. } => vec![operand],
+            | Self::Take { operand, .. }
+            | Self::SumByIndex { operand, .. }
+            | Self::List(
+                ListOperation::SumGroups { operand, .. }
+                | ListOperation::ExpandGroups { operand }
+                | ListOperation::Quantiles { operand, .. },
+            ) => vec![operand],
+            Self::List(_) => Vec::new(),
             Self::Concatenate { ref operands, .. } | Self::Circuit { ref operands, .. } => {
                 operands.clone()
             }
@@ -389,6 +415,7 @@ impl Operation {
                 | Self::RowTopKIndices { .. }
                 | Self::OrderStatistics { .. }
                 | Self::TakeAlongAxis { .. }
+                | Self::SumByIndex { .. }
         )
     }
 }

@@ -28,13 +28,13 @@ impl CustomProgram {
         parse_file::<Definition>(content)?.program.try_into()
     }
 
-    /// Returns the content of a program file, with one line per operation and per output.
+    /// Returns the content of a program file, with one line per operation and per output, and without a list.
     pub fn to_json(&self) -> String {
         let Definition {
             banks,
             operations,
             outputs,
-        } = self.get_definition();
+        } = &self.to_unbound_definition();
         format!(
             "{{\"format\":\"{FORMAT_NAME}\",\"version\":{FORMAT_VERSION},\"program\":{{\n\
              \"banks\":[{}],\n\"operations\":[\n{}\n],\n\"outputs\":[\n{}\n]}}}}\n",

@@ -244,6 +244,7 @@ fn is_polynomial(operation: &Operation) -> bool {
         | Operation::Transpose { .. }
         | Operation::Slice { .. }
         | Operation::Take { .. }
+        | Operation::SumByIndex { .. }
         | Operation::Concatenate { .. } => true,
         Operation::Divide { .. }
         | Operation::Remainder { .. }
@@ -256,6 +257,7 @@ fn is_polynomial(operation: &Operation) -> bool {
         | Operation::RowTopKIndices { .. }
         | Operation::OrderStatistics { .. }
         | Operation::TakeAlongAxis { .. }
+        | Operation::List(_)
         | Operation::Circuit { .. } => false,
     }
 }

@@ -13,6 +13,7 @@ use super::{Array, ArrayType, BinaryOperator, BooleanCircuit, Input, Operation, 
 use crate::ProgramError;
 use crate::integer::{Division, Rows, encode_integer};
 use crate::planner::{Planner, StagePlan, Vector};
+use crate::report::RowMap;
 use crate::stage::InputId;
 
 /// Plans the stages of a program, and checks their cost against the limits.
@@ -223,21 +224,19 @@ impl<'a> Lowering<'a> {
                 operand,
                 axis,
                 ref indices,
+            } => self.take_elements(self.vectors[operand.0], operand, axis, indices),
+            Operation::SumByIndex {
+                operand,
+                axis,
+                ref indices,
             } => {
-                let (count, inner) = list_axes(&self.get_type(operand).shape)[axis];
-                let (indices, length) = (Arc::clone(indices), count_elements(shape));
-                self.planner
-                    .gather_list(self.vectors[operand.0], length, move || {
-                        let indices = Arc::clone(&indices);
-                        (0..length).map(move |element| {
-                            let (outer, position) = (
-                                element / inner / indices.len(),
-                                element / inner % indices.len(),
-                            );
-                            (outer * count + indices[position]) * inner + element % inner
-                        })
-                    })
+                let counts = [&shape[..axis], &shape[axis + 1..]].map(count_elements);
+                let (indices, group_count) = (Arc::clone(indices), shape[axis]);
+                (self.planner).map_rows(self.vectors[operand.0], count_elements(shape), move || {
+                    RowMap::new(indices.iter().copied().map(Some), group_count).repeat_map(counts)
+                })
             }
+            Operation::List(_) => unreachable!("a validated program is bound"),
             Operation::Concatenate { ref operands, axis } => {
                 let outer_count = count_elements(&shape[..axis]);
                 let columns: Vec<_> = (operands.iter())
@@ -266,11 +265,36 @@ impl<'a> Lowering<'a> {
         self.planner.gather_strided(self.vectors[array.0], 0, &axes)
     }
 
+    /// Returns the `indices` of `axis` of `vector`, which has the shape of `array`.
+    fn take_elements(
+        &mut self,
+        vector: Vector,
+        array: Array,
+        axis: usize,
+        indices: &Arc<[usize]>,
+    ) -> Vector {
+        let (count, inner) = list_axes(&self.get_type(array).shape)[axis];
+        let (length, indices) = (vector.length / count * indices.len(), Arc::clone(indices));
+        self.planner.gather_list(vector, length, move || {
+            let indices = Arc::clone(&indices);
+            (0..length).map(move |element| {
+                let (outer, position) = (
+                    element / inner / indices.len(),
+                    element / inner % indices.len(),
+                );
+                (outer * count + indices[position]) * inner + element % inner
+            })
+        })
+    }
+
     fn lower_input(&mut self, input: &Input) -> Vector {
         let (length, default) = (
             input.get_element_count(),
             encode_integer(input.default.unwrap_or(0)),
         );
+        let row_length = (self.interface.list.as_ref())
+            .filter(|list| list.is_input(self.vectors.len()))
+            .map(|_| count_elements(&input.shape[1..]));
         let mut parts = Vec::new();
         for (&bank, operations) in self
             .interface
@@ -282,12 +306,18 @@ impl<'a> Lowering<'a> {
                 parts.push(
                     self.planner
                         .add_source(length, false, move |builder, context| {
-                            match context.included_banks.contains(&bank) {
-                                true => {
-                                    builder.read_input(InputId::from_bank(bank, part), 0, length)
-                                }
-                                false => builder.create_constant(default, length),
+                            if !context.included_banks.contains(&bank) {
+                                return builder.create_constant(default, length);
                             }
+                            let id = InputId::from_bank(bank, part);
+                            let Some((map, row_length)) =
+                                context.input_maps.get(&bank).zip(row_length)
+                            else {
+                                return builder.read_input(id, 0, length);
+                            };
+                            let map = map.repeat_map([1, row_length]);
+                            let values = builder.read_input(id, 0, map.get_input_row_count());
+                            map.map_values(builder, values)
                         }),
                 );
             }
@@ -402,7 +432,8 @@ impl<'a> Lowering<'a> {
         }
     }
 
-    /// Returns the quotient and the remainder. The divisor is inverted before it is broadcast.
+    /// Returns the quotient and the remainder. The divisor is inverted before it is broadcast, or
+    /// repeated by [`Operation::Take`].
     fn lower_division(
         &mut self,
         [dividend, divisor]: [Array; 2],
@@ -418,6 +449,14 @@ impl<'a> Lowering<'a> {
         };
         let inverted = match &self.interface.definition.operations[divisor.0] {
             Operation::Constant { values, .. } => self.planner.invert_public(values, division),
+            &Operation::Take {
+                operand,
+                axis,
+                ref indices,
+            } if self.vectors[operand.0].length < self.vectors[divisor.0].length => (self
+                .planner
+                .invert_secret(self.vectors[operand.0], division))
+            .map_vectors(|vector| self.take_elements(vector, operand, axis, indices)),
             _ => self
                 .planner
                 .invert_secret(self.vectors[divisor.0], division),

@@ -37,6 +37,7 @@ mod file;
 mod filtered;
 mod generator;
 mod limits;
+mod list;
 mod lowering;
 mod program;
 mod reference;
@@ -53,6 +54,10 @@ pub use definition::{
 pub use exchange::{BankInput, OutputArray};
 pub(crate) use filtered::FilteredPlan;
 pub use generator::{generate_input, generate_program};
+pub use list::{
+    ListAxis, ListColumn, ListContent, ListGroups, ListOperation, OutputLabels, ProgramList,
+    RankFormula,
+};
 pub use program::{CustomProgram, MAX_OPERATION_COUNT};
 pub use shape::MAX_ELEMENT_COUNT;
 

@@ -12,7 +12,7 @@ use super::filtered::FilteredPlan;
 use super::lowering::plan_stages;
 use super::typing::{TypeTable, check_condition, validate_name};
 use super::unproven_inputs::RangeTests;
-use super::{ArrayType, Definition, Input, Operation, Output};
+use super::{ArrayType, Definition, Input, Operation, Output, ProgramList};
 use crate::planner::StagePlan;
 use crate::stage::{Release, Stage, Step};
 use crate::{CostEstimate, Phase, ProgramContext, ProgramError};
@@ -46,7 +46,9 @@ pub struct CustomProgram {
 
 /// What a program computes, with everything that follows from that.
 pub(super) struct Interface {
+    /// It is bound to the list, if there is one.
     pub definition: Definition,
+    pub list: Option<ProgramList>,
     pub field: Field,
     /// Per operation, the type of its array.
     pub types: Vec<ArrayType>,
@@ -91,7 +93,13 @@ impl CustomProgram {
         (self.interface.bank_indices.iter().copied()).zip(&self.get_definition().banks)
     }
 
-    /// Returns the banks, the operations and the outputs.
+    /// Returns how the program depends on a counterparty list, if it does.
+    pub fn get_list(&self) -> Option<&ProgramList> {
+        self.interface.list.as_ref()
+    }
+
+    /// Returns the banks, the operations and the outputs. A program over a list has those for its list, or
+    /// for the longest one if it is unbound.
     pub fn get_definition(&self) -> &Definition {
         &self.interface.definition
     }
@@ -224,6 +232,7 @@ impl CustomProgram {
             return Ok(());
         }
         context.validate_banks()?;
+        (self.get_list()).map_or(Ok(()), |list| list.validate_maps(context))?;
         self.require_inputs(|bank| context.included_banks.contains(&bank))
     }
 
@@ -249,6 +258,7 @@ impl CustomProgram {
 impl Interface {
     fn new(definition: Definition) -> Result<Self, ProgramError> {
         validate_counts(&definition).map_err(ProgramError::InvalidParameters)?;
+        let (definition, list) = ProgramList::bind_definition(definition)?;
         let Definition {
             banks,
             operations,
@@ -303,6 +313,7 @@ impl Interface {
             bank_inputs,
             recipients: recipients.into_iter().cloned().collect(),
             definition,
+            list,
         };
         interface
             .validate_transfers()
@@ -328,6 +339,21 @@ impl Interface {
         outputs.filter(move |output| recipient.is_some_and(|name| output.recipients.contains(name)))
     }
 
+    /// The file of a bank's inputs by ID has one column for each of its other inputs.
+    fn validate_list_inputs(&self, bank: usize) -> Result<(), String> {
+        let is_by_id = |&index: &usize| self.list.as_ref().is_some_and(|list| list.is_input(index));
+        let indices = &self.bank_inputs[bank];
+        let has_inputs_by_id = indices.iter().any(is_by_id);
+        (indices.iter().zip(self.iter_inputs(bank))).try_for_each(|(index, input)| {
+            check_condition(!has_inputs_by_id || is_by_id(index) || input.shape.is_empty(), || {
+                format!(
+                    "the input {} has the shape {:?}, but a bank with inputs by ID supplies only scalars besides",
+                    input.name, input.shape
+                )
+            })
+        })
+    }
+
     fn validate_transfers(&self) -> Result<(), String> {
         let limit = MAX_TRANSFERRED_ELEMENT_COUNT;
         require_count("recipients", self.recipients.len(), MAX_RECIPIENT_COUNT)?;
@@ -343,6 +369,7 @@ impl Interface {
                     MAX_INPUT_COUNT,
                 )?;
                 require_distinct("input", self.iter_inputs(bank).map(|input| &input.name))?;
+                self.validate_list_inputs(bank)?;
                 let element_count = self.iter_inputs(bank).map(Input::get_element_count).sum();
                 require_count(&format!("input elements of {name}"), element_count, limit)?;
             }
@@ -422,13 +449,13 @@ fn require_distinct<'a>(
 
 impl Serialize for CustomProgram {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.get_definition().serialize(serializer)
+        self.get_source().serialize(serializer)
     }
 }
 
 impl PartialEq for CustomProgram {
     fn eq(&self, other: &Self) -> bool {
-        self.get_definition() == other.get_definition()
+        self.get_source() == other.get_source()
     }
 }
 

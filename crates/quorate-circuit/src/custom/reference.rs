@@ -180,6 +180,20 @@ impl Evaluator<'_> {
             } => build_array(shape, |index| {
                 read_along(operand, axis, indices[index[axis]], index)
             }),
+            Operation::SumByIndex {
+                operand,
+                axis,
+                ref indices,
+            } => {
+                let mut sums = vec![0; count_elements(shape)];
+                visit_indices(&self.types[operand.0].shape, |source| {
+                    let mut target = source.to_vec();
+                    target[axis] = indices[source[axis]];
+                    sums[locate_element(shape, &target)] += read(operand, source);
+                });
+                sums
+            }
+            Operation::List(_) => unreachable!("a validated program is bound"),
             Operation::Concatenate { ref operands, axis } => {
                 let list_positions = |&operand: &Array| {
                     (0..self.types[operand.0].shape[axis]).map(move |position| (operand, position))

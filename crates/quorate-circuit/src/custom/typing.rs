@@ -242,6 +242,12 @@ impl TypeTable {
                     None => operand.with_axis_length(axis, indices.len()),
                 }
             }
+            Operation::SumByIndex {
+                operand,
+                axis,
+                ref indices,
+            } => infer_indexed_sum(self.get_type(operand)?, axis, indices),
+            Operation::List(_) => Err("the first operation must declare the list".into()),
             Operation::Concatenate { ref operands, axis } => {
                 self.infer_concatenation(operands, axis)
             }
@@ -392,6 +398,24 @@ fn infer_binary(
         }
     };
     ArrayType::new(broadcast_shapes(&left.shape, &right.shape)?, bounds)
+}
+
+/// The range holds for any `indices`, so that a program over a list accepts any groups.
+fn infer_indexed_sum(
+    operand: &ArrayType,
+    axis: usize,
+    indices: &[usize],
+) -> Result<ArrayType, String> {
+    let length = operand.get_axis_length(axis)?;
+    let largest_index = indices.iter().copied().max().unwrap_or(0);
+    check_condition(indices.len() == length && largest_index < length, || {
+        format!("expected {length} indices, each less than {length}")
+    })?;
+    let bounds = operand.get_bounds().map(|bound| bound * length as i128);
+    ArrayType::new(
+        operand.with_axis_length(axis, largest_index + 1)?.shape,
+        find_bounds(bounds.into_iter().chain([0])),
+    )
 }
 
 fn infer_reduction(

@@ -8,6 +8,7 @@ use super::{Planner, TaskCost, Vector};
 use crate::Builder;
 use crate::compiler::count_contiguous_elements;
 use crate::integer::{combine_values, create_matrix, encode_integer};
+use crate::report::RowMap;
 use crate::stage::NodeId;
 
 impl Planner {
@@ -164,6 +165,26 @@ impl Planner {
             TaskCost::default(),
             move |builder, nodes| builder.sum_axis(nodes[0], count, inner),
         )
+    }
+
+    /// Returns the `length` sums that the map of `build_map` makes of `source`.
+    pub fn map_rows(
+        &mut self,
+        source: Vector,
+        length: usize,
+        build_map: impl Fn() -> RowMap + Send + Sync + 'static,
+    ) -> Vector {
+        let cost = TaskCost {
+            // Two nodes for each distinct size of a group.
+            slice_count: 2 * length.min((2 * source.length).isqrt() + 1),
+            ..TaskCost::new(0, 2)
+        };
+        let sums = self.add_computation(&[source], length, cost, move |builder, nodes| {
+            build_map().map_values(builder, nodes[0])
+        });
+        self.tasks[self.producers[sums.index]].description_bytes +=
+            ((source.length + length) * size_of::<u32>()) as u64;
+        sums
     }
 
     fn add_computation(

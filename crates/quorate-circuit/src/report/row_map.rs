@@ -50,6 +50,20 @@ impl RowMap {
         self.count_sources().into_iter().max().unwrap_or(0)
     }
 
+    /// Returns the map of the elements of an array `[outer_count][rows][inner_count]`.
+    pub(crate) fn repeat_map(&self, [outer_count, inner_count]: [usize; 2]) -> Self {
+        let row_count = self.output_row_count;
+        let targets = (0..outer_count).flat_map(|outer| {
+            self.targets.iter().flat_map(move |target| {
+                let row = target
+                    .checked_sub(1)
+                    .map(|row| outer * row_count + row as usize);
+                (0..inner_count).map(move |inner| Some(row? * inner_count + inner))
+            })
+        });
+        Self::new(targets, outer_count * row_count * inner_count)
+    }
+
     /// Checks that the map has `output_row_count` output rows, and names no other.
     pub(crate) fn validate_rows(&self, output_row_count: usize) -> Result<(), ProgramError> {
         let is_valid = (1..=MAX_COUNTERPARTY_COUNT).contains(&self.targets.len())
@@ -63,7 +77,7 @@ impl RowMap {
     }
 
     /// Returns the output rows for the input rows `values`. It is local.
-    pub(super) fn map_values(&self, builder: &mut Builder, values: NodeId) -> NodeId {
+    pub(crate) fn map_values(&self, builder: &mut Builder, values: NodeId) -> NodeId {
         if (self.targets.iter().copied()).eq(1..=self.output_row_count as u32) {
             return values;
         }

@@ -6,6 +6,7 @@ mod division;
 mod filtered;
 mod format;
 mod limits;
+mod lists;
 mod refusals;
 mod row_order;
 mod unproven_inputs;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorate_api::refusal::Refusal;
 use quorate_api::statement::InputReceipt;
-use quorate_files::{Exposures, InputFile, TableLayout};
+use quorate_files::{Exposures, FileError, InputFile, InputTarget, ProgramInput, TableLayout};
 use quorate_types::time::Timestamp;
 use zeroize::Zeroizing;
 
@@ -27,17 +27,39 @@ impl<E: Environment> Client<E> {
         &self,
         job: &Job,
         file: &InputFile,
-    ) -> Result<(Vec<i64>, TableLayout), ClientError> {
+    ) -> Result<(InputValues, TableLayout), ClientError> {
+        self.compute_program_values(job, |target| file.parse_arrays(target))
+    }
+
+    /// Like [`Self::read_program_values`], for the input that `read_input` returns.
+    pub fn compute_program_values(
+        &self,
+        job: &Job,
+        read_input: impl FnOnce(InputTarget<'_>) -> Result<ProgramInput, FileError>,
+    ) -> Result<(InputValues, TableLayout), ClientError> {
         let bank = self
             .roster
             .get_bank(self.member)
             .ok_or(Refusal::NotBank)?
             .to_index();
         let program = job.require_custom_program()?;
-        let (arrays, layout) = file.parse_arrays(program, bank)?;
-        let as_of = job.get_input_as_of_time();
-        file.check_program_qualifiers(job.instance.get_specification().currency.as_deref(), as_of)?;
-        Ok((program.flatten_input(bank, &arrays)?, layout))
+        let specification = job.instance.get_specification();
+        let input = read_input(InputTarget {
+            currency: specification.currency.as_deref(),
+            as_of: job.get_input_as_of_time(),
+            is_series: specification.series.is_some(),
+            ..InputTarget::new(program, bank, job.find_program_list()?)
+        })?;
+        (self
+            .policy
+            .check_skipped_ids(input.skipped_ids.len(), input.id_count))
+        .map_err(|violation| ClientError::Policy(job.get_id(), violation))?;
+        let values = InputValues {
+            values: program.flatten_input(bank, &input.arrays)?,
+            skipped_ids: input.skipped_ids,
+            source: input.source,
+        };
+        Ok((values, input.layout))
     }
 
     /// Like [`Job::compute_values`], but applies the option `skip_unknown` within the bank's policy, and

@@ -9,6 +9,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::RequestBody;
 use quorate_api::specification::{JobInstance, SpecificationError};
 use quorate_api::statement::JobCancelled;
+use quorate_circuit::Program;
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
@@ -84,7 +85,7 @@ impl<E: Environment> Client<E> {
                         | ClientError::Specification(SpecificationError::BankCount(_)),
                     ) => true,
                     Err(ClientError::Specification(SpecificationError::Program(_))) => {
-                        parameters.counterparties.is_none()
+                        matches!(parameters.program, Program::Custom(_))
                     }
                     Err(ClientError::OutdatedRoster) => false,
                     _ => return outcome,

@@ -10,7 +10,8 @@ use quorate_api::limits::MAX_DURATION;
 use quorate_api::policy::Policy;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::{
-    Definition, KeptOptions, Origin, Recipient, Series, Specification, find_suppliers,
+    Definition, KeptOptions, Origin, Recipient, Series, Specification, find_list_program,
+    find_suppliers,
 };
 use quorate_api::stored_list::{ListEncoder, StoredList};
 use quorate_circuit::Program;
@@ -40,7 +41,7 @@ pub struct JobParameters {
     pub id: JobId,
     /// What it computes.
     pub program: Program,
-    /// The counterparty list of a report.
+    /// The counterparty list of a report, or of a user's program with inputs by ID.
     pub counterparties: Option<Arc<CounterpartyList>>,
     /// The options that the list was read with. A series keeps them for its amendments.
     pub list_options: ListFileOptions,
@@ -179,6 +180,7 @@ impl JobParameters {
             id: self.id,
             program: ContentId::from_bytes(&program),
             is_filtered_first: false,
+            list_program: find_list_program(&self.program),
             counterparties: list.as_ref().map(|list| list.root.0),
             recipients,
             roster_version: roster.get_version(),

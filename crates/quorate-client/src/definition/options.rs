@@ -6,11 +6,12 @@ use quorate_api::job_id::JobId;
 use quorate_circuit::Program;
 use quorate_circuit::custom::CustomProgram;
 use quorate_files::{
-    FileError, InputOptions, ListFile, ReportDefinition, TableSource, parse_amount,
+    FileError, InputOptions, ListFile, ListFileOptions, ReportDefinition, TableSource, parse_amount,
 };
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Deserializer};
 
+use crate::definition::amendment::ListSource;
 use crate::definition::creation::JobParameters;
 use crate::error::ClientError;
 use crate::programs::report::ReportOptions;
@@ -121,17 +122,41 @@ impl JobOptions {
         id: JobId,
         program: CustomProgram,
     ) -> Result<JobParameters, ClientError> {
+        self.build_program_with_list(id, program, None)
+    }
+
+    /// Like [`Self::build_program`], with the `list` that a program with inputs by ID needs.
+    pub fn build_program_with_list(
+        mut self,
+        id: JobId,
+        program: CustomProgram,
+        list: Option<&ListSource>,
+    ) -> Result<JobParameters, ClientError> {
         let report_options = [
             ("top", self.top.is_some()),
             ("all_totals", self.all_totals),
             ("round_to", self.round_to.is_some()),
             ("floor", self.floor),
             ("min_holders", self.min_holders.is_some()),
+            ("reports", self.reports.is_some()),
         ];
-        match report_options.into_iter().find(|&(_, is_set)| is_set) {
-            Some((name, _)) => Err(build_error(name, "it applies only to a report")),
-            None => self.apply_options(JobParameters::new(id, Program::Custom(program))),
+        if let Some((name, _)) = report_options.into_iter().find(|&(_, is_set)| is_set) {
+            return Err(build_error(name, "it applies only to a report"));
         }
+        let parameters = match list {
+            Some(list) => {
+                let (sheet, column) = (self.sheet.take(), self.column.take());
+                let named = ListFileOptions { sheet, column };
+                let bound = list.bind_program(&program, &named, &ListFileOptions::default())?;
+                JobParameters::new_list_program(id, bound)
+            }
+            None if program.get_list().is_some() => {
+                let cause = "it is required, because the program has inputs by ID";
+                return Err(build_error("counterparties", cause));
+            }
+            None => JobParameters::new(id, Program::Custom(program)),
+        };
+        self.apply_options(parameters)
     }
 
     fn apply_options(self, parameters: JobParameters) -> Result<JobParameters, ClientError> {

@@ -15,7 +15,7 @@ use quorate_api::request::{InputProposal, RequestBody, ResponseBody, SlotStatus}
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::InputReceipt;
 use quorate_circuit::Program;
-use quorate_files::{FileSource, InputFile};
+use quorate_files::FileSource;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{BankId, Digest, MemberId};
 use quorate_types::roster::Roster;
@@ -52,14 +52,6 @@ pub struct InputValues {
 }
 
 impl InputValues {
-    /// Returns the `values` of a program that were read from `file`.
-    pub fn from_file(values: Vec<i64>, file: &InputFile) -> Self {
-        Self {
-            source: Some(file.compute_source()),
-            ..values.into()
-        }
-    }
-
     /// Returns the file that a proof of this input names.
     pub fn require_source(&self) -> Result<FileSource, ClientError> {
         let cause = "only an input that is read from a CSV file or a workbook has a proof";

@@ -1,19 +1,75 @@
 //! Connects users' programs to jobs, inputs and results.
 
-use quorate_api::plan::JobFailure;
-use quorate_circuit::custom::{CustomProgram, OutputArray};
-use quorate_circuit::{Program, ProgramError};
-use quorate_files::ProgramResult;
-use quorate_types::ids::{Digest, encode_value};
+use std::sync::Arc;
 
+use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
+use quorate_circuit::custom::{CustomProgram, OutputArray, ProgramList};
+use quorate_circuit::{Program, ProgramError};
+use quorate_files::{
+    CounterpartyList, ListFile, ListFileOptions, OutputIds, ProgramResult, ReportDefinition,
+    TableSource,
+};
+
+use crate::definition::amendment::ListSource;
+use crate::definition::creation::JobParameters;
+use crate::definition::options::build_error;
 use crate::error::ClientError;
 use crate::output::result::JobResult;
+use crate::state::job::Job;
 use crate::state::status::format_time;
 
-/// Returns the digest by which a bank approves `program`. It covers the banks, the operations and
-/// the recipients, and does not depend on the spacing of a program file.
-pub fn compute_program_digest(program: &CustomProgram) -> Digest {
-    Digest::from_bytes(&encode_value(&Program::Custom(program.clone())))
+impl ListSource {
+    /// Reads this list with the `named` options and the `kept` ones that they omit, and binds `program` to it.
+    pub fn bind_program(
+        &self,
+        program: &CustomProgram,
+        named: &ListFileOptions,
+        kept: &ListFileOptions,
+    ) -> Result<(CustomProgram, ListFile), ClientError> {
+        let list = (program.get_list())
+            .ok_or_else(|| build_error("counterparties", "the program has no inputs by ID"))?;
+        let definitions = ReportDefinition::list_for_program(list);
+        let parse_table =
+            |name, source| ListFile::parse_amended_table(name, source, named, kept, &definitions);
+        let (name, mut file) = match self {
+            Self::File(name, bytes) => (&**name, parse_table(name, TableSource::Bytes(bytes))?),
+            Self::Columns(columns) => (
+                "table",
+                parse_table("table", TableSource::Columns(columns))?,
+            ),
+            Self::Rows(list) if definitions.is_empty() && *named == ListFileOptions::default() => {
+                ("counterparties", list.clone().into())
+            }
+            Self::Rows(_) => {
+                return Err(build_error("counterparties", "it needs the list as a file"));
+            }
+        };
+        Ok((file.bind_program(name, program)?, file))
+    }
+}
+
+impl JobParameters {
+    /// Returns a single job that runs `program` over the list that it is bound to.
+    pub fn new_list_program(id: JobId, (program, file): (CustomProgram, ListFile)) -> Self {
+        Self {
+            counterparties: Some(Arc::new(file.list)),
+            list_options: file.options,
+            ..Self::new(id, Program::Custom(program))
+        }
+    }
+}
+
+impl Job {
+    /// Returns the list that the job's program is bound to, if it has one.
+    pub(crate) fn find_program_list(&self) -> Result<Option<&CounterpartyList>, ClientError> {
+        let content =
+            (self.require_custom_program()?.get_list()).and_then(ProgramList::get_content);
+        let list = self.counterparties.as_deref();
+        (content.map(|content| content.row_count) == list.map(CounterpartyList::len))
+            .then_some(list)
+            .ok_or_else(|| ClientError::InvalidCounterparties(self.get_id()))
+    }
 }
 
 impl JobResult {
@@ -30,15 +86,30 @@ impl JobResult {
 
     /// Returns those outputs with the facts that qualify them, ready to be rendered.
     pub fn to_program_result(&self) -> Result<ProgramResult, ClientError> {
-        let instance = &self.job.instance;
+        let (instance, outputs) = (&self.job.instance, self.to_outputs()?);
+        let mut result = ProgramResult::default();
+        if let Some(list) = self.job.find_program_list()? {
+            let program = self.job.require_custom_program()?;
+            result.ids = OutputIds::label_outputs(program, list, &outputs);
+            result.skipping_banks.clone_from(&self.skipping_banks);
+            for (bank, change) in &self.list_changes {
+                let ids = Vec::from_iter(
+                    (list.iter_counterparties().zip(&change.is_mismatched))
+                        .filter(|(_, is_mismatched)| **is_mismatched)
+                        .map(|(counterparty, _)| counterparty.id.to_owned()),
+                );
+                (result.missing_ids).extend((!ids.is_empty()).then(|| (bank.clone(), ids)));
+            }
+        }
         Ok(ProgramResult {
             job_id: instance.get_id().to_string(),
             currency: instance.get_specification().currency.clone(),
             as_of: instance.get_as_of_time().map(format_time),
-            outputs: self.to_outputs()?,
+            outputs,
             included_banks: self.included_banks.clone(),
             absent_banks: self.absent_banks.clone(),
             stale_banks: self.stale_banks.clone(),
+            ..result
         })
     }
 }

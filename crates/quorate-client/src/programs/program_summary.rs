@@ -1,12 +1,11 @@
 //! What a user's program reads, discloses and costs, for a bank that reviews it.
 
-use quorate_circuit::custom::{ArrayType, CustomProgram, Notation, Operation};
+use quorate_api::specification::compute_program_digest;
+use quorate_circuit::custom::{ArrayType, CustomProgram, Notation, Operation, ProgramList};
 use quorate_circuit::{CostEstimate, Program, ProgramContext, ProgramError};
 use quorate_files::format_decimal;
 use quorate_math::SharingParameters;
 use serde::Serialize;
-
-use crate::programs::program::compute_program_digest;
 
 /// The cluster that the time is estimated for: 11 parties, 20 to 150 ms links and 1 Gbit/s.
 const HOP_SECONDS: f64 = 0.092;
@@ -23,6 +22,9 @@ pub struct ProgramSummary {
     pub digest: String,
     /// All banks of the cluster that the program is for.
     pub banks: Vec<String>,
+    /// What it reads of a counterparty list. The shapes and the costs are then those for the longest list.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub list: Option<ListSummary>,
     /// What the banks supply.
     pub inputs: Vec<ArraySummary>,
     /// What the recipients get.
@@ -37,6 +39,19 @@ pub struct ProgramSummary {
     pub opened_bytes: u64,
     /// The job time on 11 parties with 20 to 150 ms links of 1 Gbit/s.
     pub estimated_seconds: f64,
+}
+
+/// What a program reads of its list. The creator of a job chooses the rows and their cells.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ListSummary {
+    /// The length of the longest list.
+    pub max_row_count: usize,
+    /// The inputs by ID.
+    pub inputs: Vec<String>,
+    /// The columns that it groups by.
+    pub group_columns: Vec<String>,
+    /// The columns of numbers.
+    pub number_columns: Vec<String>,
 }
 
 /// An input or an output. Values are spelled as in files.
@@ -75,6 +90,14 @@ fn estimate_cost(program: &CustomProgram) -> Result<(usize, CostEstimate), Progr
 impl ProgramSummary {
     /// Summarizes `program`. It builds every stage, so it blocks for up to seconds.
     pub fn new(program: &CustomProgram) -> Result<Self, ProgramError> {
+        let unbound;
+        let program = match program.get_list().and_then(ProgramList::get_content) {
+            Some(_) => {
+                unbound = CustomProgram::try_from(program.to_unbound_definition())?;
+                &unbound
+            }
+            None => program,
+        };
         let definition = program.get_definition();
         let (stage_count, cost) = estimate_cost(program)?;
         let inputs = definition.operations.iter().filter_map(|operation| {
@@ -111,6 +134,16 @@ impl ProgramSummary {
         Ok(Self {
             digest: compute_program_digest(program).to_string(),
             banks: definition.banks.clone(),
+            list: program.get_list().map(|list| ListSummary {
+                max_row_count: list.get_max_row_count(),
+                inputs: list.iter_inputs().map(|input| input.name.clone()).collect(),
+                group_columns: list
+                    .iter_group_columns()
+                    .map(|(name, _)| name.into())
+                    .collect(),
+                number_columns: (list.iter_number_columns().map(|column| column.name.clone()))
+                    .collect(),
+            }),
             inputs: inputs.collect(),
             outputs: outputs.collect(),
             operation_count: definition.operations.len(),

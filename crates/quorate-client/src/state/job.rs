@@ -51,7 +51,7 @@ pub struct Job {
     pub instance: Arc<JobInstance>,
     /// What the job computes.
     pub program: Arc<Program>,
-    /// The counterparty list of a report.
+    /// The counterparty list of a report, or of a user's program with inputs by ID.
     pub counterparties: Option<Arc<CounterpartyList>>,
     /// The number of banks in the roster, which limits the amounts.
     pub(crate) bank_count: usize,
@@ -83,7 +83,7 @@ impl Job {
         self.missed_occurrence.or(self.instance.occurrence)
     }
 
-    /// Returns the counterparty list, which a user's program lacks.
+    /// Returns the counterparty list, which a program with positional inputs lacks.
     pub fn require_counterparties(&self) -> Result<&Arc<CounterpartyList>, ClientError> {
         (self.counterparties.as_ref())
             .ok_or_else(|| ClientError::InvalidCounterparties(self.get_id()))

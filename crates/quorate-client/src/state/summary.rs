@@ -141,7 +141,7 @@ impl JobSummary {
             recipients: (specification.recipients.iter())
                 .map(|recipient| get_member_name(roster, recipient.member))
                 .collect(),
-            program_digest: specification.program.digest.to_string(),
+            program_digest: specification.get_program_digest().to_string(),
             counterparty_list_digest: (specification.counterparties)
                 .map(|list| list.digest.to_string()),
             opened_at: format_time(instance.get_opening_time()),

@@ -14,6 +14,7 @@ use std::time::SystemTime;
 use foldhash::HashMap;
 use zeroize::Zeroize;
 
+pub(crate) use self::reader::COLUMNS as EXPOSURE_COLUMNS;
 use self::totals::GroupTotals;
 use crate::counterparties::{CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError};
@@ -64,8 +65,8 @@ impl Exposures {
         source: TableSource<'_>,
         options: &InputOptions,
     ) -> Result<Self, FileError> {
-        let mut exposures = reader::read_exposures(file_name, source, options)
-            .map_err(|error| error.attach_file(file_name))?;
+        let mut exposures =
+            Self::parse_column(file_name, source, options, options.has_control_total())?;
         if let TableSource::Bytes(bytes) = source {
             exposures.source = Some(FileSource::new(bytes, options));
         }
@@ -75,6 +76,27 @@ impl Exposures {
     /// Returns the file that the exposures were read from, if any.
     pub fn get_source(&self) -> Option<&FileSource> {
         self.source.as_ref()
+    }
+
+    /// Like [`Self::parse_table`], for a table whose rows the control total of another column may confirm.
+    pub(crate) fn parse_column(
+        file_name: &str,
+        source: TableSource<'_>,
+        options: &InputOptions,
+        has_control_total: bool,
+    ) -> Result<Self, FileError> {
+        reader::read_exposures(file_name, source, options, has_control_total)
+            .map_err(|error| error.attach_file(file_name))
+    }
+
+    /// Returns an error at the last line of the counterparty `id`.
+    pub(crate) fn build_id_error(&self, id: &str, kind: FileErrorKind) -> FileError {
+        let net = self.net_exposures.find_entries(&[normalize_id(id)]).next();
+        FileError {
+            file_name: self.file_name.clone(),
+            line: net.flatten().map(|net| net.last_line as usize),
+            kind,
+        }
     }
 
     /// Parses pairs of an ID and an amount. The line of an error is the index plus one.

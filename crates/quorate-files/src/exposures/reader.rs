@@ -25,7 +25,7 @@ use crate::table::{
 const USUAL_ID_BYTES: usize = 20;
 
 const COLUMN_COUNT: usize = 6;
-const COLUMNS: [Column; COLUMN_COUNT] = [
+pub(crate) const COLUMNS: [Column; COLUMN_COUNT] = [
     ID_COLUMN,
     AMOUNT_COLUMN,
     CURRENCY_COLUMN,
@@ -76,6 +76,7 @@ pub(super) fn read_exposures(
     file_name: &str,
     source: TableSource<'_>,
     options: &InputOptions,
+    has_control_total: bool,
 ) -> Result<Exposures, LineError> {
     let line_count = match source {
         TableSource::Bytes(bytes) => memchr::memchr_iter(b'\n', bytes).count(),
@@ -95,7 +96,7 @@ pub(super) fn read_exposures(
     reader.add_deferred_rows()?;
     reader.resolve_copies()?;
     let row_count = reader.rows.len();
-    let group_totals = if options.has_control_total() {
+    let group_totals = if has_control_total {
         summary.outside_rows.clear();
         GroupTotals::default()
     } else {

@@ -11,6 +11,7 @@ mod formulas;
 mod ids;
 mod input_files;
 mod lines;
+mod list_programs;
 mod list_shapes;
 mod misreads;
 mod open_misreads;

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use quorate_client::{AuditDocument, InputValues, JobDescription, JobOptions, ValueReader};
+use quorate_client::{AuditDocument, JobDescription, JobOptions, ValueReader};
 use quorate_files::{InputOptions, ProgramResult};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -26,6 +26,9 @@ struct SavedArrays {
     job_id: String,
     /// Whether the input was saved for the following occurrences, of which `job_id` is the first.
     is_late: bool,
+    /// The IDs that `skip_unknown` skipped. No other member learns them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    skipped_ids: Vec<String>,
     /// The signed receipt, which `quorate audit verify` checks offline.
     #[schema(value_type = Object)]
     receipt: AuditDocument,
@@ -47,7 +50,8 @@ pub(super) fn build_router() -> OpenApiRouter<ApiState> {
 
 /// Create a job that runs a program, or a series of them
 ///
-/// The body is the program file. The options of a report and `recipients` are refused.
+/// The body is the program file. For a program with inputs by ID, it has the further member
+/// `counterparties`, which is the text of the list's CSV file. The options of a report and `recipients` are refused.
 #[utoipa::path(put, path = "/v1/jobs/{id}/program", tag = "programs",
     params(JobPath, JobOptions, TimeoutQuery), request_body = Object,
     responses((status = 200, description = "The job exists.", body = JobDescription), ErrorResponses))]
@@ -58,7 +62,8 @@ async fn create_program_job(
     request: Request,
 ) -> Result<Json<JobDescription>, ApiError> {
     create_job(&state, parameters, request, move |options, upload| {
-        Ok(options.build_program(id, upload.parse_program()?)?)
+        let (program, list) = upload.parse_program()?;
+        Ok(options.build_program_with_list(id, program, list.as_ref())?)
     })
     .await
 }
@@ -105,23 +110,21 @@ async fn submit_arrays(
     let parse_values = move || {
         job.require_custom_program()?;
         let file = upload.parse_input_file(options)?;
-        let reader = ValueReader::new(move |job| {
-            Ok(InputValues::from_file(
-                owned_client.read_program_values(job, &file)?.0,
-                &file,
-            ))
-        });
+        let reader =
+            ValueReader::new(move |job| Ok(owned_client.read_program_values(job, &file)?.0));
         Ok((reader.read_values(&job)?, reader, job, upload.into_permit()))
     };
     let (values, reader, job, _permit) =
         state.run_blocking(&client, deadline, parse_values).await?;
     let source = query.find_proof_source(&values)?;
+    let skipped_ids = values.skipped_ids.clone();
     let receipt = (state.submissions)
         .submit_input(&client, &job, values, query.build_options(reader), deadline)
         .await?;
     Ok(Json(SavedArrays {
         job_id: receipt.job.get_id().to_string(),
         is_late: receipt.record.missed_occurrence.is_some(),
+        skipped_ids,
         receipt: client.build_receipt_document(&receipt, source)?,
     }))
 }

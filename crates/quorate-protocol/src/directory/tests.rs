@@ -29,6 +29,7 @@ pub(crate) fn build_plan() -> Plan {
     let specification = Specification {
         waits_for_deadline: false,
         is_filtered_first: false,
+        list_program: None,
         kept_options: Default::default(),
         origin: Default::default(),
         id: "hourly".parse().unwrap(),

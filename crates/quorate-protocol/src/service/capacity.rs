@@ -138,7 +138,7 @@ fn count_unknown_reports(directory: &Directory, runs: &Runs) -> usize {
     let may_be_set = |job: &&Job| {
         job.get_report().is_none()
             && !job.is_program_known()
-            && job.instance.get_specification().counterparties.is_some()
+            && job.instance.get_specification().is_report()
     };
     let jobs = jobs.chain(runs.iter_uncounted_jobs(directory));
     jobs.filter(may_be_set)

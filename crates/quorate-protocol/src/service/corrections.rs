@@ -139,7 +139,7 @@ pub(super) fn check_restatement(
     let build_refusal = || Refusal::NotRestatable(source.clone());
     let job = (directory.find_job(source)?)
         .filter(|job| job.instance.occurrence.is_some() && job.get_failure().is_none())
-        .filter(|job| job.instance.get_specification().counterparties.is_some())
+        .filter(|job| job.instance.get_specification().is_report())
         .ok_or_else(build_refusal)?;
     let plan = &job.get_plan().ok_or_else(build_refusal)?.value;
     if job.instance.definition.signer != member {

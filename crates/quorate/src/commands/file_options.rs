@@ -27,7 +27,7 @@ pub struct InputArguments {
     /// Refuse exposures with another number of data rows
     #[arg(long, value_name = "N")]
     expect_rows: Option<usize>,
-    /// Refuse exposures whose rows have another sum. A match confirms that every row is an exposure
+    /// Refuse exposures whose rows have another sum. A match confirms that every row is an exposure. For a program with several columns, NAME=AMOUNT,NAME=AMOUNT
     #[arg(long, value_name = "AMOUNT", allow_hyphen_values = true)]
     expect_total: Option<String>,
     /// Accept exposures for a series although all their net amounts are zero

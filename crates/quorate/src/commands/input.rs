@@ -44,7 +44,7 @@ pub enum InputCommand {
 pub struct SubmitCommand {
     /// The job; the ID of a series names the occurrence that opened last or opens within 5 s
     id: JobId,
-    /// The columns are counterparty_id and exposure for a report, and input and value for a program
+    /// The columns are counterparty_id and exposure for a report. A program has counterparty_id and its inputs by ID, or else input and value
     file: PathBuf,
     /// Replace an earlier input with other amounts, if the job has not closed
     #[arg(long)]
@@ -75,7 +75,7 @@ pub struct CheckCommand {
     /// Also check the IDs against this job's list, and the job against the bank's policy
     #[arg(requires = "config")]
     id: Option<JobId>,
-    /// The columns are counterparty_id and exposure for a report, and input and value for a program
+    /// The columns are counterparty_id and exposure for a report. A program has counterparty_id and its inputs by ID, or else input and value
     file: PathBuf,
     /// Also check the IDs against this counterparty list
     #[arg(long, value_name = "FILE", conflicts_with = "id")]
@@ -289,16 +289,18 @@ fn read_values(
     let client = client.clone();
     if job.get_custom_program().is_some() {
         let (values, layout) = client.read_program_values(job, &file)?;
+        report_skipped_ids(&values.skipped_ids);
         let summary = FileSummary::Arrays {
-            element_count: values.len(),
+            element_count: values.values.len(),
             layout,
         };
-        let values = InputValues::from_file(values, &file);
+        let reported_ids = values.skipped_ids.clone();
         let reader = move |job: &Job| {
-            Ok(InputValues::from_file(
-                client.read_program_values(job, &file)?.0,
-                &file,
-            ))
+            let (values, _) = client.read_program_values(job, &file)?;
+            if values.skipped_ids != reported_ids {
+                report_skipped_ids(&values.skipped_ids);
+            }
+            Ok(values)
         };
         return Ok((values, summary, ValueReader::new(reader)));
     }

@@ -3,16 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quorate_client::{
-    AmendmentCheck, AmendmentOptions, JobId, ListSource, RestatementOptions, format_time,
-};
-use quorate_files::{escape_terminal_text, read_file_bytes};
+use quorate_client::{AmendmentCheck, AmendmentOptions, JobId, RestatementOptions, format_time};
+use quorate_files::escape_terminal_text;
 use quorate_types::names::summarize_banks;
 
 use super::connection::ConnectionOptions;
 use super::file_options::join_columns;
 use super::file_reading::read_within_timeout;
-use super::job_creation::read_reports;
+use super::job_creation::{read_list, read_reports};
 use super::output::{print_progress, print_result};
 use super::table::format_table;
 
@@ -37,7 +35,7 @@ pub struct AmendCommand {
 #[group(required = true, multiple = true)]
 #[command(next_help_heading = "Changes")]
 struct ChangeArguments {
-    /// The new counterparty list, with the columns that the reports of a set name
+    /// The new counterparty list, with the columns that the reports of a set or a program name
     #[arg(long, value_name = "FILE")]
     counterparties: Option<PathBuf>,
     /// Read the list from this sheet of a workbook
@@ -102,13 +100,11 @@ impl AmendCommand {
         let changes = self.changes;
         let (reports, list) = read_within_timeout(&mut self.connection.timeout, move || {
             let reports = changes.reports.as_deref().map(read_reports).transpose()?;
-            let list = match changes.counterparties {
-                Some(path) => Some(ListSource::File(
-                    path.display().to_string(),
-                    read_file_bytes(&path)?.to_vec().into(),
-                )),
-                None => None,
-            };
+            let list = changes
+                .counterparties
+                .as_deref()
+                .map(read_list)
+                .transpose()?;
             Ok((reports, list))
         })?;
         let options = AmendmentOptions {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
-use quorate_client::{Job, JobOptions, JobState, NetworkClient, format_time};
+use quorate_client::{Job, JobOptions, JobState, ListSource, NetworkClient, format_time};
 use quorate_files::{FileError, ReportDefinition, parse_file};
 use quorate_types::time::Timestamp;
 
@@ -49,8 +49,8 @@ pub struct CreateCommand {
     /// The UTC time that the amounts refer to, such as 2027-01-06T17:00:00Z; it advances in a series
     #[arg(long, value_name = "TIME")]
     as_of: Option<String>,
-    /// Run this program file instead of the concentration report
-    #[arg(long, value_name = "FILE", conflicts_with = "ReportArguments")]
+    /// Run this program file instead of the concentration report; with inputs by ID, it needs --counterparties
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["reports", "top", "all_totals", "round_to", "floor", "min_holders"])]
     program: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionOptions,
@@ -99,6 +99,13 @@ pub(super) fn read_reports(path: &Path) -> Result<String, FileError> {
     })
 }
 
+/// Returns the content of a list file, whose columns depend on the job.
+pub(super) fn read_list(path: &Path) -> Result<ListSource, FileError> {
+    parse_file(path, |name, bytes| {
+        Ok(ListSource::File(name.to_owned(), bytes.to_vec().into()))
+    })
+}
+
 impl CreateCommand {
     /// Runs the command.
     pub fn run_command(mut self) -> anyhow::Result<()> {
@@ -130,7 +137,10 @@ impl CreateCommand {
                 .map(read_reports)
                 .transpose()?;
             Ok(match (self.program, self.report.counterparties) {
-                (Some(path), _) => options.build_program(id, read_program(&path)?)?,
+                (Some(path), list) => {
+                    let list = list.as_deref().map(read_list).transpose()?;
+                    options.build_program_with_list(id, read_program(&path)?, list.as_ref())?
+                }
                 (None, path) => {
                     let list = parse_file(&path.unwrap_or_default(), |name, bytes| {
                         options.parse_list(name, bytes)

@@ -10,10 +10,14 @@ use quorate_circuit::custom::{
     BooleanCircuit, CustomProgram, Input, Notation, Output, ProgramBuilder,
 };
 use quorate_client::{ArraySummary, ProgramSummary};
-use quorate_files::{InputFile, InputOptions, OutputFormat, ProgramResult, parse_file};
+use quorate_files::{
+    InputFile, InputOptions, InputTarget, ListFileOptions, OutputFormat, OutputIds, ProgramResult,
+    parse_file,
+};
 use quorate_transport::membership::{RosterFile, read_toml_file};
 
 use super::exit_status::UsageError;
+use super::job_creation::read_list;
 use super::output::print_result;
 use super::table::format_table;
 
@@ -42,6 +46,9 @@ pub struct EvaluateCommand {
     /// The input file of a bank; may be repeated. A bank without one is absent
     #[arg(long = "input", value_name = "BANK=FILE", value_parser = parse_assignment)]
     inputs: Vec<(String, String)>,
+    /// The counterparty list of a program with inputs by ID
+    #[arg(long, value_name = "FILE")]
+    counterparties: Option<PathBuf>,
     /// table, csv or json
     #[arg(long, default_value = "table")]
     format: OutputFormat,
@@ -90,7 +97,21 @@ impl ProgramCommand {
 
 impl EvaluateCommand {
     fn evaluate_program(&self) -> anyhow::Result<ProgramResult> {
-        let program = read_program(&self.file)?;
+        let (program, options) = (read_program(&self.file)?, ListFileOptions::default());
+        let (program, list) = match &self.counterparties {
+            Some(path) => {
+                let (program, file) =
+                    read_list(path)?.bind_program(&program, &options, &options)?;
+                (program, Some(file.list))
+            }
+            None if program.get_list().is_some() => {
+                return Err(UsageError::new(
+                    "the program has inputs by ID, and needs --counterparties",
+                )
+                .into());
+            }
+            None => (program, None),
+        };
         let mut inputs = BTreeMap::new();
         for (name, path) in &self.inputs {
             let bank = (program
@@ -104,14 +125,17 @@ impl EvaluateCommand {
             inputs.insert(
                 bank,
                 InputFile::read_file(Path::new(path), InputOptions::default())?
-                    .parse_arrays(&program, bank)?
-                    .0,
+                    .parse_arrays(InputTarget::new(&program, bank, list.as_ref()))?
+                    .arrays,
             );
         }
         let mut result = ProgramResult {
             outputs: program.evaluate_outputs(&inputs).map_err(UsageError::new)?,
             ..ProgramResult::default()
         };
+        if let Some(list) = &list {
+            result.ids = OutputIds::label_outputs(&program, list, &result.outputs);
+        }
         for (bank, name) in program.get_definition().banks.iter().enumerate() {
             if inputs.contains_key(&bank) {
                 result.included_banks.push(name.clone());
@@ -236,6 +260,18 @@ fn format_summary(summary: &ProgramSummary) -> String {
                 .unwrap_or_else(|| "the job fails".to_owned()),
         ]
     });
+    let list = summary.list.iter().flat_map(|list| {
+        [
+            (
+                "list",
+                format!("up to {} counterparties", list.max_row_count),
+            ),
+            ("inputs by ID", list.inputs.join(", ")),
+            ("groups from the list", list.group_columns.join(", ")),
+            ("numbers from the list", list.number_columns.join(", ")),
+        ]
+    });
+    let list = list.filter(|(_, text)| !text.is_empty());
     let costs = [
         ("banks", format_list(&summary.banks)),
         ("operations", summary.operation_count.to_string()),
@@ -253,7 +289,7 @@ fn format_summary(summary: &ProgramSummary) -> String {
     [
         format_table(
             ["digest", &summary.digest],
-            costs.map(|(name, value)| [name.to_owned(), value]),
+            (list.chain(costs)).map(|(name, value)| [name.to_owned(), value]),
         ),
         format_table(["input", "from", "shape", "range", "if absent"], inputs),
         format_table(

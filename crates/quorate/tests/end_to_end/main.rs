@@ -27,6 +27,7 @@ mod http_tokens;
 mod input_options;
 mod late_inputs;
 mod lifecycle;
+mod list_programs;
 mod members;
 mod network;
 mod options;

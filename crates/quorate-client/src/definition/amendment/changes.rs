@@ -102,9 +102,17 @@ impl AmendmentOptions {
                 counterparties: job.counterparties.clone(),
                 ..JobParameters::new(old.id.clone(), program.clone())
             },
-            (Some((name, _)), Program::Custom(_)) => {
-                return Err(build_error(name, "it applies only to a report"));
-            }
+            (Some((name, _)), Program::Custom(program)) => match (*name, list) {
+                ("sheet" | "column" | "counterparties", Some(list)) => {
+                    let [named, kept] = self.get_list_options(job);
+                    let bound = list.bind_program(program, &named, &kept)?;
+                    JobParameters::new_list_program(old.id.clone(), bound)
+                }
+                ("sheet" | "column", None) => {
+                    return Err(build_error(name, "it requires counterparties"));
+                }
+                _ => return Err(build_error(name, "it applies only to a report")),
+            },
             (_, Program::Report(report)) => {
                 let definitions = new_definitions.transpose()?.unwrap_or_default();
                 self.build_report(job, report, &definitions, list)?
@@ -211,13 +219,8 @@ impl AmendmentOptions {
         Ok(parameters)
     }
 
-    fn parse_list(
-        &self,
-        job: &Job,
-        file_name: &str,
-        source: TableSource<'_>,
-        definitions: &[ReportDefinition],
-    ) -> Result<ListFile, ClientError> {
+    /// Returns the options of the list that this amendment names, and those that the series keeps.
+    fn get_list_options(&self, job: &Job) -> [ListFileOptions; 2] {
         let KeptOptions { sheet, column, .. } = &job.instance.get_specification().kept_options;
         let kept = ListFileOptions {
             sheet: sheet.clone(),
@@ -227,8 +230,19 @@ impl AmendmentOptions {
             sheet: self.sheet.clone(),
             column: self.column.clone(),
         };
+        [named, kept]
+    }
+
+    fn parse_list(
+        &self,
+        job: &Job,
+        file_name: &str,
+        source: TableSource<'_>,
+        definitions: &[ReportDefinition],
+    ) -> Result<ListFile, ClientError> {
+        let [named, kept] = self.get_list_options(job);
         let file = ListFile::parse_amended_table(file_name, source, &named, &kept, definitions)?;
-        if column.is_none()
+        if (job.instance.get_specification().kept_options.column).is_none()
             && self.column.is_none()
             && file.suggests_other_headings(source, job.require_counterparties()?)
         {

@@ -1,0 +1,347 @@
+//! A bank's input to a program over a list: an exposure file with one column per input by ID.
+//!
+//! Each column is read as the amounts of an exposure file are, with all its checks.
+
+use std::time::SystemTime;
+
+use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
+
+use crate::counterparties::{CounterpartyList, ID_COLUMN, normalize_id};
+use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
+use crate::exposures::Exposures;
+use crate::file_source::FileSource;
+use crate::options::InputOptions;
+use crate::program_input::parse_scalar_column;
+use crate::program_list::convert_hundredths;
+use crate::table::cell::trim_padding;
+use crate::table::{TableLayout, TableSource, matches_column, read_table_with_headings};
+
+/// Each column takes one pass over the file.
+const MAX_COLUMN_COUNT: usize = 256;
+
+/// What an input must fit.
+#[derive(Clone, Copy)]
+pub struct InputTarget<'a> {
+    /// The program, which is bound to `list`.
+    pub program: &'a CustomProgram,
+    /// The zero-based bank that supplies the input.
+    pub bank: usize,
+    /// The job's list, if the program has one.
+    pub list: Option<&'a CounterpartyList>,
+    /// The job's currency.
+    pub currency: Option<&'a str>,
+    /// The time that the job's amounts refer to.
+    pub as_of: Option<SystemTime>,
+    /// Whether the job is a series, which refuses amounts by ID that are all zero.
+    pub is_series: bool,
+}
+
+/// A bank's arrays, and what its file had besides.
+#[derive(Default)]
+pub struct ProgramInput {
+    /// The elements of each input.
+    pub arrays: BankInput,
+    /// The number of distinct IDs.
+    pub id_count: usize,
+    /// The IDs that the option `skip_unknown` has skipped.
+    pub skipped_ids: Vec<String>,
+    /// What was read and ignored.
+    pub layout: TableLayout,
+    /// The file that the arrays were read from, if any.
+    pub source: Option<FileSource>,
+}
+
+/// A column of the file, with what the options assign to it.
+struct InputColumn<'a> {
+    input: &'a Input,
+    /// Its index among the columns of an input by ID, or `None` for a scalar.
+    index: Option<usize>,
+    name: String,
+    heading: Option<String>,
+    expected_total: Option<String>,
+}
+
+impl<'a> InputTarget<'a> {
+    /// Returns the target of an evaluation outside any job.
+    pub fn new(
+        program: &'a CustomProgram,
+        bank: usize,
+        list: Option<&'a CounterpartyList>,
+    ) -> Self {
+        Self {
+            program,
+            bank,
+            list,
+            currency: None,
+            as_of: None,
+            is_series: false,
+        }
+    }
+
+    /// Returns the list, if the bank has an input by ID.
+    pub fn find_input_list(&self) -> Option<&'a CounterpartyList> {
+        let mut inputs = self.program.iter_inputs(self.bank);
+        self.list
+            .filter(|_| inputs.any(|input| self.is_by_id(input)))
+    }
+
+    /// Reads the table of a bank that has inputs by ID into `list`. Errors name it `file_name`.
+    pub fn parse_table(
+        &self,
+        file_name: &str,
+        source: TableSource<'_>,
+        options: &InputOptions,
+        list: &CounterpartyList,
+    ) -> Result<ProgramInput, FileError> {
+        let attach_file = |kind| LineError::from(kind).attach_file(file_name);
+        let (columns, shared_headings) = self.assign_columns(options).map_err(attach_file)?;
+        let mut result = ProgramInput::default();
+        for column in &columns {
+            let (input, heading) = (column.input, column.get_heading());
+            let file_name = match columns.len() {
+                1 => file_name.to_owned(),
+                _ => format!("{file_name}, column {heading}"),
+            };
+            let column_options = InputOptions {
+                column: Some(format!("{shared_headings}exposure={heading}")),
+                expect_total: column.expected_total.clone(),
+                ..options.clone()
+            };
+            let Some(index) = column.index else {
+                let value = parse_scalar_column(source, &column_options, input)
+                    .map_err(|error| error.attach_file(&file_name))?;
+                result.arrays.insert(input.name.clone(), value);
+                continue;
+            };
+            let has_control_total = options.has_control_total();
+            let exposures =
+                Exposures::parse_column(&file_name, source, &column_options, has_control_total)?;
+            exposures.check_qualifiers(self.currency, self.as_of)?;
+            let amounts;
+            (amounts, result.skipped_ids) = exposures.compute_listed_amounts(list)?;
+            (result.id_count, result.layout) =
+                (exposures.get_id_count(), exposures.get_layout().clone());
+            let values = (result.arrays.entry(input.name.clone()))
+                .or_insert_with(|| vec![0; input.get_element_count()]);
+            let rows = values.chunks_mut(get_row_length(input)).zip(amounts);
+            for ((row, hundredths), counterparty) in rows.zip(list.iter_counterparties()) {
+                let range = [input.minimum, input.maximum];
+                row[index] =
+                    convert_hundredths(hundredths, get_place_count(input), range, options.round)
+                        .map_err(|cause| {
+                            let id = truncate_cell(counterparty.id);
+                            let cause = format!("the net {} of {id:?} {cause}", column.name);
+                            exposures
+                                .build_id_error(counterparty.id, FileErrorKind::ProgramInput(cause))
+                        })?;
+            }
+        }
+        (result.layout.ignored_columns).retain(|heading| {
+            !(columns.iter()).any(|column| matches_column(heading, column.get_heading()))
+        });
+        self.check_emptiness(&result.arrays, options)
+            .map_err(attach_file)?;
+        Ok(result)
+    }
+
+    /// Returns `arrays`, whose inputs by ID have one row per entry of `ids`, with the rows of `list`.
+    /// Repeated IDs are summed. Errors name the arrays `file_name`.
+    pub fn align_arrays(
+        &self,
+        file_name: &str,
+        (ids, mut arrays): (&[&str], BankInput),
+        options: &InputOptions,
+        list: &CounterpartyList,
+    ) -> Result<ProgramInput, FileError> {
+        let attach_file = |kind| LineError::from(kind).attach_file(file_name);
+        // The reader checks the IDs and applies `skip_unknown`.
+        let rows = ids.iter().map(|id| (id, "0", true));
+        let exposures = Exposures::from_typed_rows(file_name, rows, options)?;
+        let (_, skipped_ids) = exposures.compute_listed_amounts(list)?;
+        let list_ids = list.iter_counterparties().map(|row| normalize_id(row.id));
+        let rows = foldhash::HashMap::from_iter(list_ids.zip(0usize..));
+        let find_row = |id: &&str| rows.get(&normalize_id(trim_padding(id))).copied();
+        let targets = Vec::from_iter(ids.iter().map(find_row));
+        for input in (self.program.iter_inputs(self.bank)).filter(|input| self.is_by_id(input)) {
+            let row_length = get_row_length(input);
+            let Some(values) = (arrays.get_mut(&input.name))
+                .filter(|values| values.len() == ids.len() * row_length)
+            else {
+                let cause = format!("{} needs {row_length} values per ID", input.name);
+                return Err(attach_file(FileErrorKind::ProgramInput(cause)));
+            };
+            let mut sums = vec![0i128; list.len() * row_length];
+            for (row, target) in values.chunks(row_length).zip(&targets) {
+                let Some(target) = target else { continue };
+                (sums[target * row_length..].iter_mut().zip(row))
+                    .for_each(|(sum, &value)| *sum += i128::from(value));
+            }
+            // The range check of the caller refuses a saturated sum.
+            *values = Vec::from_iter(
+                (sums.into_iter()).map(|sum| i64::try_from(sum).unwrap_or(i64::MAX)),
+            );
+        }
+        self.check_emptiness(&arrays, options)
+            .map_err(attach_file)?;
+        Ok(ProgramInput {
+            arrays,
+            id_count: exposures.get_id_count(),
+            skipped_ids,
+            ..ProgramInput::default()
+        })
+    }
+
+    fn is_by_id(&self, input: &Input) -> bool {
+        (self.program.get_list()).is_some_and(|list| list.has_input(input))
+    }
+
+    fn check_emptiness(
+        &self,
+        arrays: &BankInput,
+        options: &InputOptions,
+    ) -> Result<(), FileErrorKind> {
+        let mut amounts = (self.program.iter_inputs(self.bank))
+            .filter(|input| self.is_by_id(input))
+            .flat_map(|input| &arrays[&input.name]);
+        (!self.is_series || options.allow_empty || amounts.any(|&amount| amount != 0))
+            .then_some(())
+            .ok_or(FileErrorKind::EmptyInput)
+    }
+
+    /// Returns the columns of the bank's inputs, and the other assignments of the option `column`, each
+    /// followed by a comma.
+    fn assign_columns(
+        &self,
+        options: &InputOptions,
+    ) -> Result<(Vec<InputColumn<'a>>, String), FileErrorKind> {
+        let mut columns = Vec::new();
+        for input in self.program.iter_inputs(self.bank) {
+            let column_count = if self.is_by_id(input) {
+                get_row_length(input)
+            } else {
+                1
+            };
+            check_limit(
+                "the number of input columns",
+                columns.len() + column_count,
+                MAX_COLUMN_COUNT,
+            )?;
+            columns.extend((0..column_count).map(|index| InputColumn {
+                input,
+                index: self.is_by_id(input).then_some(index),
+                name: match input.shape.len() {
+                    0 | 1 => input.name.clone(),
+                    _ => format!("{}_{index}", input.name),
+                },
+                heading: None,
+                expected_total: None,
+            }));
+        }
+        let mut shared_headings = String::new();
+        for (name, heading) in split_assignments(options.column.as_deref()) {
+            match columns
+                .iter_mut()
+                .find(|column| matches_column(name, &column.name))
+            {
+                Some(column) => assign_once("column", &mut column.heading, name, heading)?,
+                None if matches_column(name, "exposure") => {
+                    return Err(build_name_error("column", name));
+                }
+                None => shared_headings += &format!("{name}={heading},"),
+            }
+        }
+        let amount_count = columns
+            .iter()
+            .filter(|column| column.index.is_some())
+            .count();
+        for (name, total) in split_assignments(options.expect_total.as_deref()) {
+            let is_named = |column: &&mut InputColumn| {
+                column.index.is_some()
+                    && (matches_column(name, &column.name) || name.is_empty() && amount_count == 1)
+            };
+            let column = (columns.iter_mut().find(is_named))
+                .ok_or_else(|| build_name_error("expect-total", name))?;
+            assign_once("expect-total", &mut column.expected_total, name, total)?;
+        }
+        for (index, column) in columns.iter().enumerate() {
+            let heading = column.get_heading();
+            let mut others =
+                (columns[..index].iter().map(InputColumn::get_heading)).chain([ID_COLUMN.name]);
+            if others.any(|other| matches_column(heading, other)) {
+                let cause = format!(
+                    "{} needs a heading of its own, not {heading:?}",
+                    column.name
+                );
+                return Err(FileErrorKind::InvalidOption("column", cause));
+            }
+        }
+        Ok((columns, shared_headings))
+    }
+}
+
+impl InputColumn<'_> {
+    fn get_heading(&self) -> &str {
+        self.heading.as_deref().unwrap_or(&self.name)
+    }
+}
+
+/// Returns whether `bytes` is a table with a column of IDs.
+pub(crate) fn has_id_column(bytes: &[u8], options: &InputOptions) -> bool {
+    let heading = (split_assignments(options.column.as_deref()).into_iter())
+        .find_map(|(name, heading)| matches_column(name, ID_COLUMN.name).then_some(heading));
+    let (source, mut has_row) = (TableSource::Bytes(bytes), false);
+    let outcome = read_table_with_headings(source, &[ID_COLUMN], [heading], options, |_| {
+        has_row = true;
+        Ok(())
+    });
+    has_row || outcome.is_ok()
+}
+
+/// Returns the number of elements per counterparty.
+fn get_row_length(input: &Input) -> usize {
+    input.shape[1..].iter().product()
+}
+
+fn get_place_count(input: &Input) -> u8 {
+    match input.notation {
+        Notation::Decimal(count) => count,
+        Notation::Hexadecimal => 0,
+    }
+}
+
+/// Splits `NAME=VALUE,NAME=VALUE`. A value may have commas, and the first may lack its name.
+fn split_assignments(text: Option<&str>) -> Vec<(&str, String)> {
+    let mut assignments: Vec<(&str, String)> = Vec::new();
+    for item in text.iter().flat_map(|text| text.split(',')) {
+        match (item.split_once('='), assignments.last_mut()) {
+            (None, Some((_, value))) => value.extend([",", item]),
+            (assignment, _) => {
+                let (name, value) = assignment.unwrap_or(("", item));
+                assignments.push((name.trim(), value.to_owned()));
+            }
+        }
+    }
+    assignments
+}
+
+fn assign_once(
+    option: &'static str,
+    slot: &mut Option<String>,
+    name: &str,
+    value: String,
+) -> Result<(), FileErrorKind> {
+    slot.replace(value).map_or(Ok(()), |_| {
+        Err(FileErrorKind::InvalidOption(
+            option,
+            format!("{name} is assigned twice"),
+        ))
+    })
+}
+
+fn build_name_error(option: &'static str, name: &str) -> FileErrorKind {
+    let cause = format!(
+        "expected NAME=VALUE with the name of one of this bank's input columns, not {:?}",
+        truncate_cell(name)
+    );
+    FileErrorKind::InvalidOption(option, cause)
+}

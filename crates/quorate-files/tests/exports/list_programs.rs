@@ -1,0 +1,166 @@
+//! The lists, the input files and the results of programs with inputs by ID.
+
+use std::collections::BTreeMap;
+
+use quorate_circuit::custom::{CustomProgram, Input, ListColumn, Notation, ProgramBuilder};
+use quorate_files::{
+    CounterpartyList, InputFile, InputOptions, InputTarget, ListFile, OutputFormat, OutputIds,
+    ProgramResult, ReportDefinition, TableSource,
+};
+
+type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
+
+const LIST: &str = "counterparty_id,weight\nA,1\n=B,2\nC,3\nD,4\n";
+const CLEAN_FILE: &str = "counterparty_id,loan,swap,capital\nC,1.50,7,9\nA,2,3,9\nc,-0.25,1,9\n";
+
+fn bind_program(list: &str) -> TestResult<(CustomProgram, CounterpartyList)> {
+    let mut builder = ProgramBuilder::new(["bank-01"]);
+    builder.declare_list(10)?;
+    let loan = Input::new("loan", [], -9000..=9000).with_notation(Notation::Decimal(2));
+    builder.declare_list_input(loan)?;
+    let swaps = builder.declare_list_input(Input::new("swap", [], 0..=99))?;
+    builder.declare_input(Input::new("capital", [], 1..=99))?;
+    let weights = builder.read_list_column(ListColumn {
+        name: "weight".to_owned(),
+        minimum: 0,
+        maximum: 5,
+        decimal_place_count: 0,
+    })?;
+    let weighted = builder.multiply_arrays(swaps, weights)?;
+    builder.declare_output("weighted", weighted, ["risk-desk"])?;
+    let program = builder.build_program()?;
+    let definitions = ReportDefinition::list_for_program(program.get_list().ok_or("no list")?);
+    let source = TableSource::Bytes(list.as_bytes());
+    let mut file = ListFile::parse_table("list", source, &InputOptions::default(), definitions)?;
+    Ok((file.bind_program("list", &program)?, file.list))
+}
+
+/// Returns the elements of `loan`, `swap` and `capital`.
+fn read_values(content: &str, options: InputOptions) -> TestResult<Vec<i64>> {
+    let (program, list) = bind_program(LIST)?;
+    let file = InputFile::parse_bytes("in.csv", content.as_bytes().to_vec().into(), options)?;
+    let target = InputTarget {
+        currency: Some("EUR"),
+        is_series: true,
+        ..InputTarget::new(&program, 0, Some(&list))
+    };
+    Ok(program.flatten_input(0, &file.parse_arrays(target)?.arrays)?)
+}
+
+fn expect_total(text: &str) -> InputOptions {
+    InputOptions {
+        expect_total: Some(text.to_owned()),
+        ..InputOptions::default()
+    }
+}
+
+#[test]
+fn every_form_of_a_file_gives_the_net_amounts_in_the_order_of_the_list() -> TestResult {
+    let expected = [200, 0, 125, 0, 3, 0, 8, 0, 9];
+    assert_eq!(read_values(CLEAN_FILE, InputOptions::default())?, expected);
+    assert_eq!(
+        read_values(CLEAN_FILE, expect_total("loan=3.25,swap=11"))?,
+        expected
+    );
+    let export = "Daily export\n\nCapital;LEI;Swap;Drawn\n;C;7;1,50\n9;A;3;2\n;c;1;(0,25)\n";
+    let options = InputOptions {
+        column: Some("loan=Drawn,counterparty_id=LEI".to_owned()),
+        ..expect_total("loan=3,25")
+    };
+    assert_eq!(read_values(export, options)?, expected);
+    Ok(())
+}
+
+#[test]
+fn each_column_has_the_checks_of_an_exposure_file() {
+    let assert_refusal = |content: &str, options, cause: &str| {
+        let error = read_values(content, options).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    };
+    for (old, new, cause) in [
+        ("A,2,3", "X,2,3", "line 3: unknown counterparty_id \"X\""),
+        ("A,2,3", "A,2,x", "in.csv, column swap, line 3"),
+        (
+            "A,2,3",
+            "A,2,3.5",
+            "line 3: the net swap of \"A\" has more than 0 decimal places",
+        ),
+        (
+            "1.50,7",
+            "1.50,99",
+            "line 4: the net swap of \"C\" is out of range: expected 0 to 99",
+        ),
+        (
+            "3,9",
+            "3,8",
+            "line 3: capital is one value for the whole file, but differs from line 2",
+        ),
+        (",9\n", ",\n", "capital has 0 values"),
+        ("swap", "swaps", "column swap"),
+        (
+            "counterparty_id",
+            "In thousands\ncounterparty_id",
+            "--scale",
+        ),
+        (
+            CLEAN_FILE,
+            "counterparty_id,loan,swap,capital,currency\nA,1,0,9,USD\n",
+            "USD",
+        ),
+        (
+            "C,1.50,7,9\nA,2,3,9\nc,-0.25,1,9",
+            "A,0,0,9",
+            "--allow-empty",
+        ),
+    ] {
+        assert_refusal(
+            &CLEAN_FILE.replace(old, new),
+            InputOptions::default(),
+            cause,
+        );
+    }
+    assert_refusal(CLEAN_FILE, expect_total("loan=3.25,swap=12"), "column swap");
+    assert_refusal(CLEAN_FILE, expect_total("3.25"), "NAME=VALUE");
+    let options = InputOptions {
+        column: Some("swap=loan".to_owned()),
+        ..InputOptions::default()
+    };
+    assert_refusal(CLEAN_FILE, options, "swap needs a heading of its own");
+    let options = InputOptions {
+        scale: Some("10".to_owned()),
+        ..InputOptions::default()
+    };
+    assert_refusal(CLEAN_FILE, options, "cannot have a scale");
+}
+
+#[test]
+fn a_list_must_have_the_numbers_that_the_program_declares() {
+    for (cell, cause) in [
+        ("C,6", "weight of \"C\" is out of range: expected 0 to 5"),
+        ("C,", "line 4: \"weight\" is empty"),
+    ] {
+        let error = bind_program(&LIST.replace("C,3", cell))
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn a_result_names_its_rows_and_keeps_their_ids_as_text() -> TestResult {
+    let (program, list) = bind_program(LIST)?;
+    let bytes = CLEAN_FILE.as_bytes().to_vec().into();
+    let file = InputFile::parse_bytes("in.csv", bytes, InputOptions::default())?;
+    let input = file.parse_arrays(InputTarget::new(&program, 0, Some(&list)))?;
+    let outputs = program.evaluate_outputs(&BTreeMap::from([(0, input.arrays)]))?;
+    let result = ProgramResult {
+        ids: OutputIds::label_outputs(&program, &list, &outputs),
+        outputs,
+        ..ProgramResult::default()
+    };
+    assert_eq!(
+        result.render_text(OutputFormat::Csv),
+        "output,index,value,id\nweighted,0,3,A\nweighted,1,0,'=B\nweighted,2,24,C\nweighted,3,0,D\n"
+    );
+    Ok(())
+}

@@ -1,0 +1,104 @@
+"""Programs with inputs by ID."""
+
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import quorate
+
+LIST = pd.DataFrame(
+    {
+        "counterparty_id": [f"C{index}" for index in range(100)],
+        "sector": ["energy", "retail"] * 50,
+        "limit": 10,
+    }
+)
+
+
+def build_program(banks):
+    builder = quorate.ProgramBuilder(banks)
+    row_count = builder.declare_list(200)
+    losses = builder.declare_input("loss", 2, minimum=-99, maximum=99, decimal_places=2, by_id=True)
+    totals = losses.sum(axis=(0, 2))
+    limits = builder.read_list_column("limit", minimum=0, maximum=99)
+    builder.declare_output("excess", totals - limits, "risk-desk")
+    builder.declare_output("sector", totals.sum_groups("sector", 5), "risk-desk")
+    builder.declare_output("largest", quorate.find_top_k(totals, 2)[1], "risk-desk")
+    builder.declare_output("mean", totals.sum() / row_count, "risk-desk")
+    return builder.build_program()
+
+
+def test_every_form_of_an_input_is_aligned_by_id(cluster, clients):
+    desk, *banks = clients
+    program = build_program(cluster.banks)
+    desk.create_program_job("by-id", program, LIST)
+    frame = pd.DataFrame({"LEI": ["C7", "c2"], "loss_0": [1.5, 2], "loss_1": [0, 30]})
+    banks[0].submit_arrays(
+        "by-id",
+        frame,
+        approved_program=program,
+        column={"counterparty_id": "LEI"},
+        expect_total={"loss_0": Decimal("3.5"), "loss_1": 30},
+    )
+    content = b"counterparty_id,loss_1,loss_0\nC7,1,2\n"
+    banks[1].submit_arrays("by-id", content, approved_program=program)
+    arrays = {"counterparty_id": ["C9", " c7", "C9"], "loss": np.array([[1, 2], [3, 4], [5, 6]])}
+    banks[2].submit_arrays("by-id", arrays, approved_program=program)
+    unlisted = {"counterparty_id": ["X", *LIST["counterparty_id"]], "loss": np.zeros((101, 2), int)}
+    with pytest.raises(quorate.InvalidInputError, match='unknown counterparty_id "X"'):
+        banks[3].submit_arrays("by-id", unlisted, approved_program=program)
+    with pytest.raises(quorate.InvalidInputError, match="counterparty_id must list the IDs"):
+        banks[3].submit_arrays("by-id", {"loss": np.zeros((100, 2))}, approved_program=program)
+    with pytest.warns(quorate.SkippedIdsWarning, match="'X'"):
+        banks[3].submit_arrays("by-id", unlisted, approved_program=program, skip_unknown=True)
+
+    result = desk.get_outputs("by-id")
+    excesses = dict(zip(result.ids["excess"], result.outputs["excess"], strict=True))
+    expected = {"C2": 22, "C7": Decimal("1.5"), "C9": 4}
+    assert excesses == dict.fromkeys(LIST["counterparty_id"], -10) | expected
+    assert result.ids["sector"] == ["energy", "retail"]
+    assert result.outputs["sector"].tolist() == [32, Decimal("25.5")]
+    assert result.ids["largest"] == ["C2", "C9"]
+    assert result.outputs["mean"] == Decimal("0.575")
+    assert result.skipping_banks == ["bank-04"]
+
+
+def test_an_amendment_keeps_the_approved_program(cluster, clients):
+    desk, bank, *_ = clients
+    program, start_at = build_program(cluster.banks), datetime.now(UTC) + timedelta(days=1)
+    with pytest.raises(quorate.InvalidInputError, match="inputs by ID"):
+        desk.create_program_job("amended-program", program)
+    desk.create_program_job("amended-program", program, LIST, every="1h", start_at=start_at)
+    with pytest.raises(quorate.InvalidInputError, match="sector"):
+        desk.amend_series("amended-program", ["C1"])
+    desk.amend_series("amended-program", LIST[:3])
+    assert len(bank.get_counterparties("amended-program")) == 3
+    assert bank.get_program("amended-program").digest == program.digest
+    desk.cancel_job("amended-program")
+
+
+@pytest.mark.parametrize("method", ["lower", "higher", "inverted_cdf"])
+def test_a_quantile_follows_the_length_of_the_list(method):
+    builder = quorate.ProgramBuilder(["bank-01"])
+    builder.declare_list(50)
+    amounts = builder.declare_input("amount", minimum=0, maximum=999, bank="bank-01", by_id=True)
+    with pytest.raises(quorate.ProgramError, match="not over the list"):
+        quorate.compute_quantile(amounts, 0.5)
+    with pytest.raises(quorate.ProgramError, match="over the list"):
+        amounts[-1]
+    with pytest.raises(TypeError, match="depends on the list"):
+        len(amounts)
+    quantiles = [0, 0.25, 0.5, 0.875, 1]
+    result = quorate.compute_quantile(amounts, quantiles, method=method)
+    builder.declare_output("quantile", result, "risk-desk")
+    program = builder.build_program()
+    for count in (1, 2, 8, 9, 50):
+        ids, values = [f"C{index}" for index in range(count)], np.arange(count) * 37 % 101
+        inputs = {"bank-01": {"counterparty_id": ids, "amount": values}}
+        outputs = program.evaluate_outputs(inputs, ids)
+        assert (
+            outputs["quantile"].tolist() == np.quantile(values, quantiles, method=method).tolist()
+        )
