@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use bytes::Bytes;
+use itertools::chain;
 use quorate_types::ids::{Digest, PlanDigest};
 use quorate_types::time::Timestamp;
 
@@ -19,6 +20,10 @@ use quorate_component::storage::{
 
 fn get_record_key(plan: PlanDigest) -> RecordKey {
     [&[b'o', 1], &plan.0.0[..]].concat()
+}
+
+fn get_lock_key(plan: PlanDigest) -> RecordKey {
+    [&[b'o', 2], &plan.0.0[..]].concat()
 }
 
 struct Read {
@@ -36,6 +41,8 @@ pub(super) struct ResultFiles {
     unchecked_plans: BTreeMap<PlanDigest, Option<Bytes>>,
     /// The files of inherited results whose sharing may have fewer than 2t+1 files. Their records are not stored.
     provisional_plans: BTreeSet<PlanDigest>,
+    /// The provisional files that no resharing replaces, each with the write of its lock until that is durable.
+    locks: BTreeMap<PlanDigest, Option<WriteId>>,
     reads: BTreeMap<PlanDigest, Read>,
     writes: BTreeMap<PlanDigest, (WriteId, ResultRecord)>,
     /// With the time of the last use.
@@ -45,9 +52,13 @@ pub(super) struct ResultFiles {
 impl ResultFiles {
     pub(super) fn new(owner: Owner, stored: &StoredState) -> Self {
         let (mut records, mut unchecked_plans) = (BTreeMap::new(), BTreeMap::new());
+        let mut locks = BTreeMap::new();
         let is_disk_intact = !stored.has_unchecked_files();
         for name in &stored.blobs {
             if let BlobName::Result(plan) = *name {
+                if stored.records.contains_key(&get_lock_key(plan)) {
+                    locks.insert(plan, None);
+                }
                 match stored.records.get(&get_record_key(plan)) {
                     Some(record) if is_disk_intact => _ = records.insert(plan, record.clone()),
                     record => _ = unchecked_plans.insert(plan, record.cloned()),
@@ -59,6 +70,7 @@ impl ResultFiles {
             records,
             unchecked_plans,
             provisional_plans: BTreeSet::new(),
+            locks,
             reads: BTreeMap::new(),
             writes: BTreeMap::new(),
             cache: BTreeMap::new(),
@@ -72,6 +84,27 @@ impl ResultFiles {
     /// Returns whether `plan` has a file that is not provisional.
     pub(super) fn is_confirmed(&self, plan: PlanDigest) -> bool {
         self.is_stored(plan) && !self.provisional_plans.contains(&plan)
+    }
+
+    /// Returns whether the file of `plan` is locked or confirmed, or is about to be.
+    pub(super) fn is_locked(&self, plan: PlanDigest) -> bool {
+        self.locks.contains_key(&plan) || self.is_confirmed(plan)
+    }
+
+    /// Like [`Self::is_locked`], but also after a restart.
+    pub(super) fn is_durably_locked(&self, plan: PlanDigest) -> bool {
+        self.locks.get(&plan) == Some(&None) || self.is_confirmed(plan)
+    }
+
+    /// Locks the provisional file of `plan`.
+    pub(super) fn lock_file(&mut self, context: &mut Context, plan: PlanDigest) {
+        self.locks.entry(plan).or_insert_with(|| {
+            Some((context.outbox).write_records(vec![(get_lock_key(plan), Some(Bytes::new()))]))
+        });
+    }
+
+    fn take_lock(&mut self, plan: PlanDigest) -> Option<(RecordKey, Option<Bytes>)> {
+        (self.locks.remove(&plan)).map(|_| (get_lock_key(plan), None))
     }
 
     /// Returns whether `plan` has an unchecked file without a record.
@@ -91,7 +124,8 @@ impl ResultFiles {
     pub(super) fn confirm_file(&mut self, context: &mut Context, plan: PlanDigest) {
         if self.provisional_plans.remove(&plan) {
             let record = self.records.get(&plan).cloned();
-            (context.outbox).write_records(vec![(get_record_key(plan), record)]);
+            let changes = chain([(get_record_key(plan), record)], self.take_lock(plan));
+            context.outbox.write_records(changes.collect());
         }
     }
 
@@ -229,13 +263,17 @@ impl ResultFiles {
         self.cache.insert(plan, (shares, context.now));
     }
 
-    /// Returns the plan whose file `id` has written.
+    /// Returns the plan whose file or lock `id` has written.
     pub(super) fn finish_write(
         &mut self,
         context: &mut Context,
         id: WriteId,
         is_durable: bool,
     ) -> Option<PlanDigest> {
+        if let Some((plan, _)) = (self.locks.extract_if(.., |_, write| *write == Some(id))).last() {
+            self.locks.extend(is_durable.then_some((plan, None)));
+            return Some(plan);
+        }
         let (plan, (_, record)) = (self.writes.extract_if(.., |_, write| write.0 == id)).next()?;
         if is_durable {
             self.set_record(context, plan, &record);
@@ -251,7 +289,8 @@ impl ResultFiles {
             | self.unchecked_plans.remove(&plan).is_some()
             | self.writes.remove(&plan).is_some();
         if has_file {
-            (context.outbox).write_records(vec![(get_record_key(plan), None)]);
+            let changes = chain([(get_record_key(plan), None)], self.take_lock(plan));
+            context.outbox.write_records(changes.collect());
             (context.outbox).push_action(Action::DeleteBlob(BlobName::Result(plan)));
         }
     }

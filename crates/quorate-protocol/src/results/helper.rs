@@ -35,6 +35,7 @@ impl Results {
             stored,
             derived,
             is_resharing,
+            is_locked: self.files.is_durably_locked(plan),
         })
     }
 

@@ -1,13 +1,15 @@
 //! The results of earlier roster epochs, which the parties get by resharing.
 //!
 //! A party reshares a result while no sharing of it has t+1 responsive holders. Its file is *provisional*, and counts
-//! as missing, until 2t peers that have stopped resharing report files of the same sharing.
+//! as missing, until the [`LockRules`] confirm it.
 
 use quorate_component::peers::timeouts::ANNOUNCEMENT_LIFETIME;
 use quorate_transfer::content::Urgency;
 use quorate_types::ids::{PlanDigest, encode_value};
 use quorate_types::time::Timestamp;
 
+use super::files::ResultFiles;
+use super::lock_rules::LockRules;
 use super::message::ResultOutput;
 use super::shares::{DerivedViews, OutputShares, Owner, RunSummary, Sharing, TAG_BYTES};
 use super::window::ActiveResult;
@@ -26,10 +28,37 @@ impl ActiveResult {
         let is_recoverable = own.is_some_and(|own| {
             (self.survey.find_file_holders(own) & context.responsive_peers).len() >= threshold
         });
-        // A peer may have counted the file, so every holder gets the time to answer first.
+        // The delay only saves a needless resharing, which could leave the parties with locks of different sharings.
         let has_surveyed = self.survey.count_answers() >= 2 * threshold
             && (own.is_none() || context.now - self.progressed_at > ANNOUNCEMENT_LIFETIME);
         !is_recoverable && (self.is_resharing || has_surveyed)
+    }
+
+    /// Returns whether shares of `sharing` may become the file of `plan` before the previous epoch has retired.
+    pub(super) fn may_replace_file(
+        &self,
+        rules: LockRules,
+        (files, plan): (&ResultFiles, PlanDigest),
+        sharing: &Sharing,
+    ) -> bool {
+        let lock_count = self.survey.count_locks(sharing);
+        !files.is_locked(plan)
+            || (!files.is_confirmed(plan) && lock_count >= rules.replacing_lock_count)
+    }
+
+    /// Locks the provisional file of `plan` once its sharing `own` can be confirmed, and returns whether it is.
+    pub(super) fn advance_lock(
+        &self,
+        context: &mut Context,
+        rules: LockRules,
+        (files, plan): (&mut ResultFiles, PlanDigest),
+        own: &Sharing,
+    ) -> bool {
+        if 1 + self.survey.count_stable_files(own) >= rules.confirming_lock_count {
+            files.lock_file(context, plan);
+        }
+        files.is_durably_locked(plan)
+            && 1 + self.survey.count_locks(own) >= rules.confirming_lock_count
     }
 }
 

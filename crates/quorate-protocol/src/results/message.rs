@@ -16,6 +16,8 @@ pub struct Holding {
     pub(super) derived: Option<Sharing>,
     /// Whether a resharing may still replace its file.
     pub(super) is_resharing: bool,
+    /// Whether its file is durably locked, or was never provisional.
+    pub(super) is_locked: bool,
 }
 
 /// A part of a party's shares.

@@ -8,6 +8,7 @@
 mod files;
 mod helper;
 mod inherited;
+mod lock_rules;
 mod message;
 mod queue;
 mod recovery;
@@ -26,6 +27,7 @@ use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use self::files::ResultFiles;
+use self::lock_rules::LockRules;
 pub use self::message::{Holding, PartId, ResultMessage, ResultOutput};
 pub(crate) use self::queue::Requirement;
 use self::queue::ResultQueue;
@@ -67,6 +69,7 @@ pub(crate) enum ResultEvent {
 /// The result store of one party.
 pub(crate) struct Results {
     owner: Owner,
+    lock_rules: LockRules,
     files: ResultFiles,
     queue: ResultQueue,
     /// The unsettled results that the party works on.
@@ -95,6 +98,7 @@ impl Results {
         };
         Self {
             owner,
+            lock_rules: LockRules::new(keys.parameters.party_count, owner.threshold),
             files: ResultFiles::new(owner, stored),
             queue: ResultQueue::default(),
             window: BTreeMap::new(),

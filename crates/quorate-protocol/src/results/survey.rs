@@ -44,6 +44,13 @@ impl Survey {
             .count()
     }
 
+    /// Returns the number of peers that have locked a file of `sharing`.
+    pub(super) fn count_locks(&self, sharing: &Sharing) -> usize {
+        (self.find_file_holders(sharing).iter())
+            .filter(|peer| self.holdings[peer].is_locked)
+            .count()
+    }
+
     pub(super) fn count_answers(&self) -> usize {
         self.holdings.len()
     }

@@ -212,15 +212,24 @@ impl Results {
         }
 
         let own = self.files.get_record(plan).map(|record| record.sharing);
-        let target = active.find_target(context, threshold, own.as_ref());
+        let is_moving = self.has_predecessor && requirement.is_inherited;
+        let target =
+            (active.find_target(context, threshold, own.as_ref())).filter(|(target, _)| {
+                !is_moving
+                    || active.may_replace_file(
+                        self.lock_rules,
+                        (&self.files, plan),
+                        &target.sharing,
+                    )
+            });
         let timeout = target
             .as_ref()
             .map_or(RESULT_HOLDER_TIMEOUT, |_| ARCHIVE_FETCH_TIMEOUT);
         let has_timed_out = now - active.progressed_at >= timeout;
-        let has_dealers = self.has_predecessor && requirement.is_inherited && !active.is_denied;
+        let has_dealers = is_moving && !active.is_denied;
         let is_resharing = has_dealers
             && target.is_none()
-            && !self.files.is_confirmed(plan)
+            && !self.files.is_locked(plan)
             && active.needs_resharing(context, threshold, own.as_ref())
             && (active.is_resharing || pass.paused_urgency.is_none_or(|paused| urgency < paused));
         if std::mem::replace(&mut active.is_resharing, is_resharing) != is_resharing
@@ -236,7 +245,11 @@ impl Results {
             let awaits_peers = requirement.has_snapshot
                 || (active.is_compared && !has_timed_out)
                 || !(self.files.is_confirmed(plan) || lacks_holders);
-            if !awaits_peers || active.survey.count_stable_files(own) >= 2 * threshold {
+            let has_quorum = match is_moving && !self.files.is_confirmed(plan) {
+                true => active.advance_lock(context, self.lock_rules, (&mut self.files, plan), own),
+                false => active.survey.count_stable_files(own) >= 2 * threshold,
+            };
+            if !awaits_peers || has_quorum {
                 self.files.confirm_file(context, plan);
                 self.queue.remove_result(plan);
                 self.events.push_back(ResultEvent::Settled(plan));
@@ -382,6 +395,9 @@ impl Results {
                 (active.unchecked_shares, active.progressed_at) = (None, context.now);
                 self.recoveries.end_recovery(context, plan);
                 if is_provisional {
+                    let sharing = &shares.record.sharing;
+                    (active.may_replace_file(self.lock_rules, (&self.files, plan), sharing))
+                        .then_some(())?;
                     self.files.mark_provisional(context, plan);
                 }
                 self.files.write_shares(context, plan, shares);
