@@ -159,6 +159,7 @@ class ProposalOptions(TypedDict, total=False):
     remove: list[str]
     remove_party: list[str]
     threshold: int
+    drop_unapproved_inputs: bool
 
 
 class RosterChange(TypedDict):

@@ -1,6 +1,6 @@
 //! What members sign to change the roster, and what a party reports about such changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_types::ids::{Digest, MemberId};
 use quorate_types::roster::{Roster, RosterChange, RosterLink};
@@ -84,6 +84,8 @@ pub struct ProposalView {
     pub approvers: Vec<MemberId>,
     /// Whether it takes effect without approvals. See [`is_key_rotation`].
     pub is_exempt: bool,
+    /// The banks whose approvals it still needs, because it would move their inputs to other parties.
+    pub awaited_approvers: BTreeSet<MemberId>,
 }
 
 /// Returns whether `proposed` only replaces the key of its `proposer`, who runs no party, within

@@ -34,6 +34,8 @@ pub struct PartyChange {
     pub threshold: Option<usize>,
     /// The banks that do not approve.
     pub silent_banks: BankSet,
+    /// Whether the change does not wait for them.
+    pub drops_unapproved_inputs: bool,
 }
 
 impl PartyChange {
@@ -57,6 +59,7 @@ impl PartyChange {
         );
         let change = RosterChange {
             threshold: self.threshold,
+            drops_unapproved_inputs: self.drops_unapproved_inputs,
             removed_parties: self.removed.iter().map(get_name).collect(),
             added_parties: self
                 .added
@@ -95,7 +98,7 @@ pub(crate) fn draw_party_changes(
             rekeyed: choose_subset(parties),
             threshold: random.random_bool(0.3).then(|| random.random_range(1..=3)),
             delay: Duration::from_millis(random.random_range(0..3000)),
-            silent_banks: BankSet::default(),
+            ..PartyChange::default()
         };
         if let Ok(successor) = roster.apply_change(change.generate_keys(roster, random).0)
             && successor.get_epoch() != roster.get_epoch()

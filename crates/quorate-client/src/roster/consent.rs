@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_types::roster::Roster;
+use quorate_types::roster::{Member, Roster};
 use serde::{Deserialize, Serialize};
 
 /// The `[consent]` table of `client.toml`.
@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 pub struct PartyConsent {
     /// The fingerprints of the changes of the parties that the bank has approved. The first roster needs none.
     pub approved_rosters: Vec<String>,
-    /// How many parties may have a key that the last approved roster gave no party, if the threshold is no lower.
-    pub max_changed_parties: usize,
     /// By name, the fingerprints of the approved versions that add a client. Such a name in the policy's
     /// `recipients` counts only if one of them is in effect, since another proposal can give it another key.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -45,13 +43,9 @@ impl PartyConsent {
             .iter_epochs()
             .find(|epoch| self.has_approved_parties(epoch));
         approved.is_some_and(|approved| {
-            let changed_parties = roster.iter_party_members().filter(|party| {
-                approved
-                    .iter_party_members()
-                    .all(|known| known.keys != party.keys)
-            });
+            let is_known = |party: &Member| approved.iter_party_members().any(|known| known.keys == party.keys);
             roster.get_parameters().threshold >= approved.get_parameters().threshold
-                && changed_parties.count() <= self.max_changed_parties
+                && roster.iter_party_members().all(is_known)
         })
     }
 
@@ -89,7 +83,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn changed_parties_count_from_the_last_approval_and_a_lower_threshold_always_needs_one() {
+    fn a_new_party_key_and_a_lower_threshold_each_need_an_approval() {
         let (first, _) =
             Roster::generate_local(SharingParameters::new(7, 3).unwrap(), &mut Entropy::System);
         let replace_key = |roster: &Roster, name: &str| {
@@ -116,9 +110,9 @@ mod tests {
 
         let mut consent = PartyConsent::default();
         assert_eq!(list_verdicts(&consent), [true, false, false, false]);
-        consent.max_changed_parties = 1;
-        assert_eq!(list_verdicts(&consent), [true, true, false, false]);
         consent.approve_parties(&second);
+        assert_eq!(list_verdicts(&consent), [true, true, false, false]);
+        consent.approve_parties(&third);
         assert_eq!(list_verdicts(&consent), [true, true, true, false]);
         consent.approve_parties(&lowered);
         assert_eq!(list_verdicts(&consent), [true; 4]);

@@ -27,6 +27,8 @@ pub struct ProposalOptions {
     pub remove_party: Vec<String>,
     /// The new t.
     pub threshold: Option<usize>,
+    /// Whether a change of the parties erases the inputs of the banks that have not approved it, instead of waiting.
+    pub drop_unapproved_inputs: bool,
 }
 
 impl ProposalOptions {
@@ -34,6 +36,7 @@ impl ProposalOptions {
     pub(super) fn build_change(&self, roster: &Roster) -> Result<RosterChange, RosterError> {
         let mut change = RosterChange {
             threshold: self.threshold,
+            drops_unapproved_inputs: self.drop_unapproved_inputs,
             removed_members: self.remove.iter().cloned().collect(),
             removed_parties: self.remove_party.iter().cloned().collect(),
             ..RosterChange::default()

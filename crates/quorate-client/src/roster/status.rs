@@ -66,7 +66,7 @@ pub struct PendingChange {
     pub approved_by: Vec<String>,
     /// How many of `waiting_for` still have to approve.
     pub missing_approval_count: usize,
-    /// The members that run a party and have not approved, while their approvals are needed.
+    /// The members that have not approved: those that run a party, until 2t+1 have, and each bank whose input would move.
     pub waiting_for: Vec<String>,
     /// What the change waits for, in words.
     pub progress: String,
@@ -77,6 +77,7 @@ struct MergedProposal {
     roster: Roster,
     proposers: BTreeSet<MemberId>,
     approvers: BTreeSet<MemberId>,
+    awaited_approvers: BTreeSet<MemberId>,
     is_exempt: bool,
 }
 
@@ -161,10 +162,12 @@ fn merge_proposals(chain: &Roster, views: &[RosterView]) -> Vec<MergedProposal> 
                 roster,
                 proposers: BTreeSet::new(),
                 approvers: BTreeSet::new(),
+                awaited_approvers: BTreeSet::new(),
                 is_exempt: false,
             });
         entry.proposers.insert(proposer);
         entry.approvers.extend(&view.approvers);
+        entry.awaited_approvers.extend(&view.awaited_approvers);
         entry.is_exempt |= view.is_exempt;
     }
     merged.into_values().collect()
@@ -177,51 +180,39 @@ impl MergedProposal {
             .partition(|member| self.approvers.contains(member));
         let required_count =
             usize::from(!self.is_exempt) * chain.get_parameters().get_quorum_size();
-        let missing_approval_count = required_count.saturating_sub(approved.len());
-        let waiting_for = Vec::from_iter(
-            silent
-                .iter()
-                .filter(|_| missing_approval_count > 0)
-                .map(get_name),
-        );
+        let missing_count = required_count.saturating_sub(approved.len());
+        let operators = Vec::from_iter(silent.iter().filter(|_| missing_count > 0).map(get_name));
+        let banks = Vec::from_iter(self.awaited_approvers.difference(&self.approvers).map(get_name));
+        let other_banks = Vec::from_iter(banks.iter().filter(|name| !operators.contains(name)).cloned());
+        let mut conditions = Vec::new();
+        if missing_count > 0 {
+            conditions.push(format!("{missing_count} of {}", format_list(&operators)));
+        }
+        if !banks.is_empty() {
+            conditions.push(format!("each bank whose input would move: {}", format_list(&banks)));
+        }
+        if conditions.is_empty() {
+            conditions.push(self.describe_handover(chain));
+        }
         PendingChange {
             summary: ChangeSummary::new(&self.roster),
-            progress: match missing_approval_count {
-                0 => self.describe_handover(chain),
-                count => format!("waits for {count} of {}", format_list(&waiting_for)),
-            },
+            progress: format!("waits for {}", conditions.join(", and for ")),
             proposed_by: self.proposers.iter().map(get_name).collect(),
             approved_by: self.approvers.iter().map(get_name).collect(),
-            missing_approval_count,
-            waiting_for,
+            missing_approval_count: (missing_count + other_banks.len()).max(banks.len()),
+            waiting_for: [operators, other_banks].concat(),
         }
     }
 
-    /// Describes what a change with enough approvals waits for.
+    /// Describes what a change with all its approvals waits for.
     fn describe_handover(&self, chain: &Roster) -> String {
         let quorum_size = self.roster.get_parameters().get_quorum_size();
-        let mut text = format!("waits for {quorum_size} of its parties");
-        if self.roster.get_epoch() == chain.get_epoch() {
-            return text;
+        let new_parties = (self.roster.iter_members())
+            .filter(|&(id, _)| self.roster.get_party(id).is_some() && chain.get_party(id).is_none());
+        match &Vec::from_iter(new_parties.map(|(_, member)| member.name.clone()))[..] {
+            [] => format!("{quorum_size} of its parties"),
+            names => format!("{quorum_size} of its parties (new: {})", format_list(names)),
         }
-        let list_names = |is_listed: &dyn Fn(MemberId) -> bool| {
-            let members = self.roster.iter_members().filter(|&(id, _)| is_listed(id));
-            Vec::from_iter(members.map(|(_, member)| member.name.clone()))
-        };
-        let new_parties =
-            list_names(&|id| self.roster.get_party(id).is_some() && chain.get_party(id).is_none());
-        if !new_parties.is_empty() {
-            text += &format!(" (new: {})", format_list(&new_parties));
-        }
-        let silent_banks =
-            list_names(&|id| chain.get_bank(id).is_some() && !self.approvers.contains(&id));
-        if !silent_banks.is_empty() {
-            text += &format!(
-                ", and for the approval of each bank with a needed input among {}",
-                format_list(&silent_banks)
-            );
-        }
-        text
     }
 }
 
@@ -299,6 +290,9 @@ impl ChangeSummary {
                 "an approval lets the new parties hold the approver's inputs; any {} of these {} can reconstruct them",
                 new.threshold + 1, new.party_count
             ));
+            changes.extend(change.drops_unapproved_inputs.then(|| {
+                "erase the saved inputs of the banks that do not approve; jobs that need them fail".to_owned()
+            }));
         }
         summary
     }

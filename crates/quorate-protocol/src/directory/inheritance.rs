@@ -12,7 +12,7 @@ use quorate_types::roster::Roster;
 use quorate_types::signed::Signable;
 use serde::{Deserialize, Serialize};
 
-use super::members::{is_approval_key, read_approvals};
+use super::members::is_approval_key;
 use super::{Directory, GROUP_PREFIX, Job, JobId, JobRegister, JobRegisters};
 use crate::context::Context;
 
@@ -145,23 +145,6 @@ impl Directory {
             .map(|id| id.digest)
             .chain(self.retained_blobs.iter_blobs())
             .collect()
-    }
-
-    /// Returns whether each bank with an input that would move to `successor` has approved that roster.
-    pub(crate) fn has_input_consent(&self, successor: &Roster) -> bool {
-        let approvals = read_approvals(&self.registers, successor.get_fingerprint());
-        let approvers = (approvals.iter()).filter_map(|signed| successor.get_bank(signed.signer));
-        let silent_banks = approvers.fold(successor.get_banks(), |banks, bank| {
-            banks.without_bank(bank)
-        });
-        let has_silent_input = |job: &Job| {
-            (silent_banks.iter())
-                .filter_map(|bank| job.get_slots().get(bank.to_index()))
-                .any(|slot| slot.iter_records().next().is_some())
-        };
-        !self.jobs.iter().any(|(id, job)| {
-            has_silent_input(job) && (job.get_plan().is_none() || self.is_carry_source(id))
-        })
     }
 
     /// Lets the parties decide the approved `successor`, because 2t+1 of its parties are ready.

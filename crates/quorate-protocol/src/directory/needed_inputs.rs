@@ -1,14 +1,16 @@
 //! The saved inputs that a job of this epoch can still read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_api::dealt_bundle::DealtBundle;
 use quorate_api::plan::InputRecord;
 use quorate_engine::decided_plan::Certainty;
 use quorate_transfer::content::Urgency;
-use quorate_types::ids::{BankId, Digest};
+use quorate_types::ids::{BankId, Digest, MemberId};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
+use super::members::read_approvals;
 use super::{Directory, Job, JobId};
 
 /// The most urgent use of one input.
@@ -18,8 +20,18 @@ pub(crate) struct NeededInput {
     pub urgency: Urgency,
     /// Whether a job whose deadline has passed waits for it.
     pub is_overdue: bool,
+    /// Whether every job that has it has found it too old, so that only an amendment can bring it back.
+    pub is_expired: bool,
     /// The size of one party's explicit shares, or 0 until the job's program is known.
     pub size_bytes: usize,
+}
+
+impl NeededInput {
+    /// Returns whether the change to `successor`, and then the erasure of the old shares, wait for its bank's approval.
+    /// Any other input moves only if the approval arrives before that erasure.
+    pub(crate) fn awaits_approval(&self, successor: &Roster) -> bool {
+        !self.is_expired && !(successor.get_change()).is_some_and(|change| change.drops_unapproved_inputs)
+    }
 }
 
 impl Job {
@@ -67,14 +79,33 @@ impl Directory {
                         bank,
                         urgency,
                         is_overdue: false,
+                        is_expired: true,
                         size_bytes: layout
                             .map_or(0, |layout| DealtBundle::get_upload_size_bytes(layout)),
                     });
                 input.urgency = input.urgency.min(urgency);
+                input.is_expired &= (job.get_slots()[bank.to_index()].find_end(Certainty::Decided)).record.is_none();
                 input.is_overdue |= urgency.is_awaited() && now >= job.instance.get_deadline();
             }
         }
         inputs
+    }
+
+    /// Returns the members whose approvals the change to `successor` lacks, because it would move their inputs.
+    pub(crate) fn list_awaited_approvers(&self, successor: &Roster) -> BTreeSet<MemberId> {
+        if successor.get_epoch() == self.roster.get_epoch() {
+            return BTreeSet::new();
+        }
+        let banks = successor.get_banks();
+        let inputs = self.list_needed_inputs(Timestamp::default(), |_| true).into_values();
+        let mut members = BTreeSet::from_iter(
+            (inputs.filter(|input| input.awaits_approval(successor) && banks.contains(input.bank)))
+                .filter_map(|input| successor.get_bank_member(input.bank)),
+        );
+        for approval in read_approvals(&self.registers, successor.get_fingerprint()) {
+            members.remove(&approval.signer);
+        }
+        members
     }
 
     /// Returns how soon the inputs of the `job` with `id` may be read, by itself, by a later occurrence or by

@@ -208,7 +208,7 @@ impl HandoverSource {
                     is_log_copied
                         && is_predecessor_retired
                         && self.has_connected_quorum(roster, |_| true)
-                        && directory.has_input_consent(roster)
+                        && directory.list_awaited_approvers(roster).is_empty()
                 });
                 directory.permit_successor(ready_successor);
             }

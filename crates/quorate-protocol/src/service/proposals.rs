@@ -109,13 +109,7 @@ fn read_creation(
     // A job under an earlier version would omit an added bank, and so disclose it to any creator.
     Ok(match specification.find_roster(directory.get_roster()) {
         Ok(roster) if roster.get_banks() == directory.get_roster().get_banks() => None,
-        Ok(roster) => Some(ResponseBody::Roster(Box::new(
-            (directory.get_members()).build_view(
-                directory.get_registers(),
-                member,
-                roster.get_version(),
-            ),
-        ))),
+        Ok(roster) => Some(directory.build_roster_answer(member, roster.get_version())),
         Err(_) => Some(ResponseBody::Busy),
     })
 }

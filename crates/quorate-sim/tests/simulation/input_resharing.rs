@@ -290,6 +290,24 @@ fn a_job_fails_at_its_deadline_with_the_name_of_a_bank_that_has_not_approved() -
 }
 
 #[test]
+fn a_change_that_drops_unapproved_inputs_erases_them_without_waiting() -> TestResult {
+    let simulation = &mut start_parties(4, 8)?;
+    simulation.start_job(build_open_job("open", 4, 30 * SECOND));
+    wait_for_inputs(simulation, 3)?;
+    simulation.start_party_changes(&[PartyChange {
+        silent_banks: BankSet::from_iter([SILENT_BANK]),
+        drops_unapproved_inputs: true,
+        ..rekey_parties([0])
+    }]);
+    wait_for_retirement(simulation, 1, PartySet::default())?;
+    assert_eq!(count_saved_inputs(simulation), 3);
+    let is_failure = |kind: &_| matches!(kind, EventKind::JobFailed { reason, .. } if reason.contains("bank-04 cannot move"));
+    simulation.run_until("the job fails", 2 * TIMEOUT, |simulation| {
+        simulation.count_events(is_failure) > 0
+    })
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn exhaustive_the_inputs_of_30_series_move_within_30_seconds_while_4_parties_are_down() -> TestResult
 {

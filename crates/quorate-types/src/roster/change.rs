@@ -29,6 +29,8 @@ pub struct RosterChange {
     pub added_parties: BTreeMap<String, String>,
     /// The new keys of existing members.
     pub replaced_keys: BTreeMap<String, PublicKeys>,
+    /// Whether a change of the parties erases the inputs of the banks that have not approved it, instead of waiting.
+    pub drops_unapproved_inputs: bool,
 }
 
 impl Roster {

@@ -76,6 +76,9 @@ pub struct ProposeOptions {
     /// The largest number of colluding parties that learn nothing [default: the nearest allowed one]
     #[arg(long, value_name = "T")]
     threshold: Option<usize>,
+    /// Do not wait for the banks whose inputs would move to other parties; erase those inputs unless they approve
+    #[arg(long)]
+    drop_unapproved_inputs: bool,
 }
 
 impl ChangeCommand {
@@ -93,6 +96,7 @@ impl ChangeCommand {
                     remove: options.remove,
                     remove_party: options.remove_party,
                     threshold: options.threshold,
+drop_unapproved_inputs: options.drop_unapproved_inputs,
                 };
                 connection.run_with_client(async |client, deadline| {
                     let summary =
@@ -162,7 +166,7 @@ pub fn print_next_step(summary: &ChangeSummary, current_version: u32) {
     match summary.version <= current_version {
         true => print_progress("The change is in effect"),
         false => print_progress(format_args!(
-            "The change takes effect once a quorum of the members that run a party have run `quorate roster approve {}`",
+            "The change takes effect once the members that `quorate roster status` names have run `quorate roster approve {}`",
             summary.fingerprint
         )),
     }

@@ -10,7 +10,7 @@ use quorate::cluster::allocate_addresses;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::command::{Outcome, TIMEOUT, build_command, run_quorate};
+use crate::command::{Outcome, TIMEOUT, build_command, run_quorate, wait_until};
 use crate::harness::ClusterPermit;
 
 pub const BANKS: [&str; 4] = ["alder", "birch", "cedar", "deodar"];
@@ -117,6 +117,23 @@ impl Consortium {
         let _stdin = child.stdin.take();
         kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
         assert!(child.wait().unwrap().success());
+    }
+
+    pub fn kill_party(&mut self, bank: &str) {
+        let mut child = self.parties.remove(bank).unwrap();
+        child.kill().and_then(|()| child.wait()).unwrap();
+    }
+
+    /// Checks that the party exits by itself, with status 0.
+    pub fn wait_for_exit(&mut self, bank: &str) {
+        let child = self.parties.get_mut(bank).unwrap();
+        wait_until("the party exits", || child.try_wait().unwrap().is_some());
+        assert!(self.parties.remove(bank).unwrap().wait().unwrap().success());
+    }
+
+    /// Returns the directories of the parties that have been started and not stopped.
+    pub fn list_started_parties(&self) -> Vec<String> {
+        self.parties.keys().cloned().collect()
     }
 
     pub fn run_quorate(&self, arguments: &str) -> Outcome {

@@ -32,6 +32,7 @@ mod members;
 mod network;
 mod options;
 mod overflow;
+mod party_changes;
 mod privacy;
 mod programs;
 mod refused_requests;

@@ -10,7 +10,7 @@ use crate::consortium::{BANKS, Consortium, DESK};
 use crate::harness::TestCluster;
 use crate::http_server::TestServer;
 
-const REFUSED_KEY: &str = "does not accept this identity key";
+pub const REFUSED_KEY: &str = "does not accept this identity key";
 
 /// Proposes a change with `options`, which three banks approve. Returns its fingerprint.
 fn change_roster(consortium: &Consortium, options: &str) -> String {
@@ -58,7 +58,7 @@ fn admit_key(
 }
 
 /// Returns the result of the first later occurrence to which all `banks` submit in time.
-fn run_occurrence(consortium: &Consortium, banks: &[&str], recipient: &str) -> Value {
+pub fn run_occurrence(consortium: &Consortium, banks: &[&str], recipient: &str) -> Value {
     loop {
         let status = consortium
             .run_as(recipient, "job status series --json")

@@ -7,7 +7,7 @@ use quorate::cluster::{LocalCluster, allocate_addresses};
 use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file};
 use serde_json::Value;
 
-use crate::command::get_executable;
+use crate::command::{get_executable, wait_until};
 use crate::harness::{RISK_DESK, TestCluster};
 
 /// Unpacks the snapshot `ended` as `cluster`, on free ports and with a retention that has not expired.
@@ -38,8 +38,15 @@ fn unpack_cluster(name: &str, working_directory: &Path) {
     std::fs::write(roster_path, toml::to_string(&roster).unwrap()).unwrap();
 }
 
+fn start_cluster(name: &str) -> TestCluster {
+    TestCluster::start_after_setup("", |directory| unpack_cluster(name, directory))
+}
+
 fn check_ended_jobs(name: &str) {
-    let cluster = TestCluster::start_after_setup("", |directory| unpack_cluster(name, directory));
+    check_cluster(&start_cluster(name));
+}
+
+fn check_cluster(cluster: &TestCluster) {
     let printed = std::fs::read(cluster.get_directory().join("finished.json")).unwrap();
     let expected: Value = serde_json::from_slice(&printed).unwrap();
     let arguments = "job result finished --wait --format json --certificate new.json";
@@ -118,4 +125,15 @@ fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs() {
 #[ignore = "second tier"]
 fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs_with_dealt_randomness() {
     check_ended_jobs("0.3.0-dealt");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs_after_a_change_of_the_parties() {
+    let cluster = start_cluster("0.3.0-prss");
+    (cluster.run_quorate("cluster change cluster --rekey bank-02")).expect_success();
+    wait_until("the old key is erased", || {
+        !cluster.get_directory().join("bank-02/identity.key.next").exists()
+    });
+    check_cluster(&cluster);
 }

@@ -1,11 +1,13 @@
 //! The requests with which members read, propose and approve changes of the roster.
 
+use std::collections::BTreeSet;
+
 use quorate_agreement::register::Registers;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::ResponseBody;
 use quorate_api::roster_change::{
     MAX_PROPOSAL_BYTES, MAX_PROPOSAL_COUNT, ProposalView, RosterApproval, RosterProposal,
-    RosterRequest, RosterView,
+    RosterView,
 };
 use quorate_types::ids::{MemberId, encode_value};
 use quorate_types::roster::Roster;
@@ -15,28 +17,6 @@ use super::keys::{build_approval_key, build_proposal_key};
 use super::{Members, propose_once, read_approvals, read_decision};
 
 impl Members {
-    /// Answers the `request` of `member`.
-    pub(in crate::directory) fn serve_request(
-        &self,
-        registers: &mut Registers,
-        member: MemberId,
-        request: &RosterRequest,
-    ) -> Result<ResponseBody, Refusal> {
-        match request {
-            RosterRequest::Read { known_version } => {
-                let view = self.build_view(registers, member, *known_version);
-                Ok(ResponseBody::Roster(Box::new(view)))
-            }
-            RosterRequest::Propose(proposal) if registers.is_synced() => {
-                self.accept_proposal(registers, proposal)
-            }
-            RosterRequest::Approve(approval) if registers.is_synced() => {
-                self.accept_approval(registers, approval)
-            }
-            _ => Ok(ResponseBody::Busy),
-        }
-    }
-
     /// Returns the roster that `signed` leads to, or `None` for a withdrawal.
     pub(super) fn apply_proposal(
         &self,
@@ -64,7 +44,7 @@ impl Members {
         Ok(Some(roster))
     }
 
-    fn accept_proposal(
+    pub(in crate::directory) fn accept_proposal(
         &self,
         registers: &mut Registers,
         signed: &Signed<RosterProposal>,
@@ -90,7 +70,7 @@ impl Members {
         Ok(ResponseBody::Busy)
     }
 
-    fn accept_approval(
+    pub(in crate::directory) fn accept_approval(
         &self,
         registers: &mut Registers,
         signed: &Signed<RosterApproval>,
@@ -117,11 +97,12 @@ impl Members {
 
     /// Returns what the client of `member` lacks beyond `known_version`. A decided change of the parties counts as
     /// a proposal until the seal, so clients stay with this epoch for as long as the new parties are absent.
-    pub(crate) fn build_view(
+    pub(in crate::directory) fn build_view(
         &self,
         registers: &Registers,
         member: MemberId,
         known_version: u32,
+        list_awaited_approvers: impl Fn(&Roster) -> BTreeSet<MemberId>,
     ) -> RosterView {
         let is_sealed = registers.is_sealed();
         let chain = match self.chain.get_parent() {
@@ -137,6 +118,7 @@ impl Members {
                 .map(|approval| approval.signer)
                 .collect(),
             is_exempt: self.is_exempt(registers, proposal),
+            awaited_approvers: list_awaited_approvers(proposal.1),
         });
         RosterView {
             version: chain.get_version(),

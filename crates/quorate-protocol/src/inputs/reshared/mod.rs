@@ -92,16 +92,13 @@ impl ResharedInputs {
 
     /// Returns whether a job needs the input with `header`, which waits for the approval of its bank.
     pub(crate) fn is_unapproved(&self, header: Digest) -> bool {
-        matches!(
-            self.queue.get_state(header),
-            Some(MoveState::Unapproved { .. })
-        )
+        self.queue.lacks_approval(header)
     }
 
-    /// Returns whether [`Self::is_unapproved`] holds for any input. No repair can supply those, so they do not
-    /// count as missing, but the previous epoch must keep them.
+    /// Returns whether the previous epoch must keep an input until its bank approves. No repair can supply such an
+    /// input, so it does not count as missing.
     pub(crate) fn has_unapproved_input(&self) -> bool {
-        (self.queue.iter_states()).any(|state| matches!(state, MoveState::Unapproved { .. }))
+        self.queue.awaits_approval()
     }
 
     /// Finds the inputs that have moved, those that have to, and the files that are no longer needed.

@@ -36,6 +36,8 @@ struct QueuedInput {
     /// Whether it was in the window while no input made progress.
     is_stalled: bool,
     is_denied: bool,
+    /// See [`NeededInput::awaits_approval`].
+    awaits_approval: bool,
 }
 
 #[derive(Default)]
@@ -67,6 +69,8 @@ impl MoveQueue {
             .or((!has_predecessor).then_some(context.now));
         self.is_final =
             self.retired_at.is_some() && registers.get_caught_up_time() >= self.retired_at;
+        let roster = directory.get_roster();
+        let first_roster = roster.get_ancestor(roster.get_epoch_version());
         let previous_inputs = std::mem::take(&mut self.inputs);
         for (header, need) in directory.list_needed_inputs(context.get_confirmed_time(), is_unmoved)
         {
@@ -75,6 +79,7 @@ impl MoveQueue {
                 need,
                 is_stalled: previous.is_some_and(|input| input.is_stalled),
                 is_denied: previous.is_some_and(|input| input.is_denied),
+                awaits_approval: first_roster.as_ref().is_none_or(|roster| need.awaits_approval(roster)),
             };
             self.inputs.insert(header, input);
         }
@@ -115,6 +120,18 @@ impl MoveQueue {
         self.inputs
             .keys()
             .filter_map(|&header| self.get_state(header))
+    }
+
+    /// Returns whether the previous epoch must keep an input until its bank approves.
+    pub(super) fn awaits_approval(&self) -> bool {
+        self.inputs.iter().any(|(&header, input)| {
+            input.awaits_approval && matches!(self.get_state(header), Some(MoveState::Unapproved { .. }))
+        })
+    }
+
+    /// Returns whether a job needs the input with `header`, whose bank has not approved this epoch.
+    pub(super) fn lacks_approval(&self, header: Digest) -> bool {
+        self.inputs.contains_key(&header) && self.get_approval(header).is_none()
     }
 
     /// Returns the approval that lets the input with `header` move.
@@ -176,6 +193,7 @@ mod tests {
                 bank,
                 urgency,
                 is_overdue: false,
+                is_expired: false,
                 size_bytes: WINDOW_BYTES / 2,
             };
             queue.inputs.insert(
@@ -184,6 +202,7 @@ mod tests {
                     need,
                     is_stalled: false,
                     is_denied: false,
+                    awaits_approval: true,
                 },
             );
             queue.order.insert((urgency, header));
