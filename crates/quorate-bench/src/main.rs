@@ -15,6 +15,7 @@ mod options;
 mod packet_network;
 mod programs;
 mod resume;
+mod result_resharing;
 mod retention;
 mod rolling_restart;
 mod roster_change;
@@ -53,6 +54,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         | Scenario::Lossy
         | Scenario::HourlySet => hourly::run_hourly(&options).await?,
         Scenario::RosterChange => roster_change::run_roster_change(&options).await?,
+        Scenario::RosterChangeResults => result_resharing::run_result_resharing(&options).await?,
         Scenario::Retention => retention::run_retention(&options).await?,
         Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,

@@ -1,17 +1,22 @@
-//! Adds members without a party to a running cluster, and gives them their files.
+//! Changes the members of a running cluster.
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use quorate::cluster::CLIENT_CONFIG_FILE_NAME;
+use anyhow::ensure;
+use quorate::cluster::{CLIENT_CONFIG_FILE_NAME, LocalCluster, MemberChanges};
 use quorate_client::NetworkClient;
 use quorate_transport::membership::{IDENTITY_FILE_NAME, create_identity_file};
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
-use quorate_types::ids::BankId;
-use quorate_types::roster::RosterChange;
+use quorate_types::ids::{BankId, PartySet};
+use quorate_types::roster::{Roster, RosterChange};
 
 use crate::testbed::Testbed;
+use crate::usage::Usage;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Testbed {
     /// Returns the clients of the banks that run parties.
@@ -19,6 +24,27 @@ impl Testbed {
         (0..self.cluster.get_parties().len())
             .map(|index| self.get_bank(index).cloned())
             .collect()
+    }
+
+    /// Runs `quorate cluster change`, and returns the new roster. [`Self::cluster`] keeps naming the first parties.
+    pub async fn change_members(&self, changes: &MemberChanges, timeout: Duration) -> anyhow::Result<Roster> {
+        let mut cluster = LocalCluster::clone(&self.cluster);
+        cluster.change_members(changes, timeout).await?;
+        Ok(cluster.get_roster().clone())
+    }
+
+    /// Waits until `parties` act under `roster`, and have erased the stores of earlier epochs.
+    pub async fn wait_for_retirement(&self, roster: &Roster, parties: PartySet, timeout: Duration) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        loop {
+            let usage = tokio::task::block_in_place(|| Usage::sample_parties(&self.cluster, parties));
+            let has_value = |name, expected| usage.get_values(name) == vec![expected; parties.len()];
+            if has_value("quorate_roster_version", f64::from(roster.get_version())) && has_value("quorate_is_changing_parties", 0.0) {
+                return Ok(());
+            }
+            ensure!(started_at.elapsed() < timeout, "the previous epoch did not retire within {timeout:?}");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Writes the files of the new `bank`. Returns the change that adds it, and the path of its `client.toml`.

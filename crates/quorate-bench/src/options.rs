@@ -131,8 +131,10 @@ pub enum Scenario {
     RollingRestart,
     /// Memory, disk, start-up and repair with many archived jobs, at 4 parties on loopback
     Retention,
-    /// Members without a party join, change their keys and leave under 30 series, with n-(2t+1) parties down
+    /// Members and parties join, change their keys and leave under 30 series, with n-(2t+1) parties down
     RosterChange,
+    /// A party changes its key, and `--retained-jobs` results move under due jobs and reads
+    RosterChangeResults,
     /// Random faults under load, with the history checked against the promises
     Chaos,
 }

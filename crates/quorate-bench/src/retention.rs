@@ -1,5 +1,6 @@
 //! The `retention` scenario: what many archived jobs cost a party, and how long their repair takes.
 
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use crate::options::Options;
 use crate::testbed::Testbed;
 use crate::usage::{MEGA, MEMORY_BYTES, PEAK_MEMORY_BYTES, Usage};
 
+pub const ARCHIVE_SETTING: &str = "directory.archive_delay=\"1s\"";
 const CONCURRENT_JOB_COUNT: usize = 100;
 const VERIFIED_JOB_COUNT: usize = 20;
 const MEASURED_PARTY: PartyId = PartyId(0);
@@ -32,17 +34,12 @@ const EVENT_LOOP_SECONDS: &str = "quorate_event_loop_seconds_total";
 /// The job times are those of reading an archived result.
 pub async fn run_retention(options: &Options) -> anyhow::Result<Summary> {
     let mut options = options.clone();
-    (options.settings).insert(0, "directory.archive_delay=\"1s\"".to_owned());
+    (options.settings).insert(0, ARCHIVE_SETTING.to_owned());
     let testbed = &Testbed::start_on_loopback(&options)?;
     let (mut measurement, mut first_number) = (Measurement::default(), 0);
     for &job_count in &options.retained_jobs {
-        stream::iter(first_number..job_count)
-            .map(|number| run_job(testbed, number))
-            .buffer_unordered(CONCURRENT_JOB_COUNT)
-            .try_collect::<()>()
-            .await?;
+        archive_jobs(testbed, first_number..job_count).await?;
         first_number = job_count;
-        wait_for_metric(testbed, "quorate_archived_job_count", job_count as f64).await?;
         for (name, value) in measure_party(testbed).await? {
             eprintln!("{job_count} jobs: {name} = {value:.2}");
             measurement.add_to_maximum(&format!("{name}_at_{job_count}"), [value]);
@@ -50,6 +47,26 @@ pub async fn run_retention(options: &Options) -> anyhow::Result<Summary> {
         (measurement.job_seconds).extend(verify_results(testbed, job_count).await?);
     }
     Ok(measurement.build_summary(options.scenario))
+}
+
+/// Runs the small jobs with `numbers`, and waits until they and all earlier ones are archived.
+pub async fn archive_jobs(testbed: &Testbed, numbers: Range<usize>) -> anyhow::Result<()> {
+    stream::iter(numbers.clone())
+        .map(|number| run_job(testbed, number))
+        .buffer_unordered(CONCURRENT_JOB_COUNT)
+        .try_collect::<()>()
+        .await?;
+    wait_for_metric(testbed, "quorate_archived_job_count", numbers.end as f64).await
+}
+
+/// Checks the result of the job with `number`, and returns the time to read it.
+pub async fn verify_result(testbed: &Testbed, number: usize) -> anyhow::Result<Duration> {
+    let (started_at, deadline) = (Instant::now(), testbed.desk.compute_deadline(CALL_TIMEOUT));
+    let result = (testbed.desk.get_named_result(&build_job_id(number)?, None, false, deadline)).await?;
+    let total = result.to_report()?.rows[0].total_exposure;
+    let expected = (number * testbed.get_bank_count()) as i128;
+    ensure!(total == Some(expected), "job-{number} has the total {total:?}; expected {expected}");
+    Ok(started_at.elapsed())
 }
 
 fn build_job_id(number: usize) -> anyhow::Result<JobId> {
@@ -136,20 +153,12 @@ async fn start_party(testbed: &Testbed) -> anyhow::Result<Instant> {
 
 /// Reads results of all ages from a quorum that needs the repaired party, and returns the times.
 async fn verify_results(testbed: &Testbed, job_count: usize) -> anyhow::Result<Vec<f64>> {
-    let (cluster, desk) = (&testbed.cluster, &testbed.desk);
+    let cluster = &testbed.cluster;
     let quorum = PartySet::with_all(cluster.get_roster().get_parameters().get_quorum_size());
     block_in_place(|| cluster.kill_parties(cluster.get_parties() - quorum))?;
     let mut seconds = Vec::new();
     for number in (0..job_count).step_by(job_count.div_ceil(VERIFIED_JOB_COUNT).max(1)) {
-        let (started_at, deadline) = (Instant::now(), desk.compute_deadline(CALL_TIMEOUT));
-        let result = (desk.get_named_result(&build_job_id(number)?, None, false, deadline)).await?;
-        seconds.push(started_at.elapsed().as_secs_f64());
-        let total = result.to_report()?.rows[0].total_exposure;
-        let expected = (number * testbed.get_bank_count()) as i128;
-        ensure!(
-            total == Some(expected),
-            "job-{number} has the total {total:?}; expected {expected}"
-        );
+        seconds.push(verify_result(testbed, number).await?.as_secs_f64());
     }
     block_in_place(|| cluster.start_cluster(WAIT_TIMEOUT))?;
     Ok(seconds)

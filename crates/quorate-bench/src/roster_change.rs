@@ -1,11 +1,12 @@
-//! Members without a party join, change their keys and leave under 30 series, with n-(2t+1) parties down.
+//! Members and parties join, change their keys and leave under 30 series, with n-(2t+1) parties down.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures_util::future::try_join_all;
+use quorate::cluster::MemberChanges;
 use quorate_client::{Job, JobParameters, NetworkClient, Series};
-use quorate_types::ids::BankId;
+use quorate_types::ids::{BankId, PartySet};
 use quorate_types::roster::RosterChange;
 use tokio::task::block_in_place;
 
@@ -18,6 +19,8 @@ use crate::workload::{ReportWorkload, Workload};
 const DEFAULT_SERIES_COUNT: u16 = 30;
 const PERIOD: Duration = Duration::from_secs(25);
 const DEADLINE: Duration = Duration::from_secs(15);
+/// During a change of the parties, the series start their submissions evenly over this time, which includes the seal.
+const SUBMISSION_SPREAD: Duration = Duration::from_secs(8);
 const RECIPIENT_NAME: &str = "supervisor";
 
 /// Makes one change per occurrence, during the submissions. `change` is the time from the start of the last
@@ -95,7 +98,7 @@ pub async fn run_roster_change(options: &Options) -> anyhow::Result<Summary> {
             Ok(started_at.elapsed())
         };
         let run_job =
-            |job| run_occurrence(testbed, workload, job, new_client.as_ref(), &expected_banks);
+            |job| run_occurrence(testbed, workload, job, (bank_count, new_client.as_ref()), &expected_banks);
         let (change_time, outcomes) =
             tokio::try_join!(complete_change, try_join_all(jobs.iter().map(run_job)))?;
         measurement.add_duration("change", change_time);
@@ -103,7 +106,49 @@ pub async fn run_roster_change(options: &Options) -> anyhow::Result<Summary> {
             .into_iter()
             .for_each(|outcome| measurement.merge_round(outcome));
     }
+    let first_occurrence = changes.len() as u32 + 1;
+    measurement.merge_round(change_parties(testbed, workload, &series, first_occurrence).await?);
     Ok(measurement.build_summary(options.scenario))
+}
+
+/// Makes one change of the parties in every second occurrence. The last bank submits to none, so its carried input moves.
+/// `submission` is the time of each submission, and `resharing` that from the proposal until the old stores are erased.
+async fn change_parties(testbed: &Testbed, workload: &dyn Workload, series: &[Job], first_occurrence: u32) -> anyhow::Result<Measurement> {
+    let bank_count = testbed.get_bank_count();
+    let list_name = |index| vec![BankId::from_index(index).to_string()];
+    let changes = [
+        MemberChanges { add_party: list_name(bank_count + 1), ..MemberChanges::default() },
+        MemberChanges { rekey: list_name(0), ..MemberChanges::default() },
+        MemberChanges { remove: list_name(bank_count + 1), ..MemberChanges::default() },
+    ];
+    let (banks, mut measurement) = (Vec::from_iter(0..bank_count), Measurement::default());
+    let running_parties = PartySet::with_all(testbed.cluster.get_roster().get_parameters().get_quorum_size());
+    let wait_for_opening = async |job: &Job, occurrence, delay| {
+        let job = job.with_occurrence(occurrence).context("the job is no series")?;
+        tokio::time::sleep(job.instance.get_opening_time() + delay - testbed.desk.get_wall_time()).await;
+        anyhow::Ok(job)
+    };
+    let run_job = async |(index, occurrence): (usize, u32)| {
+        let delay = SUBMISSION_SPREAD * index as u32 / series.len() as u32;
+        let job = wait_for_opening(&series[index], occurrence, delay).await?;
+        run_occurrence(testbed, workload, &job, (bank_count - 1, None), &banks).await
+    };
+    for (change, occurrence) in changes.iter().zip((first_occurrence..).step_by(2)) {
+        let complete_change = async {
+            wait_for_opening(&series[0], occurrence, Duration::ZERO).await?;
+            let started_at = Instant::now();
+            let roster = testbed.change_members(change, 3 * PERIOD).await?;
+            let change_time = started_at.elapsed();
+            testbed.wait_for_retirement(&roster, running_parties, 10 * PERIOD).await?;
+            Ok((change_time, started_at.elapsed()))
+        };
+        let jobs = (0..series.len()).flat_map(|index| [(index, occurrence), (index, occurrence + 1)]);
+        let (times, outcomes) = tokio::try_join!(complete_change, try_join_all(jobs.map(&run_job)))?;
+        measurement.add_duration("party_change", times.0);
+        measurement.add_duration("resharing", times.1);
+        outcomes.into_iter().for_each(|outcome| measurement.merge_round(outcome));
+    }
+    Ok(measurement)
 }
 
 async fn create_series(
@@ -129,16 +174,16 @@ async fn create_series(
     try_join_all((0..count).map(create_job)).await
 }
 
-/// Submits for all first banks and any `new_bank`, and measures the time from due to the checked result.
-async fn run_occurrence(
+/// Submits for the first `bank_count` banks and any `new_bank`, and measures the time from due to the checked result.
+pub async fn run_occurrence(
     testbed: &Testbed,
     workload: &dyn Workload,
     job: &Job,
-    new_bank: Option<&NetworkClient>,
+    (bank_count, new_bank): (usize, Option<&NetworkClient>),
     expected_banks: &[usize],
 ) -> anyhow::Result<Measurement> {
-    let (bank_count, deadline) = (
-        testbed.get_bank_count(),
+    let (started_at, deadline) = (
+        Instant::now(),
         testbed.desk.compute_deadline(3 * PERIOD),
     );
     let submit_input = async |index| {
@@ -153,8 +198,9 @@ async fn run_occurrence(
         }
     };
     try_join_all((0..bank_count + usize::from(new_bank.is_some())).map(submit_input)).await?;
-    let result = testbed.desk.get_result(job, true, deadline).await?;
     let mut measurement = Measurement::default();
+    measurement.add_duration("submission", started_at.elapsed());
+    let result = testbed.desk.get_result(job, true, deadline).await?;
     let job_time = testbed.desk.get_wall_time() - result.certificate.plan.get_due_time();
     measurement.job_seconds.push(job_time.as_secs_f64());
     measurement.wrong_count = usize::from(workload.verify_result(&result, expected_banks).is_err());

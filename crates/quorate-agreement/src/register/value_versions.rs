@@ -31,6 +31,10 @@ pub(super) struct ValueVersions {
 }
 
 impl ValueVersions {
+    pub(super) fn new(rules: Box<dyn VersionedValues>) -> Self {
+        Self { rules: Some(rules), peer_versions: BTreeMap::new() }
+    }
+
     pub(super) fn get_own_version(&self) -> u32 {
         self.rules
             .as_ref()
@@ -71,7 +75,7 @@ impl ValueVersions {
 impl Registers {
     /// Defines which values name a version of the roster. The owner calls it before the first event.
     pub fn set_versioned_values(&mut self, rules: Box<dyn VersionedValues>) {
-        self.value_versions.rules = Some(rules);
+        self.value_versions = ValueVersions::new(rules);
     }
 
     /// Continues the ballots that have waited for [`VersionedValues::get_own_version`] to rise.

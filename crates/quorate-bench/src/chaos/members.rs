@@ -1,9 +1,11 @@
-//! While the faults last, one bank after another joins, submits, rotates its key and leaves.
+//! While the faults last, one bank after another joins, submits, rotates its key, starts a party and leaves.
+//! One of the first parties changes its key with each such start.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quorate::cluster::MemberChanges;
 use quorate_client::NetworkClient;
 use quorate_sim::history::EventKind;
 use quorate_sim::members::change_roster;
@@ -16,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::Run;
 use super::load::{CALL_TIMEOUT, CreatedJob, draw_duration};
 use super::submissions::Submitter;
-use crate::members::{build_client_addition, build_removal};
+use crate::members::build_client_addition;
 
 /// The longest time between two changes.
 const MAX_CHANGE_INTERVAL: Duration = Duration::from_secs(16);
@@ -73,6 +75,13 @@ async fn add_and_remove_bank(run: &Run, random: &mut impl Rng) -> anyhow::Result
         run.recorder
             .record_event(EventKind::RosterChanged { banks });
     };
+    let change_parties = async |changes: MemberChanges| {
+        let roster = run.testbed.change_members(&changes, CALL_TIMEOUT).await?;
+        run.recorder.record_event(EventKind::PartiesChanged(roster.get_parameters()));
+        eprintln!("roster version {} has {} parties", roster.get_version(), roster.get_parties().len());
+        anyhow::Ok(roster)
+    };
+    let rekeyed_bank = BankId::from_index(random.random_range(0..operators.len()));
     let mut wait_for_interval = || {
         members
             .stop
@@ -95,12 +104,13 @@ async fn add_and_remove_bank(run: &Run, random: &mut impl Rng) -> anyhow::Result
     record_change(NetworkClient::rotate_key(&config_path, CALL_TIMEOUT).await?);
     *members.added_bank.lock() = Some((bank, NetworkClient::connect_from_file(&config_path)?));
     wait_for_interval().await;
+    let names = vec![bank.to_string()];
+    change_parties(MemberChanges { add_party: names.clone(), rekey: vec![rekeyed_bank.to_string()], ..MemberChanges::default() }).await?;
+    wait_for_interval().await;
     run.recorder
         .record_event(EventKind::RemovalStarted { bank });
-    let removal = build_removal(&bank.to_string());
-    record_change(
-        change_roster(clients, &removal, None, desk.compute_deadline(CALL_TIMEOUT)).await?,
-    );
+    let threshold = Some(run.testbed.cluster.get_roster().get_parameters().threshold);
+    record_change(change_parties(MemberChanges { remove: names, threshold, ..MemberChanges::default() }).await?);
     *members.added_bank.lock() = None;
     wait_for_interval().await;
     Ok(())

@@ -11,6 +11,8 @@ use itertools::Itertools;
 use quorate_types::ids::{PartyId, PartySet};
 use stateright::{Model, Property};
 
+use crate::register::value_versions::{ValueVersions, VersionedValues};
+use crate::register::{RegisterIndex, RegisterKey};
 use crate::register::instance::Instance;
 use crate::register::quorums::Quorums;
 use crate::register::vote::{Proposal, ProposalKind, Vote};
@@ -56,6 +58,25 @@ pub(crate) struct RetirementRules {
     pub is_recovered: bool,
     /// Reports of superseded incarnations are discarded.
     pub has_fencing: bool,
+    /// The two epochs stand for versions 0 and 1 of the roster, and [`ValueVersions`] replaces and refuses values.
+    pub uses_value_versions: bool,
+}
+
+/// The values of a party with this version of the roster.
+struct EpochValues(u32);
+
+impl VersionedValues for EpochValues {
+    fn get_own_version(&self) -> u32 {
+        self.0
+    }
+
+    fn read_version(&self, _: &RegisterKey, value: &[u8]) -> Option<u32> {
+        (0..).zip([OLD_EPOCH, NEW_EPOCH]).find_map(|(version, known)| (known == value).then_some(version))
+    }
+
+    fn write_own_version(&self, _: &RegisterKey, _: &[u8]) -> Option<Bytes> {
+        [OLD_EPOCH, NEW_EPOCH].into_iter().nth(self.0 as usize)
+    }
 }
 
 #[derive(Clone)]
@@ -185,7 +206,19 @@ impl RegisterModel {
                 };
                 instance.vote = own.vote.clone();
                 instance.proposal = proposal.clone();
-                instance.advance_vote(&self.quorums, nonce, &replace_value, &refuses_value);
+                if self.retirement.is_some_and(|rules| rules.uses_value_versions) {
+                    let (key, peer) = (&RegisterKey::new(b"", RegisterIndex::FIRST), PartyId(0));
+                    let mut versions = ValueVersions::new(Box::new(EpochValues(has_retired.into())));
+                    versions.record_peer_version(peer, is_refused.into());
+                    instance.advance_vote(
+                        &self.quorums,
+                        nonce,
+                        &|value| versions.raise_version(key, value.clone()),
+                        &|_, value| versions.refuses_value(peer, key, value),
+                    );
+                } else {
+                    instance.advance_vote(&self.quorums, nonce, &replace_value, &refuses_value);
+                }
                 if instance.vote != own.vote {
                     add_step(&instance.vote, false);
                 }

@@ -118,7 +118,7 @@ impl Members {
                 .map(|approval| approval.signer)
                 .collect(),
             is_exempt: self.is_exempt(registers, proposal),
-            awaited_approvers: list_awaited_approvers(proposal.1),
+            awaited_approvers: list_awaited_approvers(&proposal.1),
         });
         RosterView {
             version: chain.get_version(),

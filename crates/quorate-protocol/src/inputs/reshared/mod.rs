@@ -27,7 +27,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use self::files::ShareFiles;
-use self::queue::{MoveQueue, MoveState};
+use self::queue::MoveQueue;
 pub(crate) use self::replacement::PartDescriptor;
 pub(super) use self::replacement::Replacement;
 use self::replacement::{encode_decision, iter_replacements, read_replacement};
