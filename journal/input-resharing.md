@@ -18,6 +18,10 @@ The bank may be offline, and its signed record must stay valid. Primes denote th
 | | A linear tag that is interpolated with the share | Chosen, with the function that results use. |
 | Which key can approve after the seal? | The bank's current one | Rejected on paper. The new parties could replace it, and approve themselves. |
 | | The one that the old parties have certified | Chosen. A bank that changes its key before it approves must submit again. |
+| How long does a silent bank delay a change? | As long as a series carries its input | Replaced. An expired input is carried for ever, since an amendment can bring it back. |
+| | A fixed time after the other approvals | Rejected on paper. A timer would stop the reports of a bank that submits but has not approved. |
+| | Until its input expires, or not at all if the proposal drops its inputs | Chosen. The approvers see and sign that choice. |
+| Is there standing consent? | `max_changed_parties` in the client's file | Removed. The parties never saw it, so any carried input still needed an approval. |
 
 ## Measurements
 

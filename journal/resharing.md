@@ -15,11 +15,12 @@ and a dealer can stop for good halfway. [Resharing](../docs/resharing.md) has th
 | One register per result decides by receipts. | 270,000 decisions stay in the log, because an archived job has no group with which they could be deleted. |
 | One such register per batch | The parties disagree on a batch's members while jobs finish and expire. One lost result blocks its batch, and every share is written twice. |
 | The sharing's ID covers the dealings, and a file counts at once. | Rejected. If announcements reach one party at a time and the dealers restart in between, parties keep files of different sharings. With this rule, the simulator test of that schedule never retires the old epoch. |
-| The same, but a file counts only when 2t'+1 parties have that sharing. | Chosen. The store already compares sharings and converges on one, for results from different snapshots. |
+| The same, but a file counts only when 2t'+1 parties have that sharing. | Replaced. A counted file could still be replaced after 5 s without responsive holders, so the parties that permit the retirement could hold different sharings. |
+| A durable lock before the count. A locked file yields to a majority of locks. | Rejected by the model at n=5, t=2. One lost disk gives two majorities, parties swap sharings on old reports, and a second lost disk leaves two files of each. |
+| The same, but only the locks of a party's first store count, by nonce. | Not built. It needs a durable mark that no backup restores, and the next rule needs none. |
+| A locked file yields to more than (n'+t')/2 locks. | Chosen. It costs one more record write and one more hop per result. |
 
-The price of having no register is that a provisional file can be replaced. A party that has counted its file never reshares again, and none counts the file of a party that is resharing.
-If the 2t'+1 parties that permit the retirement have counted the same sharing, they all keep it. If they have not, the later sharing had 2t'+1 files, and one of those is replaced only if its holder
-finds at most t' responsive holders for 5 s while 2t' peers announce another sharing. That holder counts as recovering meanwhile. This case is argued, not model-checked.
+The price of having no register is that locks can split. That needs 2t'+1 equal files, some of whose holders then reshare again. Nothing is lost, but the result then waits until enough parties agree.
 
 ## The seed of a dealing
 

@@ -27,22 +27,38 @@ impl Testbed {
     }
 
     /// Runs `quorate cluster change`, and returns the new roster. [`Self::cluster`] keeps naming the first parties.
-    pub async fn change_members(&self, changes: &MemberChanges, timeout: Duration) -> anyhow::Result<Roster> {
+    pub async fn change_members(
+        &self,
+        changes: &MemberChanges,
+        timeout: Duration,
+    ) -> anyhow::Result<Roster> {
         let mut cluster = LocalCluster::clone(&self.cluster);
         cluster.change_members(changes, timeout).await?;
         Ok(cluster.get_roster().clone())
     }
 
     /// Waits until `parties` act under `roster`, and have erased the stores of earlier epochs.
-    pub async fn wait_for_retirement(&self, roster: &Roster, parties: PartySet, timeout: Duration) -> anyhow::Result<()> {
+    pub async fn wait_for_retirement(
+        &self,
+        roster: &Roster,
+        parties: PartySet,
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
         let started_at = Instant::now();
         loop {
-            let usage = tokio::task::block_in_place(|| Usage::sample_parties(&self.cluster, parties));
-            let has_value = |name, expected| usage.get_values(name) == vec![expected; parties.len()];
-            if has_value("quorate_roster_version", f64::from(roster.get_version())) && has_value("quorate_is_changing_parties", 0.0) {
+            let usage =
+                tokio::task::block_in_place(|| Usage::sample_parties(&self.cluster, parties));
+            let has_value =
+                |name, expected| usage.get_values(name) == vec![expected; parties.len()];
+            if has_value("quorate_roster_version", f64::from(roster.get_version()))
+                && has_value("quorate_is_changing_parties", 0.0)
+            {
                 return Ok(());
             }
-            ensure!(started_at.elapsed() < timeout, "the previous epoch did not retire within {timeout:?}");
+            ensure!(
+                started_at.elapsed() < timeout,
+                "the previous epoch did not retire within {timeout:?}"
+            );
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

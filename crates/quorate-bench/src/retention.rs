@@ -62,10 +62,16 @@ pub async fn archive_jobs(testbed: &Testbed, numbers: Range<usize>) -> anyhow::R
 /// Checks the result of the job with `number`, and returns the time to read it.
 pub async fn verify_result(testbed: &Testbed, number: usize) -> anyhow::Result<Duration> {
     let (started_at, deadline) = (Instant::now(), testbed.desk.compute_deadline(CALL_TIMEOUT));
-    let result = (testbed.desk.get_named_result(&build_job_id(number)?, None, false, deadline)).await?;
+    let result = (testbed
+        .desk
+        .get_named_result(&build_job_id(number)?, None, false, deadline))
+    .await?;
     let total = result.to_report()?.rows[0].total_exposure;
     let expected = (number * testbed.get_bank_count()) as i128;
-    ensure!(total == Some(expected), "job-{number} has the total {total:?}; expected {expected}");
+    ensure!(
+        total == Some(expected),
+        "job-{number} has the total {total:?}; expected {expected}"
+    );
     Ok(started_at.elapsed())
 }
 

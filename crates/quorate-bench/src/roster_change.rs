@@ -97,8 +97,15 @@ pub async fn run_roster_change(options: &Options) -> anyhow::Result<Summary> {
                 .await?;
             Ok(started_at.elapsed())
         };
-        let run_job =
-            |job| run_occurrence(testbed, workload, job, (bank_count, new_client.as_ref()), &expected_banks);
+        let run_job = |job| {
+            run_occurrence(
+                testbed,
+                workload,
+                job,
+                (bank_count, new_client.as_ref()),
+                &expected_banks,
+            )
+        };
         let (change_time, outcomes) =
             tokio::try_join!(complete_change, try_join_all(jobs.iter().map(run_job)))?;
         measurement.add_duration("change", change_time);
@@ -113,19 +120,42 @@ pub async fn run_roster_change(options: &Options) -> anyhow::Result<Summary> {
 
 /// Makes one change of the parties in every second occurrence. The last bank submits to none, so its carried input moves.
 /// `submission` is the time of each submission, and `resharing` that from the proposal until the old stores are erased.
-async fn change_parties(testbed: &Testbed, workload: &dyn Workload, series: &[Job], first_occurrence: u32) -> anyhow::Result<Measurement> {
+async fn change_parties(
+    testbed: &Testbed,
+    workload: &dyn Workload,
+    series: &[Job],
+    first_occurrence: u32,
+) -> anyhow::Result<Measurement> {
     let bank_count = testbed.get_bank_count();
     let list_name = |index| vec![BankId::from_index(index).to_string()];
     let changes = [
-        MemberChanges { add_party: list_name(bank_count + 1), ..MemberChanges::default() },
-        MemberChanges { rekey: list_name(0), ..MemberChanges::default() },
-        MemberChanges { remove: list_name(bank_count + 1), ..MemberChanges::default() },
+        MemberChanges {
+            add_party: list_name(bank_count + 1),
+            ..MemberChanges::default()
+        },
+        MemberChanges {
+            rekey: list_name(0),
+            ..MemberChanges::default()
+        },
+        MemberChanges {
+            remove: list_name(bank_count + 1),
+            ..MemberChanges::default()
+        },
     ];
     let (banks, mut measurement) = (Vec::from_iter(0..bank_count), Measurement::default());
-    let running_parties = PartySet::with_all(testbed.cluster.get_roster().get_parameters().get_quorum_size());
+    let running_parties = PartySet::with_all(
+        testbed
+            .cluster
+            .get_roster()
+            .get_parameters()
+            .get_quorum_size(),
+    );
     let wait_for_opening = async |job: &Job, occurrence, delay| {
-        let job = job.with_occurrence(occurrence).context("the job is no series")?;
-        tokio::time::sleep(job.instance.get_opening_time() + delay - testbed.desk.get_wall_time()).await;
+        let job = job
+            .with_occurrence(occurrence)
+            .context("the job is no series")?;
+        tokio::time::sleep(job.instance.get_opening_time() + delay - testbed.desk.get_wall_time())
+            .await;
         anyhow::Ok(job)
     };
     let run_job = async |(index, occurrence): (usize, u32)| {
@@ -139,14 +169,20 @@ async fn change_parties(testbed: &Testbed, workload: &dyn Workload, series: &[Jo
             let started_at = Instant::now();
             let roster = testbed.change_members(change, 3 * PERIOD).await?;
             let change_time = started_at.elapsed();
-            testbed.wait_for_retirement(&roster, running_parties, 10 * PERIOD).await?;
+            testbed
+                .wait_for_retirement(&roster, running_parties, 10 * PERIOD)
+                .await?;
             Ok((change_time, started_at.elapsed()))
         };
-        let jobs = (0..series.len()).flat_map(|index| [(index, occurrence), (index, occurrence + 1)]);
-        let (times, outcomes) = tokio::try_join!(complete_change, try_join_all(jobs.map(&run_job)))?;
+        let jobs =
+            (0..series.len()).flat_map(|index| [(index, occurrence), (index, occurrence + 1)]);
+        let (times, outcomes) =
+            tokio::try_join!(complete_change, try_join_all(jobs.map(&run_job)))?;
         measurement.add_duration("party_change", times.0);
         measurement.add_duration("resharing", times.1);
-        outcomes.into_iter().for_each(|outcome| measurement.merge_round(outcome));
+        outcomes
+            .into_iter()
+            .for_each(|outcome| measurement.merge_round(outcome));
     }
     Ok(measurement)
 }
@@ -182,10 +218,7 @@ pub async fn run_occurrence(
     (bank_count, new_bank): (usize, Option<&NetworkClient>),
     expected_banks: &[usize],
 ) -> anyhow::Result<Measurement> {
-    let (started_at, deadline) = (
-        Instant::now(),
-        testbed.desk.compute_deadline(3 * PERIOD),
-    );
+    let (started_at, deadline) = (Instant::now(), testbed.desk.compute_deadline(3 * PERIOD));
     let submit_input = async |index| {
         let submit = |client: NetworkClient| async move {
             client

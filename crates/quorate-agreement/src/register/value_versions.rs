@@ -32,7 +32,10 @@ pub(super) struct ValueVersions {
 
 impl ValueVersions {
     pub(super) fn new(rules: Box<dyn VersionedValues>) -> Self {
-        Self { rules: Some(rules), peer_versions: BTreeMap::new() }
+        Self {
+            rules: Some(rules),
+            peer_versions: BTreeMap::new(),
+        }
     }
 
     pub(super) fn get_own_version(&self) -> u32 {

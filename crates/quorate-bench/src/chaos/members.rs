@@ -27,7 +27,7 @@ const RANDOM_STREAM: u64 = 1 << 50;
 
 /// The state of the changes.
 #[derive(Default)]
-pub struct MemberChanges {
+pub struct MembershipState {
     /// Cancelled before the first fault. The jobs without faults all have the first roster.
     pub start: CancellationToken,
     /// Cancelled after the last fault.
@@ -45,7 +45,7 @@ pub fn submit_as_added_bank(run: &Arc<Run>, job: &CreatedJob, seed: u64) {
     }
 }
 
-/// Changes the members between the two events of [`MemberChanges`], and ends with the first banks.
+/// Changes the members between the two events of [`MembershipState`], and ends with the first banks.
 pub async fn change_members(run: Arc<Run>) {
     let random = &mut run.create_random(RANDOM_STREAM);
     let members = &run.members;
@@ -77,8 +77,13 @@ async fn add_and_remove_bank(run: &Run, random: &mut impl Rng) -> anyhow::Result
     };
     let change_parties = async |changes: MemberChanges| {
         let roster = run.testbed.change_members(&changes, CALL_TIMEOUT).await?;
-        run.recorder.record_event(EventKind::PartiesChanged(roster.get_parameters()));
-        eprintln!("roster version {} has {} parties", roster.get_version(), roster.get_parties().len());
+        run.recorder
+            .record_event(EventKind::PartiesChanged(roster.get_parameters()));
+        eprintln!(
+            "roster version {} has {} parties",
+            roster.get_version(),
+            roster.get_parties().len()
+        );
         anyhow::Ok(roster)
     };
     let rekeyed_bank = BankId::from_index(random.random_range(0..operators.len()));
@@ -105,12 +110,24 @@ async fn add_and_remove_bank(run: &Run, random: &mut impl Rng) -> anyhow::Result
     *members.added_bank.lock() = Some((bank, NetworkClient::connect_from_file(&config_path)?));
     wait_for_interval().await;
     let names = vec![bank.to_string()];
-    change_parties(MemberChanges { add_party: names.clone(), rekey: vec![rekeyed_bank.to_string()], ..MemberChanges::default() }).await?;
+    change_parties(MemberChanges {
+        add_party: names.clone(),
+        rekey: vec![rekeyed_bank.to_string()],
+        ..MemberChanges::default()
+    })
+    .await?;
     wait_for_interval().await;
     run.recorder
         .record_event(EventKind::RemovalStarted { bank });
     let threshold = Some(run.testbed.cluster.get_roster().get_parameters().threshold);
-    record_change(change_parties(MemberChanges { remove: names, threshold, ..MemberChanges::default() }).await?);
+    record_change(
+        change_parties(MemberChanges {
+            remove: names,
+            threshold,
+            ..MemberChanges::default()
+        })
+        .await?,
+    );
     *members.added_bank.lock() = None;
     wait_for_interval().await;
     Ok(())

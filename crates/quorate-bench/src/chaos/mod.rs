@@ -57,7 +57,7 @@ struct Run {
     dealing: DealingCounts,
     jobs: JobTable,
     gate: SubmissionGate,
-    members: members::MemberChanges,
+    members: members::MembershipState,
     references: ReferenceQueue,
     storage_outage: StorageOutage,
     /// Client calls, which may outlive their job.

@@ -43,7 +43,11 @@ impl PartyConsent {
             .iter_epochs()
             .find(|epoch| self.has_approved_parties(epoch));
         approved.is_some_and(|approved| {
-            let is_known = |party: &Member| approved.iter_party_members().any(|known| known.keys == party.keys);
+            let is_known = |party: &Member| {
+                approved
+                    .iter_party_members()
+                    .any(|known| known.keys == party.keys)
+            };
             roster.get_parameters().threshold >= approved.get_parameters().threshold
                 && roster.iter_party_members().all(is_known)
         })

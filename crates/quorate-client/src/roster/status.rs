@@ -182,14 +182,26 @@ impl MergedProposal {
             usize::from(!self.is_exempt) * chain.get_parameters().get_quorum_size();
         let missing_count = required_count.saturating_sub(approved.len());
         let operators = Vec::from_iter(silent.iter().filter(|_| missing_count > 0).map(get_name));
-        let banks = Vec::from_iter(self.awaited_approvers.difference(&self.approvers).map(get_name));
-        let other_banks = Vec::from_iter(banks.iter().filter(|name| !operators.contains(name)).cloned());
+        let banks = Vec::from_iter(
+            self.awaited_approvers
+                .difference(&self.approvers)
+                .map(get_name),
+        );
+        let other_banks = Vec::from_iter(
+            banks
+                .iter()
+                .filter(|name| !operators.contains(name))
+                .cloned(),
+        );
         let mut conditions = Vec::new();
         if missing_count > 0 {
             conditions.push(format!("{missing_count} of {}", format_list(&operators)));
         }
         if !banks.is_empty() {
-            conditions.push(format!("each bank whose input would move: {}", format_list(&banks)));
+            conditions.push(format!(
+                "each bank whose input would move: {}",
+                format_list(&banks)
+            ));
         }
         if conditions.is_empty() {
             conditions.push(self.describe_handover(chain));
@@ -207,8 +219,9 @@ impl MergedProposal {
     /// Describes what a change with all its approvals waits for.
     fn describe_handover(&self, chain: &Roster) -> String {
         let quorum_size = self.roster.get_parameters().get_quorum_size();
-        let new_parties = (self.roster.iter_members())
-            .filter(|&(id, _)| self.roster.get_party(id).is_some() && chain.get_party(id).is_none());
+        let new_parties = (self.roster.iter_members()).filter(|&(id, _)| {
+            self.roster.get_party(id).is_some() && chain.get_party(id).is_none()
+        });
         match &Vec::from_iter(new_parties.map(|(_, member)| member.name.clone()))[..] {
             [] => format!("{quorum_size} of its parties"),
             names => format!("{quorum_size} of its parties (new: {})", format_list(names)),

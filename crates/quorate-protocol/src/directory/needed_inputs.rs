@@ -30,7 +30,8 @@ impl NeededInput {
     /// Returns whether the change to `successor`, and then the erasure of the old shares, wait for its bank's approval.
     /// Any other input moves only if the approval arrives before that erasure.
     pub(crate) fn awaits_approval(&self, successor: &Roster) -> bool {
-        !self.is_expired && !(successor.get_change()).is_some_and(|change| change.drops_unapproved_inputs)
+        !self.is_expired
+            && !(successor.get_change()).is_some_and(|change| change.drops_unapproved_inputs)
     }
 }
 
@@ -84,7 +85,9 @@ impl Directory {
                             .map_or(0, |layout| DealtBundle::get_upload_size_bytes(layout)),
                     });
                 input.urgency = input.urgency.min(urgency);
-                input.is_expired &= (job.get_slots()[bank.to_index()].find_end(Certainty::Decided)).record.is_none();
+                input.is_expired &= (job.get_slots()[bank.to_index()].find_end(Certainty::Decided))
+                    .record
+                    .is_none();
                 input.is_overdue |= urgency.is_awaited() && now >= job.instance.get_deadline();
             }
         }
@@ -97,7 +100,9 @@ impl Directory {
             return BTreeSet::new();
         }
         let banks = successor.get_banks();
-        let inputs = self.list_needed_inputs(Timestamp::default(), |_| true).into_values();
+        let inputs = self
+            .list_needed_inputs(Timestamp::default(), |_| true)
+            .into_values();
         let mut members = BTreeSet::from_iter(
             (inputs.filter(|input| input.awaits_approval(successor) && banks.contains(input.bank)))
                 .filter_map(|input| successor.get_bank_member(input.bank)),

@@ -61,17 +61,24 @@ impl Directory {
         request: &RosterRequest,
     ) -> Result<ResponseBody, Refusal> {
         match request {
-            RosterRequest::Read { known_version } => Ok(self.build_roster_answer(member, *known_version)),
+            RosterRequest::Read { known_version } => {
+                Ok(self.build_roster_answer(member, *known_version))
+            }
             _ if !self.registers.is_synced() => Ok(ResponseBody::Busy),
-            RosterRequest::Propose(proposal) => self.members.accept_proposal(&mut self.registers, proposal),
-            RosterRequest::Approve(approval) => self.members.accept_approval(&mut self.registers, approval),
+            RosterRequest::Propose(proposal) => {
+                self.members.accept_proposal(&mut self.registers, proposal)
+            }
+            RosterRequest::Approve(approval) => {
+                self.members.accept_approval(&mut self.registers, approval)
+            }
         }
     }
 
     /// Returns what the client of `member` lacks beyond `known_version`.
     pub(crate) fn build_roster_answer(&self, member: MemberId, known_version: u32) -> ResponseBody {
         let list_approvers = |proposed: &_| self.list_awaited_approvers(proposed);
-        let view = (self.members).build_view(&self.registers, member, known_version, list_approvers);
+        let view =
+            (self.members).build_view(&self.registers, member, known_version, list_approvers);
         ResponseBody::Roster(Box::new(view))
     }
 

@@ -44,8 +44,12 @@ impl TemporaryCluster {
 
 impl Drop for TemporaryCluster {
     fn drop(&mut self) {
-        if let Err(error) = self.cluster.kill_parties(self.cluster.get_parties()) {
-            tracing::warn!(%error, "cannot stop the temporary cluster");
+        // The stored roster has the parties that `cluster change` has added.
+        let latest = LocalCluster::open_cluster(&self.cluster.directory, &self.cluster.executable);
+        for cluster in latest.iter().chain([&self.cluster]) {
+            if let Err(error) = cluster.kill_parties(cluster.get_parties()) {
+                tracing::warn!(%error, "cannot stop the temporary cluster");
+            }
         }
     }
 }

@@ -96,7 +96,7 @@ impl ChangeCommand {
                     remove: options.remove,
                     remove_party: options.remove_party,
                     threshold: options.threshold,
-drop_unapproved_inputs: options.drop_unapproved_inputs,
+                    drop_unapproved_inputs: options.drop_unapproved_inputs,
                 };
                 connection.run_with_client(async |client, deadline| {
                     let summary =

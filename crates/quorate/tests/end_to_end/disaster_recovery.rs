@@ -126,7 +126,7 @@ fn replaced_roster_refuses_the_leaked_key() {
     run_script(&consortium, ".", "cp -a alder leaked");
     BANKS.iter().for_each(|bank| consortium.stop_party(bank));
 
-    let [retirement, deletion] = list_code_blocks("Replacing the roster")[..] else {
+    let [retirement, deletion] = list_code_blocks("Starting a new cluster")[..] else {
         panic!("expected two code blocks");
     };
     for member in BANKS.into_iter().chain([DESK]) {

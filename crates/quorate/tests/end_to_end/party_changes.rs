@@ -337,13 +337,18 @@ fn a_silent_bank_blocks_no_change_with_an_expired_or_dropped_input_and_can_retur
         consortium.wait_for_erasure(version);
     };
     let return_as_deodar = |fingerprint: &str| {
-        (consortium.run_as("deodar", "input submit series deodar.csv")).expect_error(1, "roster approve");
+        (consortium.run_as("deodar", "input submit series deodar.csv"))
+            .expect_error(1, "roster approve");
         consortium.approve_change(fingerprint, &["deodar"]);
         consortium.check_report(&BANKS);
     };
     let command = "roster propose --rekey next/alder.member.toml --drop-unapproved-inputs";
     (consortium.run_quorate("key generate alder --bank --directory next")).expect_success();
-    fs::copy(consortium.get_path("next/identity.key"), consortium.get_path("alder/identity.key.next")).unwrap();
+    fs::copy(
+        consortium.get_path("next/identity.key"),
+        consortium.get_path("alder/identity.key.next"),
+    )
+    .unwrap();
     let fingerprint = consortium.propose_change("birch", command);
     complete_without_deodar(&fingerprint, 1);
     return_as_deodar(&fingerprint);

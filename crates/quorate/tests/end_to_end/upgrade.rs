@@ -133,7 +133,10 @@ fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs_after_a_change_of_the_part
     let cluster = start_cluster("0.3.0-prss");
     (cluster.run_quorate("cluster change cluster --rekey bank-02")).expect_success();
     wait_until("the old key is erased", || {
-        !cluster.get_directory().join("bank-02/identity.key.next").exists()
+        !cluster
+            .get_directory()
+            .join("bank-02/identity.key.next")
+            .exists()
     });
     check_cluster(&cluster);
 }

@@ -11,11 +11,11 @@ use itertools::Itertools;
 use quorate_types::ids::{PartyId, PartySet};
 use stateright::{Model, Property};
 
-use crate::register::value_versions::{ValueVersions, VersionedValues};
-use crate::register::{RegisterIndex, RegisterKey};
 use crate::register::instance::Instance;
 use crate::register::quorums::Quorums;
+use crate::register::value_versions::{ValueVersions, VersionedValues};
 use crate::register::vote::{Proposal, ProposalKind, Vote};
+use crate::register::{RegisterIndex, RegisterKey};
 
 pub(crate) const AGREEMENT: &str = "at most one value is decided";
 pub(crate) const EXCLUSION: &str = "at most one process of a party can complete a new quorum";
@@ -71,7 +71,9 @@ impl VersionedValues for EpochValues {
     }
 
     fn read_version(&self, _: &RegisterKey, value: &[u8]) -> Option<u32> {
-        (0..).zip([OLD_EPOCH, NEW_EPOCH]).find_map(|(version, known)| (known == value).then_some(version))
+        (0..)
+            .zip([OLD_EPOCH, NEW_EPOCH])
+            .find_map(|(version, known)| (known == value).then_some(version))
     }
 
     fn write_own_version(&self, _: &RegisterKey, _: &[u8]) -> Option<Bytes> {
@@ -206,9 +208,13 @@ impl RegisterModel {
                 };
                 instance.vote = own.vote.clone();
                 instance.proposal = proposal.clone();
-                if self.retirement.is_some_and(|rules| rules.uses_value_versions) {
+                if self
+                    .retirement
+                    .is_some_and(|rules| rules.uses_value_versions)
+                {
                     let (key, peer) = (&RegisterKey::new(b"", RegisterIndex::FIRST), PartyId(0));
-                    let mut versions = ValueVersions::new(Box::new(EpochValues(has_retired.into())));
+                    let mut versions =
+                        ValueVersions::new(Box::new(EpochValues(has_retired.into())));
                     versions.record_peer_version(peer, is_refused.into());
                     instance.advance_vote(
                         &self.quorums,

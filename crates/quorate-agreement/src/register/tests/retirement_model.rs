@@ -15,7 +15,10 @@ const RULES: RetirementRules = RetirementRules {
     uses_value_versions: false,
 };
 
-const VERSION_RULES: RetirementRules = RetirementRules { uses_value_versions: true, ..RULES };
+const VERSION_RULES: RetirementRules = RetirementRules {
+    uses_value_versions: true,
+    ..RULES
+};
 
 /// Lets the first party propose the old epoch, and every party retire it. The proposal is no default,
 /// so it spreads without further support, which is the harder case.
@@ -53,7 +56,10 @@ fn deleted_epoch_is_not_decided_among_four_parties() {
 
 #[test]
 fn outdated_roster_version_is_not_decided_after_a_lost_disk() {
-    assert_safe(add_retirement(build_three_party_model(0, &[Fault::Wipe]), VERSION_RULES));
+    assert_safe(add_retirement(
+        build_three_party_model(0, &[Fault::Wipe]),
+        VERSION_RULES,
+    ));
 }
 
 #[test]
@@ -61,7 +67,10 @@ fn outdated_roster_version_is_not_decided_after_a_lost_disk() {
 fn exhaustive_outdated_roster_version_is_not_decided_in_a_classic_ballot() {
     let model = build_three_party_model(1, &[]);
     assert_safe(add_retirement(model.clone(), VERSION_RULES));
-    let rules = RetirementRules { is_sent_with_votes: false, ..VERSION_RULES };
+    let rules = RetirementRules {
+        is_sent_with_votes: false,
+        ..VERSION_RULES
+    };
     assert_violation(add_retirement(model, rules), RETIREMENT);
 }
 

@@ -79,7 +79,9 @@ impl MoveQueue {
                 need,
                 is_stalled: previous.is_some_and(|input| input.is_stalled),
                 is_denied: previous.is_some_and(|input| input.is_denied),
-                awaits_approval: first_roster.as_ref().is_none_or(|roster| need.awaits_approval(roster)),
+                awaits_approval: first_roster
+                    .as_ref()
+                    .is_none_or(|roster| need.awaits_approval(roster)),
             };
             self.inputs.insert(header, input);
         }
@@ -125,7 +127,8 @@ impl MoveQueue {
     /// Returns whether the previous epoch must keep an input until its bank approves.
     pub(super) fn awaits_approval(&self) -> bool {
         self.inputs.iter().any(|(&header, input)| {
-            input.awaits_approval && matches!(self.get_state(header), Some(MoveState::Unapproved { .. }))
+            input.awaits_approval
+                && matches!(self.get_state(header), Some(MoveState::Unapproved { .. }))
         })
     }
 
