@@ -36,8 +36,6 @@ New parties dial the old ones, so their copy of the log proved nothing about the
 
 ## Left open
 
-`DirectoryConfig::allows_party_changes` is false outside the simulator: the retirement of results still rests on a 5 s wait, and the resharing has had no review.
-
 - Seed 375,000,009 had an occurrence end 57 s after it was due. No handover step was slow: under its budget of 16 KiB, the old epoch ran eight reports one after another, at about 6 s each. Without the changes it ends at 67 s instead of 71 s, and passes the check, probably because its status then shows progress more regularly.
 - Seed 625,000,038 reports a saved input with two durable copies. It had three when it was first reported, and one holder lost its volume before the second report, after the seal. The checker may be wrong.
 - No option drops the input of a bank that does not approve. The change waits, or removes that bank.

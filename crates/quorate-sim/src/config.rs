@@ -54,7 +54,6 @@ impl ClusterConfig {
             engine: EngineConfig::default(),
             directory: DirectoryConfig {
                 retention: Duration::from_secs(7 * 24 * 3600),
-                allows_party_changes: true,
                 ..DirectoryConfig::default()
             },
             latency: Duration::from_millis(60)..=Duration::from_millis(120),

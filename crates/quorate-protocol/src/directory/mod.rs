@@ -102,10 +102,6 @@ pub struct DirectoryConfig {
     /// No setting changes it. The simulator does, to stand for an upgrade.
     #[serde(skip)]
     pub compiler_version: u32,
-    /// Whether proposals may change the parties. Only the simulator sets it, until the retirement of
-    /// results rests on no timer and is model-checked (`journal/roster-epochs.md`).
-    #[serde(skip)]
-    pub allows_party_changes: bool,
 }
 
 impl Default for DirectoryConfig {
@@ -116,7 +112,6 @@ impl Default for DirectoryConfig {
             archive_delay: Duration::from_secs(60),
             compiler_version: quorate_circuit::COMPILER_VERSION,
             key_rotation_period: Some(DAY),
-            allows_party_changes: false,
         }
     }
 }

@@ -119,8 +119,7 @@ impl Components {
         let live_roster = LiveRoster::new(roster());
         let mode = Mode::from_config(&config, &live_roster, setup, pairwise_keys.clone());
         let keys = KeyEpochs::new(mode.key_setup, config.directory.key_rotation_period);
-        let mut members = Members::new(party, live_roster.clone(), identity());
-        members.allows_party_changes = config.directory.allows_party_changes;
+        let members = Members::new(party, live_roster.clone(), identity());
         let mut directory = Directory::new(
             context.now,
             members,

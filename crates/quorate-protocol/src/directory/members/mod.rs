@@ -55,8 +55,6 @@ pub(crate) struct Members {
     successors: Vec<Roster>,
     /// The epoch of the successor whose parties are ready.
     permitted_epoch: Option<Digest>,
-    /// See [`super::DirectoryConfig::allows_party_changes`].
-    pub allows_party_changes: bool,
     /// Whether the registers have refused a value, which the next tick proposes again.
     has_refusal: bool,
 }
@@ -71,7 +69,6 @@ impl Members {
             proposals: BTreeMap::new(),
             successors: Vec::new(),
             permitted_epoch: None,
-            allows_party_changes: false,
             has_refusal: false,
         }
     }

@@ -35,13 +35,10 @@ impl Members {
         let Some(change) = proposal.change.clone() else {
             return Ok(None);
         };
-        let roster = self.chain.apply_change(change).map_err(refuse_change)?;
-        if roster.get_epoch() != self.chain.get_epoch() && !self.allows_party_changes {
-            return Err(refuse_change(
-                "this release cannot change the parties, their keys or the threshold; it changes only the members that run no party",
-            ));
-        }
-        Ok(Some(roster))
+        self.chain
+            .apply_change(change)
+            .map(Some)
+            .map_err(refuse_change)
     }
 
     pub(in crate::directory) fn accept_proposal(

@@ -10,7 +10,6 @@ use crate::amendments::choose_parameters;
 use crate::cluster::{Cluster, sleep_seconds};
 
 const CONFIG: DirectoryConfig = DirectoryConfig {
-    allows_party_changes: false,
     compiler_version: quorate_circuit::COMPILER_VERSION,
     retention: Duration::from_secs(3),
     archive_delay: Duration::from_secs(1),
