@@ -34,10 +34,18 @@ An inherited plan was checked against the new threshold, so a finished job with 
 
 New parties dial the old ones, so their copy of the log proved nothing about their own addresses.
 
+A change waited for the approval of every bank with a needed input, also of one whose lost key it replaced, and so waited for good. A thief of that key had the same veto.
+Such a bank now approves with its new key, and only the erasure waits. The new party writes the change to its `roster.toml`, without which that key's client could not start.
+
+`verify` of a receipt or certificate used the parties of the latest epoch. A client that followed a change right after a result wrote a document that did not verify.
+
+The parties refuse a rotated key one register round before they can prove the rotation. On a loaded host `key rotate` then failed, although it had taken effect.
+
+Two reports of too few copies were faults of the checkers. `chaos` searched only the first epoch's directories (82 reports in one run), and now counts bundles and reshared shares in each epoch.
+The simulator counted the holders of a bundle among the parties of the epoch that answered, and not of the one that it was uploaded to (seed 625,000,038).
+
 ## Left open
 
-- Seed 375,000,009 had an occurrence end 57 s after it was due. No handover step was slow: under its budget of 16 KiB, the old epoch ran eight reports one after another, at about 6 s each. Without the changes it ends at 67 s instead of 71 s, and passes the check, probably because its status then shows progress more regularly.
-- Seed 625,000,038 reports a saved input with two durable copies. It had three when it was first reported, and one holder lost its volume before the second report, after the seal. The checker may be wrong.
-- No option drops the input of a bank that does not approve. The change waits, or removes that bank.
+- Seeds 375,000,009 and 1,062,500,557 exceed the time to resume, because 8 or more reports queue under a budget of 16 KiB. Both pass with a budget of 1 GiB, and the second changes no party.
 - A repetition of a submission needs `--replace` after its bank's key has changed.
 - Untested: a long history. The random seeds use only the machines of the first roster.

@@ -153,6 +153,16 @@ impl Signatures {
     }
 }
 
+fn find_signing_epoch(
+    roster: &Roster,
+    verify_proof: impl Fn(&Roster, SignatureVersion) -> Result<(), ProofError>,
+) -> Roster {
+    // A roster with one epoch needs no search.
+    let mut epochs = (roster.iter_epochs()).filter(|_| roster.get_epoch_version() > 0);
+    (epochs.find(|epoch| verify_proof(epoch, SignatureVersion::V2).is_ok()))
+        .unwrap_or_else(|| roster.clone())
+}
+
 /// Proves that an input was saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputReceipt {
@@ -169,12 +179,17 @@ pub struct InputReceipt {
 }
 
 impl InputReceipt {
-    /// Verifies the receipt offline.
+    /// Verifies the receipt offline. The parties of any epoch of `roster` may have signed it.
     pub fn verify(&self, roster: &Roster) -> Result<(), ProofError> {
-        self.verify_version(roster, SignatureVersion::V2)
+        self.verify_version(&self.find_epoch(roster), SignatureVersion::V2)
     }
 
-    /// Like [`Self::verify`], if the parties' signatures have `version`. The job may be older than they are.
+    /// Returns the last version of the epoch of `roster` whose parties have signed, or else `roster`.
+    pub fn find_epoch(&self, roster: &Roster) -> Roster {
+        find_signing_epoch(roster, |epoch, version| self.verify_version(epoch, version))
+    }
+
+    /// Like [`Self::verify`], for the parties of `roster` and signatures of `version`. The job may be older than they are.
     pub fn verify_version(
         &self,
         roster: &Roster,
@@ -201,12 +216,17 @@ pub struct ResultCertificate {
 }
 
 impl ResultCertificate {
-    /// Verifies the certificate offline.
+    /// Verifies the certificate offline. The parties of any epoch of `roster` may have signed it.
     pub fn verify(&self, roster: &Roster) -> Result<(), ProofError> {
-        self.verify_version(roster, SignatureVersion::V2)
+        self.verify_version(&self.find_epoch(roster), SignatureVersion::V2)
     }
 
-    /// Like [`Self::verify`], if the parties' signatures have `version`. The job may be older than they are.
+    /// Returns the last version of the epoch of `roster` whose parties have signed, or else `roster`.
+    pub fn find_epoch(&self, roster: &Roster) -> Roster {
+        find_signing_epoch(roster, |epoch, version| self.verify_version(epoch, version))
+    }
+
+    /// Like [`Self::verify`], for the parties of `roster` and signatures of `version`. The job may be older than they are.
     pub fn verify_version(
         &self,
         roster: &Roster,

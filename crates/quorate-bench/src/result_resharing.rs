@@ -15,7 +15,7 @@ use crate::options::Options;
 use crate::retention::{ARCHIVE_SETTING, archive_jobs, verify_result};
 use crate::roster_change::run_occurrence;
 use crate::testbed::Testbed;
-use crate::workload::{ReportWorkload, Workload};
+use crate::workload::ReportWorkload;
 
 const REFERENCE_JOB_COUNT: usize = 5;
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(1800);

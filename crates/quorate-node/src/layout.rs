@@ -220,6 +220,16 @@ impl Layout {
         Ok(())
     }
 
+    /// Stores `roster` in the roster file of a party that has joined with a new key, so that its client can approve it.
+    fn admit_own_client(&self, roster: &Roster) {
+        let keys = self.files.identities[0].get_public_keys();
+        if self.files.roster_file.roster.find_by_keys(&keys).is_none()
+            && let Err(error) = RosterFile::store_chain(&self.files.roster_path, roster)
+        {
+            tracing::warn!(%error, "cannot update the roster file: replace it with the output of `quorate roster export`");
+        }
+    }
+
     /// Stores `chain`, and then erases the stores and the key of its retired epochs. Returns whether that has ended.
     fn erase_retired_epochs(&mut self, chain: &Chain) -> Result<bool, NodeError> {
         let state = (
@@ -229,6 +239,7 @@ impl Layout {
         if chain.get_roster().get_epoch_version() > 0 && self.stored_state != Some(state) {
             self.storage.store_chain(chain)?;
             self.stored_state = Some(state);
+            self.admit_own_client(chain.get_roster());
         }
         if let Some(Ok(outcome)) = self
             .erasure

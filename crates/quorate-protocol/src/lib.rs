@@ -17,3 +17,5 @@ pub mod resharing;
 pub mod results;
 mod runs;
 mod service;
+
+pub use inputs::has_reshared_input;

@@ -46,8 +46,8 @@ pub struct Observer {
     used_preparations: BTreeSet<(PlanDigest, PlanDigest)>,
     /// Per plan and attempt, the prefixes of the parties' shares of the first layer.
     pub(crate) first_shares: BTreeMap<AttemptKey, BTreeMap<ShareIndex, [u8; 16]>>,
-    /// Each uploaded header and its job, until a party reports the input as saved.
-    unsaved_headers: BTreeMap<Digest, (String, Bytes)>,
+    /// Each uploaded header, its job and the roster that it was uploaded to, until a party reports the input as saved.
+    unsaved_headers: BTreeMap<Digest, (String, Bytes, Roster)>,
     /// The ranges that clients have sent, by first receiver, header and size.
     uploads: BTreeMap<(Option<PartyId>, Digest, u64), Assembly>,
     first_parts: Option<Vec<(usize, Bytes)>>,
@@ -214,7 +214,7 @@ impl Simulation {
             let digest = Digest::from_bytes(header);
             self.observer
                 .unsaved_headers
-                .insert(digest, (job.to_string(), header.clone()));
+                .insert(digest, (job.to_string(), header.clone(), roster.clone()));
             let parts = match self.config.planted_bug {
                 Some(PlantedBug::ReusedMask) => {
                     (self.observer.first_parts.get_or_insert(parts)).clone()
@@ -233,15 +233,11 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn observe_response(
-        &mut self,
-        roster: &Roster,
-        client: ClientId,
-        response: &Response,
-    ) {
+    pub(crate) fn observe_response(&mut self, client: ClientId, response: &Response) {
         match (&response.body, self.roster.get_bank(client.member)) {
             (ResponseBody::InputSaved(record, _), Some(bank)) => {
-                let Some((job, header)) = self
+                // A party of a later epoch may report it, but only those of the upload's epoch have the bundle.
+                let Some((job, header, ref roster)) = self
                     .observer
                     .unsaved_headers
                     .remove(&record.bundle.header.digest)

@@ -293,7 +293,7 @@ impl Simulation {
                 client,
                 mut response,
             } => {
-                self.observe_response(roster, client, &response);
+                self.observe_response(client, &response);
                 if is_corrupting
                     && let Some(recipient) = self.identities.get(usize::from(client.member.0))
                 {

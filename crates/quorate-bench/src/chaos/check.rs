@@ -315,6 +315,28 @@ mod tests {
     }
 
     #[test]
+    fn a_change_of_the_parties_adds_5_seconds_to_the_limit_of_the_jobs_that_meet_it() {
+        for (change_seconds, end_seconds, expected_count) in [(22, 31, 0), (22, 32, 1), (15, 27, 1)]
+        {
+            let mut recording = create_recording();
+            add_job(&mut recording, "first", 0..2);
+            let (kind, parties) = (FaultKind::Kill, vec![PartyId(0)]);
+            let id = 0;
+            add_event(
+                &mut recording,
+                3,
+                EventKind::FaultStarted { id, kind, parties },
+            );
+            add_event(&mut recording, 4, EventKind::FaultEnded { id });
+            add_job(&mut recording, "second", 20..end_seconds);
+            let change = EventKind::PartiesChanged(recording.history.parameters);
+            add_event(&mut recording, change_seconds, change);
+            recording.history.events.sort_by_key(|event| event.time);
+            assert_eq!(check_recording(recording).violations.len(), expected_count);
+        }
+    }
+
+    #[test]
     fn a_job_without_a_reference_is_reported_until_one_has_run_after_the_faults() {
         let mut recording = create_recording();
         let add_fault = |recording: &mut Recording, id| {

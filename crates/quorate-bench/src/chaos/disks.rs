@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use quorate_node::storage::StorageConfig;
 use quorate_sim::history::EventKind;
 use quorate_sim::planted::CleartextSearcher;
 use quorate_types::ids::PartyId;
@@ -26,6 +27,14 @@ pub fn copy_directory(source: &Path, destination: &Path) -> anyhow::Result<()> {
         skip_deleted(fs::copy(&path, target))?;
     }
     Ok(())
+}
+
+/// Deletes the state file of each roster epoch, and the chain file, which are beside `data_directory`.
+pub fn delete_state_files(data_directory: &Path) -> io::Result<()> {
+    let prefix = data_directory.with_file_name(StorageConfig::default().state_file);
+    let mut paths = list_files(prefix.parent().unwrap_or(&prefix));
+    paths.retain(|path| *path == prefix || path.with_extension("") == prefix);
+    paths.iter().try_for_each(fs::remove_file)
 }
 
 /// Flips a bit in, truncates or deletes about half of the files under `directory`.

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
 use quorate::cluster::{LinkChange, LinkSelection};
-use quorate_node::storage::StorageConfig;
 use quorate_sim::checker::RESUME_TIMEOUT;
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_types::ids::{MemberId, PartyId, PartySet};
@@ -68,11 +67,9 @@ impl Run {
             FaultKind::Freeze => cluster.freeze_party(party)?,
             FaultKind::LostDisk => {
                 cluster.wipe_party(party)?;
-                // A lost volume also takes the state file.
+                // A lost volume also takes the state files.
                 if random.random() {
-                    std::fs::remove_file(
-                        data_directory.with_file_name(StorageConfig::default().state_file),
-                    )?;
+                    disks::delete_state_files(&data_directory)?;
                 }
             }
             FaultKind::RestoredDisk => {

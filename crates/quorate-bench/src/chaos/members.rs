@@ -1,5 +1,5 @@
-//! While the faults last, one bank after another joins, submits, rotates its key, starts a party and leaves.
-//! One of the first parties changes its key with each such start.
+//! While the faults last, one bank after another joins, submits, rotates its key and leaves.
+//! With `--change-parties` it also starts a party, and one of the first parties changes its key with each such start.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::Run;
 use super::load::{CALL_TIMEOUT, CreatedJob, draw_duration};
 use super::submissions::Submitter;
-use crate::members::build_client_addition;
+use crate::members::{build_client_addition, build_removal};
 
 /// The longest time between two changes.
 const MAX_CHANGE_INTERVAL: Duration = Duration::from_secs(16);
@@ -109,25 +109,29 @@ async fn add_and_remove_bank(run: &Run, random: &mut impl Rng) -> anyhow::Result
     record_change(NetworkClient::rotate_key(&config_path, CALL_TIMEOUT).await?);
     *members.added_bank.lock() = Some((bank, NetworkClient::connect_from_file(&config_path)?));
     wait_for_interval().await;
-    let names = vec![bank.to_string()];
-    change_parties(MemberChanges {
-        add_party: names.clone(),
-        rekey: vec![rekeyed_bank.to_string()],
-        ..MemberChanges::default()
-    })
-    .await?;
-    wait_for_interval().await;
-    run.recorder
-        .record_event(EventKind::RemovalStarted { bank });
-    let threshold = Some(run.testbed.cluster.get_roster().get_parameters().threshold);
-    record_change(
+    let (names, changes_parties) = (vec![bank.to_string()], run.options.chaos.change_parties);
+    if changes_parties {
         change_parties(MemberChanges {
-            remove: names,
-            threshold,
+            add_party: names.clone(),
+            rekey: vec![rekeyed_bank.to_string()],
             ..MemberChanges::default()
         })
-        .await?,
-    );
+        .await?;
+        wait_for_interval().await;
+    }
+    run.recorder
+        .record_event(EventKind::RemovalStarted { bank });
+    record_change(if changes_parties {
+        change_parties(MemberChanges {
+            remove: names,
+            threshold: Some(run.testbed.cluster.get_roster().get_parameters().threshold),
+            ..MemberChanges::default()
+        })
+        .await?
+    } else {
+        let removal = build_removal(&bank.to_string());
+        change_roster(clients, &removal, None, desk.compute_deadline(CALL_TIMEOUT)).await?
+    });
     *members.added_bank.lock() = None;
     wait_for_interval().await;
     Ok(())

@@ -6,6 +6,7 @@ mod disks;
 mod episodes;
 mod gate;
 mod injector;
+mod input_copies;
 mod load;
 mod members;
 mod no_fault_times;

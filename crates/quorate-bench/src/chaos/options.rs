@@ -12,6 +12,9 @@ pub struct ChaosOptions {
     /// Multiplies the job sizes, which are 1 to 10,000 counterparties
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     pub scale: f64,
+    /// Also adds, rekeys and removes parties during the faults
+    #[arg(long)]
+    pub change_parties: bool,
     /// Saves the history to this JSON file
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quorate_api::refusal::Refusal;
-use quorate_client::{ClientError, InputReceipt, NetworkClient};
+use quorate_client::{ClientError, NetworkClient};
 use quorate_sim::history::{EventKind, InputSeed, Submission, SubmitOutcome};
-use quorate_types::ids::{BankId, PartyId};
+use quorate_types::ids::BankId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 
 use super::Run;
+use super::input_copies::inspect_copies;
 use super::load::{
     CALL_TIMEOUT, CreatedJob, MAX_CLIENT_LIFETIME, connect_client, draw_duration, record_list,
 };
@@ -155,10 +156,10 @@ impl Submitter {
         let outcome = match submission.await {
             Ok(receipt) => {
                 receipt.verify(client.get_roster())?;
-                self.inspect_disks(&receipt);
                 let age = client.get_wall_time() - receipt.record.committed_at;
                 let job = self.job.job.get_id().to_string();
                 recorder.record_input_time(job, recorder.get_time().saturating_sub(age));
+                inspect_copies(&self.run, client, &self.job, &receipt);
                 SubmitOutcome::Saved
             }
             Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::AlreadySubmitted(_))) => {
@@ -169,25 +170,5 @@ impl Submitter {
         };
         recorder.record_event(EventKind::SubmitEnded(build_submission(id), outcome));
         Ok(())
-    }
-
-    /// Counts the disks that hold the bundle, or that a fault may have removed it from.
-    fn inspect_disks(&self, receipt: &InputReceipt) {
-        let (run, cluster) = (&self.run, &self.run.testbed.cluster);
-        let has_bundle = |party: &PartyId| {
-            let directory = cluster.get_data_directory(*party).join("content");
-            (receipt.record.bundle.iter_content())
-                .all(|content| directory.join(content.digest.to_string()).exists())
-        };
-        let holders = cluster.get_parties().iter().filter(has_bundle).collect();
-        let damaged_parties = run.injector.find_damaged_parties(self.job.started_at);
-        if run.recorder.get_time() < self.job.started_at + super::RETENTION {
-            run.recorder.record_event(EventKind::InputInspected {
-                job: self.job.job.get_id().to_string(),
-                bank: self.bank,
-                durable_count: (damaged_parties | holders).len(),
-                quorum_size: cluster.get_roster().get_parameters().get_quorum_size(),
-            });
-        }
     }
 }

@@ -150,8 +150,9 @@ pub enum AuditError {
 }
 
 impl AuditDocument {
-    /// Returns the document of `receipt`.
+    /// Returns the document of `receipt`, which names the epoch of `roster` that has signed it.
     pub fn from_receipt(roster: &Roster, receipt: &InputReceipt) -> Self {
+        let roster = &receipt.find_epoch(roster);
         Self {
             format: AuditFormat::InputReceipt,
             roster_fingerprint: roster.get_fingerprint().to_string(),
@@ -168,9 +169,9 @@ impl AuditDocument {
         }
     }
 
-    /// Returns the document of `certificate`.
+    /// Returns the document of `certificate`, which names the epoch of `roster` that has signed it.
     pub fn from_certificate(roster: &Roster, certificate: &ResultCertificate) -> Self {
-        let plan = &certificate.plan;
+        let (plan, roster) = (&certificate.plan, &certificate.find_epoch(roster));
         let included_banks = get_bank_names(roster, plan.get_included_banks());
         Self {
             format: AuditFormat::ResultCertificate,

@@ -73,18 +73,23 @@ impl NetworkClient {
             replaced_keys: [(self.get_name().to_owned(), next.get_public_keys())].into(),
             ..RosterChange::default()
         };
-        loop {
+        let rotate_key = || async {
             let roster = self.propose_roster_change(&change, deadline).await?;
             if roster.get_party(self.member).is_some() {
                 return Ok(roster);
             }
-            match self
-                .wait_for_roster(&[roster.get_fingerprint()], deadline)
-                .await
-            {
+            (self.wait_for_roster(&[roster.get_fingerprint()], deadline)).await?;
+            Ok(self.get_chain())
+        };
+        // Only before the proposal is a refused connection final.
+        self.get_roster_status(deadline).await?;
+        loop {
+            match rotate_key().await {
                 // Another change has won the version.
                 Err(ClientError::Refused(Refusal::UnknownRoster(_))) => {}
-                outcome => return outcome.map(|()| self.get_chain()),
+                // The parties refuse the old key from the decision on, and can prove that once 2t+1 have signed it.
+                Err(ClientError::ConnectionRefused(_)) => {}
+                outcome => return outcome,
             }
         }
     }

@@ -25,7 +25,7 @@ const CHAIN_FORMAT_VERSION: u8 = 1;
 
 impl StorageConfig {
     /// Returns the configuration of the store for the epoch of `roster`.
-    pub(crate) fn select_epoch(&self, roster: &Roster) -> Self {
+    pub fn select_epoch(&self, roster: &Roster) -> Self {
         let name = match roster.get_epoch_version() {
             0 => return self.clone(),
             version => version.to_string(),

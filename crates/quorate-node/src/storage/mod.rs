@@ -37,6 +37,7 @@ use quorate_component::storage::{
     WriteError, WriteId,
 };
 use quorate_types::ids::Digest;
+pub use record_log::read_records;
 use record_store::RecordStore;
 use record_writer::{RecordCommand, RecordWriter};
 use serde::{Deserialize, Serialize};

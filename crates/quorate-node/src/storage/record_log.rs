@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -65,6 +65,24 @@ pub(super) struct Tail {
     pub file: Arc<File>,
     pub chain: Checksum,
     pub used_bytes: u64,
+}
+
+/// Returns the records in the log at `path`, which a running party may be writing. It checks no owner.
+pub fn read_records(path: &Path) -> io::Result<BTreeMap<RecordKey, Bytes>> {
+    let (content, mut chain) = (std::fs::read(path)?, frame::FIRST_KEY);
+    let (input, mut records) = (&mut content.as_slice(), BTreeMap::new());
+    frame::decode_frame::<(u32, Digest)>(input, &mut chain);
+    while let Some((_, changes)) =
+        frame::decode_frame::<(LogPosition, RecordChanges)>(input, &mut chain)
+    {
+        for (key, value) in changes {
+            match value {
+                Some(value) => records.insert(key, value),
+                None => records.remove(&key),
+            };
+        }
+    }
+    Ok(records)
 }
 
 impl RecordLog {

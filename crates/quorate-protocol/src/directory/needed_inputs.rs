@@ -95,6 +95,7 @@ impl Directory {
     }
 
     /// Returns the members whose approvals the change to `successor` lacks, because it would move their inputs.
+    /// A key that it replaces may be lost or leaked, so the new key approves afterwards, and only the erasure waits.
     pub(crate) fn list_awaited_approvers(&self, successor: &Roster) -> BTreeSet<MemberId> {
         if successor.get_epoch() == self.roster.get_epoch() {
             return BTreeSet::new();
@@ -107,6 +108,10 @@ impl Directory {
             (inputs.filter(|input| input.awaits_approval(successor) && banks.contains(input.bank)))
                 .filter_map(|input| successor.get_bank_member(input.bank)),
         );
+        members.retain(|&member| {
+            let get_keys = |roster: &Roster| Some(roster.get_member(member)?.keys);
+            get_keys(successor) == get_keys(&self.roster)
+        });
         for approval in read_approvals(&self.registers, successor.get_fingerprint()) {
             members.remove(&approval.signer);
         }

@@ -33,6 +33,7 @@ pub(crate) use self::dealt::PartId;
 pub(crate) use self::groups::InputGroups;
 pub(crate) use self::masked::MaskedInputs;
 use self::reshared::Replacement;
+pub use self::reshared::has_reshared_input;
 pub(crate) use self::reshared::{PartDescriptor, ResharedInputs};
 use self::share_repair::RepairOutput;
 pub(crate) use self::share_repair::{Holders, RepairMessage, WINDOW_BYTES};

@@ -100,7 +100,14 @@ impl LocalCluster {
             .wait_for_roster(&[proposed.get_fingerprint()], deadline)
             .await?;
         self.roster = client.get_chain();
-        self.update_member_files()
+        self.update_member_files()?;
+        // The inputs of a bank whose previous key has not approved move only once its new key has.
+        for (id, member) in self.iter_local_members() {
+            if changes.rekey.contains(&member.name) && proposed.get_bank(id).is_some() {
+                self.approve_as(id, true, &proposed, deadline).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Yields the members whose directories have their configuration and their current key.

@@ -4,10 +4,13 @@ use std::fs;
 use std::net::SocketAddr;
 
 use quorate::cluster::allocate_addresses;
+use quorate_client::AuditDocument;
+use quorate_transport::membership::{RosterFile, read_toml_file};
 use serde_json::{Value, json};
 
 use crate::command::{run_concurrently, wait_until};
 use crate::consortium::{BANKS, Consortium, DESK};
+use crate::harness::{RISK_DESK, TestCluster};
 use crate::members::{REFUSED_KEY, run_occurrence};
 
 /// A consortium with default policies, a finished job `first`, and a running `series`.
@@ -24,7 +27,7 @@ struct ChangingConsortium {
 }
 
 fn get_occurrence(result: &Value) -> u32 {
-    result["job"].as_str().unwrap()["series@".len()..]
+    result["job_id"].as_str().unwrap()["series@".len()..]
         .parse()
         .unwrap()
 }
@@ -41,7 +44,7 @@ impl ChangingConsortium {
         this.start_parties();
         this.write_file("list.csv", "counterparty_id,name\nA,Ash\n");
         BANKS.into_iter().for_each(|bank| this.record_bank(bank));
-        for options in ["first", "series --every 2s"] {
+        for options in ["first", "series --every 3s"] {
             (this.run_as(
                 DESK,
                 &format!("job create {options} --counterparties list.csv"),
@@ -92,6 +95,12 @@ impl ChangingConsortium {
         get_occurrence(&result)
     }
 
+    /// Checks an occurrence that carries the input which cedar has submitted before the first change.
+    fn check_carrying_report(&self) -> u32 {
+        let banks = self.current_banks.iter().map(String::as_str);
+        self.check_report(&Vec::from_iter(banks.filter(|&bank| bank != "cedar")))
+    }
+
     /// Gives `name` a new key, and starts its party at `address`, which then waits for a proposal.
     fn prepare_party(&mut self, name: &str, address: SocketAddr) {
         (self.run_quorate(&format!(
@@ -131,7 +140,11 @@ impl ChangingConsortium {
 
     fn approve_change(&self, fingerprint: &str, approvers: &[impl AsRef<str> + Sync]) {
         run_concurrently(approvers, |bank| {
-            (self.run_as(bank.as_ref(), &format!("roster approve {fingerprint}"))).expect_success();
+            wait_until("the roster file has the key of a new party", || {
+                let outcome = self.run_as(bank.as_ref(), &format!("roster approve {fingerprint}"));
+                let is_early = outcome.stderr.contains("the key is not in the roster");
+                (!is_early).then(|| outcome.expect_success()).is_some()
+            });
         });
     }
 
@@ -182,9 +195,10 @@ impl ChangingConsortium {
         }
     }
 
-    /// Checks the first result with its audit files, and that every occurrence has an exact report.
+    /// Checks the first result with its audit files, and that every occurrence has an exact report, unless too few
+    /// banks have submitted to it.
     fn check_history(&self) {
-        let last_occurrence = self.check_report(&[BANKS[0]]);
+        let last_occurrence = self.check_carrying_report();
         assert_eq!(
             self.run_as(DESK, "job result first --format json")
                 .parse_json(),
@@ -194,17 +208,34 @@ impl ChangingConsortium {
             "audit verify first.json alder.json deodar.json --roster {DESK}/roster.toml"
         )))
         .expect_success();
-        for number in self.first_occurrence..last_occurrence {
-            let result = (self.run_as(
-                DESK,
-                &format!("job result series@{number} --wait --format json"),
-            ))
-            .parse_json();
+        // A client can follow a change between its receipt of a proof and the writing of the document.
+        let RosterFile { roster, .. } =
+            read_toml_file(&self.get_path(DESK).join("roster.toml")).unwrap();
+        let read_proof = |name| {
+            AuditDocument::read_file(&self.get_path(name))
+                .unwrap()
+                .proof
+        };
+        let certificate = postcard::from_bytes(&read_proof("first.json")).unwrap();
+        let receipt = postcard::from_bytes(&read_proof("alder.json")).unwrap();
+        for document in [
+            AuditDocument::from_certificate(&roster, &certificate),
+            AuditDocument::from_receipt(&roster, &receipt),
+        ] {
+            document.verify_proof(&roster).unwrap();
+        }
+        run_concurrently(self.first_occurrence..last_occurrence, |number| {
+            let arguments = format!("job result series@{number} --wait --format json");
+            let outcome = self.run_as(DESK, &arguments);
+            if outcome.stderr.contains("submitted an input; at least") {
+                return;
+            }
+            let result = outcome.parse_json();
             let banks: Vec<String> =
                 serde_json::from_value(result["included_banks"].clone()).unwrap();
             assert_eq!(banks[..3], BANKS[..3]);
             self.assert_total(&result, &banks);
-        }
+        });
     }
 }
 
@@ -268,6 +299,39 @@ fn replace_lost_key(consortium: &mut ChangingConsortium) {
         .run_as(DESK, "roster status --wait")
         .expect_success();
     consortium.complete_change(&fingerprint, &[]);
+    consortium.check_carrying_report();
+}
+
+/// The desk loses its key, which changes no party.
+fn replace_desk_key(consortium: &ChangingConsortium) {
+    fs::rename(consortium.get_path(DESK), consortium.get_path("lost-desk")).unwrap();
+    (consortium.run_quorate(&format!(
+        "key generate {DESK} --no-party --directory {DESK}"
+    )))
+    .expect_success();
+    let command = format!("roster propose --rekey {DESK}/{DESK}.member.toml");
+    let fingerprint = consortium.propose_change("alder", &command);
+    consortium.approve_change(&fingerprint, &consortium.current_banks);
+    (consortium.run_as("alder", "roster status --wait")).expect_success();
+    let roster = consortium.run_as("alder", "roster export").expect_success();
+    consortium.write_file(&format!("{DESK}/roster.toml"), roster.stdout);
+    (consortium.create_config(DESK, &fingerprint, "")).expect_success();
+    (consortium.run_as("lost-desk", "job result first")).expect_error(1, REFUSED_KEY);
+}
+
+/// Ten banks join with parties, which makes the randomness dealt. Then those parties leave.
+fn cross_13_parties(consortium: &mut ChangingConsortium) {
+    let names = Vec::from_iter((5..=14).map(|number| format!("new-{number:02}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let additions = consortium.prepare_additions(&names);
+    let fingerprint = consortium.propose_change(DESK, &format!("roster propose {additions}"));
+    consortium.complete_change(&fingerprint, &names);
+    consortium.check_carrying_report();
+    let removals = names.join(" --remove-party ");
+    let command = format!("roster propose --remove-party {removals} --threshold 1");
+    let fingerprint = consortium.propose_change(DESK, &command);
+    consortium.complete_change(&fingerprint, &[]);
+    names.iter().for_each(|bank| consortium.wait_for_exit(bank));
 }
 
 /// Two banks replace one that is gone for good, t rises, and every party crashes after the last approval.
@@ -300,7 +364,7 @@ fn replace_absent_bank(consortium: &mut ChangingConsortium) {
     consortium
         .run_as("deodar", "job list")
         .expect_error(1, REFUSED_KEY);
-    consortium.check_report(&added_banks);
+    consortium.check_carrying_report();
 }
 
 /// The last of the first parties leave, and t falls. Their banks stay.
@@ -314,18 +378,31 @@ fn replace_first_parties(consortium: &mut ChangingConsortium) {
     BANKS[..3]
         .iter()
         .for_each(|bank| consortium.wait_for_exit(bank));
-    consortium.check_report(&added_banks);
+}
+
+fn replace_every_party(crosses_13_parties: bool) {
+    let consortium = &mut ChangingConsortium::start_series();
+    rotate_keys(consortium);
+    replace_lost_key(consortium);
+    replace_absent_bank(consortium);
+    if crosses_13_parties {
+        cross_13_parties(consortium);
+    }
+    replace_desk_key(consortium);
+    replace_first_parties(consortium);
+    consortium.check_history();
 }
 
 #[test]
 #[ignore = "second tier"]
 fn a_series_with_default_policies_outlasts_the_replacement_of_every_party() {
-    let consortium = &mut ChangingConsortium::start_series();
-    rotate_keys(consortium);
-    replace_lost_key(consortium);
-    replace_absent_bank(consortium);
-    replace_first_parties(consortium);
-    consortium.check_history();
+    replace_every_party(false);
+}
+
+#[test]
+#[ignore = "starts 15 parties"]
+fn exhaustive_a_series_also_crosses_13_parties_in_both_directions() {
+    replace_every_party(true);
 }
 
 #[test]
@@ -360,19 +437,40 @@ fn a_silent_bank_blocks_no_change_with_an_expired_or_dropped_input_and_can_retur
 }
 
 #[test]
-#[ignore = "starts 14 parties"]
-fn exhaustive_a_series_crosses_13_parties_in_both_directions() {
-    let consortium = &mut ChangingConsortium::start_series();
-    let names = Vec::from_iter((5..=14).map(|number| format!("new-{number:02}")));
-    let names = Vec::from_iter(names.iter().map(String::as_str));
-    let additions = consortium.prepare_additions(&names);
-    let fingerprint = consortium.propose_change(DESK, &format!("roster propose {additions}"));
-    consortium.complete_change(&fingerprint, &names);
-    consortium.check_report(&names);
-    let removals = names.join(" --remove-party ");
-    let fingerprint =
-        consortium.propose_change(DESK, &format!("roster propose --remove-party {removals}"));
-    consortium.complete_change(&fingerprint, &[]);
-    names.iter().for_each(|bank| consortium.wait_for_exit(bank));
-    consortium.check_history();
+#[ignore = "second tier"]
+fn lists_of_several_chunks_move_with_an_open_and_a_finished_job() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    // 10 MB take two chunks.
+    for id in ["finished", "open"] {
+        let rows = (0..5000).map(|number| format!("C{number},{id}-{number:02000}\n"));
+        let list = "counterparty_id,name\n".to_owned() + &String::from_iter(rows);
+        cluster.write_file(&format!("{id}.csv"), &list);
+    }
+    cluster.write_file("input.csv", "counterparty_id,exposure\nC0,1\nC4999,2\n");
+    let submit_input = |id: &str, bank: usize| {
+        let arguments = format!("input submit {id} input.csv");
+        (cluster.run_as(format!("bank-0{bank}"), &arguments)).expect_success();
+    };
+    let fetch_rows = |id: &str| {
+        let arguments = format!("job result {id} --wait --format csv --columns name");
+        (cluster.run_as(RISK_DESK, &arguments).expect_success()).stdout
+    };
+    run_concurrently([("finished", 4), ("open", 3)], |(id, bank_count)| {
+        let arguments = format!("job create {id} --counterparties {id}.csv --top 2 --deadline 1h");
+        cluster.run_as(RISK_DESK, &arguments).expect_success();
+        run_concurrently(1..=bank_count, |bank| submit_input(id, bank));
+    });
+    let finished_rows = fetch_rows("finished");
+
+    (cluster.run_quorate("cluster change cluster --rekey bank-02")).expect_success();
+    for bank in 1..=4 {
+        let path = (cluster.get_directory()).join(format!("bank-0{bank}/data/content"));
+        wait_until("the first store is erased", || !path.exists());
+    }
+    submit_input("open", 4);
+    assert_eq!(fetch_rows("finished"), finished_rows);
+    let rows = fetch_rows("open");
+    for expected in [&format!("open-{:02000}", 4999), "8.00", "4.00"] {
+        assert!(rows.contains(expected), "{rows}");
+    }
 }

@@ -21,6 +21,28 @@ fn encode_key((_, id): FileId) -> RecordKey {
     [&RECORD_PREFIX[..], &id.0].concat()
 }
 
+fn decode_records(
+    records: &BTreeMap<RecordKey, Bytes>,
+) -> impl Iterator<Item = (PartId, Replacement, Digest)> {
+    (records.range(RECORD_PREFIX.to_vec()..))
+        .take_while(|(key, _)| key.starts_with(&RECORD_PREFIX))
+        .filter_map(|(_, value)| postcard::from_bytes(value).ok())
+}
+
+/// Returns whether the `records` of a store name a reshared share of each part of the input with `header`, in a
+/// content blob that `is_stored`. The fault tests count the copies of an input with it.
+pub fn has_reshared_input(
+    records: &BTreeMap<RecordKey, Bytes>,
+    header: Digest,
+    is_stored: impl Fn(Digest) -> bool,
+) -> bool {
+    let part_counts: BTreeMap<_, _> = decode_records(records)
+        .filter(|&(part, _, blob)| part.header == header && is_stored(blob))
+        .map(|(part, replacement, _)| (part.index, replacement.descriptor.part_count))
+        .collect();
+    part_counts.get(&0) == Some(&part_counts.len())
+}
+
 struct ShareFile {
     replacement: Replacement,
     blob: Digest,
@@ -35,17 +57,13 @@ pub(super) struct ShareFiles {
 
 impl ShareFiles {
     pub(super) fn new(stored: &StoredState) -> Self {
-        let records = (stored.records.range(RECORD_PREFIX.to_vec()..))
-            .take_while(|(key, _)| key.starts_with(&RECORD_PREFIX));
-        let files = records.filter_map(|(_, value)| {
-            let (part, replacement, blob): (_, Replacement, _) =
-                postcard::from_bytes(value).ok()?;
+        let files = decode_records(&stored.records).map(|(part, replacement, blob)| {
             let file = ShareFile {
                 replacement,
                 blob,
                 is_retained: true,
             };
-            Some(((part, replacement.id), file))
+            ((part, replacement.id), file)
         });
         Self {
             files: files.collect(),

@@ -27,6 +27,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use self::files::ShareFiles;
+pub use self::files::has_reshared_input;
 use self::queue::MoveQueue;
 pub(crate) use self::replacement::PartDescriptor;
 pub(super) use self::replacement::Replacement;

@@ -1,7 +1,7 @@
 //! An exhaustive search over the [`LockRules`] for one result.
 //!
 //! There are no timers: a party may get a file of any sharing, and lock it, at any time. A report stays deliverable
-//! for ever. A restart changes no durable state, so it is no step.
+//! for ever. A restart can undo a confirmation, which a party reports before it is durable.
 
 use stateright::{Checker, Model, Property};
 
@@ -117,7 +117,7 @@ impl Model for LockModel {
                         lock_count >= self.rules.replacing_lock_count,
                         File::Locked(sharing),
                     ),
-                    File::Confirmed(_) => {}
+                    File::Confirmed(own) => add_action(own == sharing, File::Locked(own)),
                 }
             }
         }
@@ -186,18 +186,18 @@ fn exhaustive_a_retired_result_survives_t_lost_disks() {
 fn each_weakened_rule_loses_a_result() {
     let defects: [fn(&mut LockModel); 3] = [
         |model| model.is_lock_durable = false,
-        |model| model.rules.confirming_lock_count -= 1,
+        // 2t would still be safe, because the 2t+1 parties that permit the retirement each have a lock.
+        |model| model.rules.confirming_lock_count -= 2,
         |model| model.rules.replacing_lock_count -= 1,
     ];
     for (index, add_defect) in defects.into_iter().enumerate() {
-        let is_safe =
-            [(4, 1, 3), (5, 2, 2)]
-                .into_iter()
-                .all(|(party_count, threshold, sharing_count)| {
-                    let mut model = LockModel::new(party_count, threshold, sharing_count);
-                    add_defect(&mut model);
-                    model.is_safe()
-                });
+        let is_safe = [(4, 1, 3), (5, 2, 2), (6, 2, 2)].into_iter().all(
+            |(party_count, threshold, sharing_count)| {
+                let mut model = LockModel::new(party_count, threshold, sharing_count);
+                add_defect(&mut model);
+                model.is_safe()
+            },
+        );
         assert!(!is_safe, "index={index}");
     }
 }
