@@ -21,7 +21,6 @@ use crate::cluster::{
 
 const LATE_BANK: usize = 3;
 const CONFIG: DirectoryConfig = DirectoryConfig {
-    allows_party_changes: false,
     compiler_version: quorate_circuit::COMPILER_VERSION,
     retention: Duration::from_secs(3600),
     archive_delay: Duration::from_secs(1),
