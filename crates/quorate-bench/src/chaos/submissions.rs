@@ -65,6 +65,23 @@ impl Submitter {
         }
     }
 
+    /// Returns whether the key of `client` has changed since the job was created.
+    fn has_new_key(&self, client: &NetworkClient) -> bool {
+        let (chain, specification) = (
+            client.get_chain(),
+            self.job.job.instance.get_specification(),
+        );
+        let get_keys = |version| {
+            Some(
+                chain
+                    .get_ancestor(version)?
+                    .get_member(client.get_member())?
+                    .keys,
+            )
+        };
+        get_keys(specification.roster_version) != get_keys(chain.get_version())
+    }
+
     fn report_error(&self, error: &anyhow::Error) {
         let description = format!("{}, {}: {error:#}", self.job.job.get_id(), self.bank);
         self.run.recorder.report_anomaly(description);
@@ -161,6 +178,12 @@ impl Submitter {
                 recorder.record_input_time(job, recorder.get_time().saturating_sub(age));
                 inspect_copies(&self.run, client, &self.job, &receipt);
                 SubmitOutcome::Saved
+            }
+            // A new key does not recognize the amounts that its predecessor has submitted.
+            Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::AlreadySubmitted(_)))
+                if self.run.options.chaos.change_parties && self.has_new_key(client) =>
+            {
+                SubmitOutcome::Unknown
             }
             Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::AlreadySubmitted(_))) => {
                 SubmitOutcome::Refused
