@@ -436,7 +436,8 @@ impl Program {
     /// Returns whether the program can run as [`Phase::Preparation`] and [`Phase::Remainder`] with PRSS.
     pub fn has_phases(&self) -> bool {
         self.get_filtered_plan().is_some()
-            || (self.get_filter_first_report()).is_some_and(|report| !report.is_chunked())
+            || (self.get_filter_first_report())
+                .is_some_and(|report| !report.is_chunked() && !report.has_wide_keys())
     }
 
     /// Returns the length of the conversion mask, if a [`PackedMask`] can replace the dealers' bundles.
@@ -508,7 +509,7 @@ impl Program {
     pub fn estimate_preparation_bytes(&self, cluster: SharingParameters) -> Option<usize> {
         (self
             .find_filter_dimensions()
-            .filter(|_| !cluster.is_dealt)?)
+            .filter(|dimensions| !cluster.is_dealt && !dimensions.has_wide_keys)?)
         .estimate_preparation_bytes()
         .ok()
     }

@@ -69,6 +69,7 @@ impl FilteredPlan {
             first_stage_index: prefix.get_stage_count(),
             has_integer_result: true,
             has_stored_keys: false,
+            has_wide_keys: false,
         };
         (prefix.get_stage_count() <= MAX_PREFIX_STAGE_COUNT
             && suffix.get_stage_count() <= MAX_SUFFIX_STAGE_COUNT)

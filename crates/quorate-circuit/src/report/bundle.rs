@@ -18,7 +18,9 @@ impl ReportParameters {
             _ if !self.has_comparisons() => 0,
             TopKAlgorithm::Shuffle => contributors::count_dealers(threshold, is_dealt),
             TopKAlgorithm::RadixSelect => 0,
-            TopKAlgorithm::FilterFirst => filter_first::count_dealers(threshold, is_dealt),
+            TopKAlgorithm::FilterFirst => {
+                filter_first::count_dealers(threshold, is_dealt || self.has_wide_keys())
+            }
             TopKAlgorithm::ChunkedFilter => chunked::count_dealers(threshold, is_dealt),
         }
     }

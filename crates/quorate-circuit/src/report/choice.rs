@@ -126,6 +126,8 @@ impl ReportParameters {
             ..self.clone()
         };
         let is_suitable = |dimensions: Dimensions| match cluster.is_dealt {
+            // No other algorithm avoids the stage that computes wide keys.
+            _ if dimensions.has_wide_keys => dimensions.shape.has_small_shuffle(),
             true => {
                 dimensions.shape.has_small_shuffle()
                     && (filtered.estimate_dealt_cost(cluster, bank_count))

@@ -16,6 +16,9 @@ use crate::stage::NodeId;
 
 const MAX_DIGIT_COUNT: usize = 16;
 
+/// Wider digits have too many one-hot entries.
+const MAX_DIGIT_BIT_COUNT: usize = 6;
+
 /// Above this number of rows, opening their digits takes longer than the round that they save.
 const MAX_ROW_COUNT: usize = 10_000;
 
@@ -30,11 +33,14 @@ impl DigitTable {
     /// Returns the table that the stage of `partitions` stores, if a later stage profits from it.
     pub fn new(partitions: &Partitions, key_bit_count: usize) -> Option<Self> {
         let digit_bit_count = key_bit_count.div_ceil(MAX_DIGIT_COUNT);
-        (!partitions.is_sorting() && partitions.rows.len() <= MAX_ROW_COUNT).then(|| Self {
-            rows: partitions.rows.clone(),
-            digit_bit_count,
-            digit_count: key_bit_count.div_ceil(digit_bit_count),
-        })
+        (!partitions.is_sorting()
+            && partitions.rows.len() <= MAX_ROW_COUNT
+            && digit_bit_count <= MAX_DIGIT_BIT_COUNT)
+            .then(|| Self {
+                rows: partitions.rows.clone(),
+                digit_bit_count,
+                digit_count: key_bit_count.div_ceil(digit_bit_count),
+            })
     }
 
     /// Returns the number of elements of the array.

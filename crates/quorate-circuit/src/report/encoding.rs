@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::holders::HolderRule;
 use super::parameters::{ReportParameters, TopKAlgorithm};
+use super::utilization::BreachOrder;
 
 /// The fields of [`ReportParameters`] up to the number of the algorithm.
 pub(super) type EncodedParameters = (usize, usize, u64, bool, bool, VersionedOptions, u32);
@@ -21,6 +22,7 @@ pub(super) enum VersionedOptions {
 pub(super) struct ExtendedOptions {
     holder_rule: Option<HolderRule>,
     has_large_groups: bool,
+    breach_order: BreachOrder,
 }
 
 impl From<EncodedParameters> for ReportParameters {
@@ -41,6 +43,7 @@ impl From<EncodedParameters> for ReportParameters {
             has_ranks_view,
             holder_rule: options.holder_rule,
             has_large_groups: options.has_large_groups,
+            breach_order: options.breach_order,
             shuffle_stage_count,
             algorithm: algorithm.unwrap_or(default.algorithm),
             unavailable_algorithm_number: algorithm.is_none().then_some(number),
@@ -54,6 +57,7 @@ impl From<ReportParameters> for EncodedParameters {
         let options = ExtendedOptions {
             holder_rule: report.holder_rule,
             has_large_groups: report.has_large_groups,
+            breach_order: report.breach_order,
         };
         let options = match report.shuffle_stage_count {
             count if options != ExtendedOptions::default() => {

@@ -8,10 +8,11 @@ use super::keys::KeyTable;
 use super::mapping::ReportMapping;
 use super::parameters::ReportParameters;
 use super::tuning;
+use super::utilization::UtilizationKeys;
 use crate::dealt_mask::{ALIGNMENT_BITS, DealtMask};
 use crate::gadgets::count_bits;
-use crate::stage::PRIME_BIT_COUNT;
-use crate::{InputKind, InputPart};
+use crate::stage::{NodeId, PRIME_BIT_COUNT};
+use crate::{Builder, InputKind, InputPart};
 
 /// The part of a bank's input with the amounts.
 pub(super) const AMOUNT_PART: usize = 0;
@@ -37,6 +38,8 @@ pub(super) struct Layout {
     pub holder_rule: Option<HolderRule>,
     /// Bits of a total with a `mapping` or a `holder_rule`, whose offset does not depend on the number of banks.
     fixed_bit_count: Option<usize>,
+    /// Present if the rows are ranked by utilization.
+    pub utilization: Option<UtilizationKeys>,
     /// Bits of an offset amount.
     pub amount_bit_count: usize,
     /// The constant that makes an amount non-negative.
@@ -65,13 +68,16 @@ impl Layout {
             shuffle.network.get_row_count()
         });
         let is_signed = !parameters.is_floored;
+        let fixed_bit_count = (parameters.holder_rule.map(HolderRule::count_total_bits))
+            .or_else(|| (parameters.mapping.as_deref()).map(ReportMapping::count_total_bits));
         Self {
             counterparty_count: parameters.counterparty_count,
             input_row_count: parameters.get_input_row_count(),
             mapping: parameters.mapping.clone(),
             holder_rule: parameters.holder_rule,
-            fixed_bit_count: (parameters.holder_rule.map(HolderRule::count_total_bits))
-                .or_else(|| (parameters.mapping.as_deref()).map(ReportMapping::count_total_bits)),
+            fixed_bit_count,
+            utilization: fixed_bit_count
+                .and_then(|bit_count| parameters.create_utilization_keys(bit_count)),
             amount_bit_count: MAGNITUDE_BIT_COUNT + usize::from(is_signed),
             amount_offset: u64::from(is_signed) << MAGNITUDE_BIT_COUNT,
             index_bit_count: count_bits(row_count as u128),
@@ -101,7 +107,30 @@ impl Layout {
 
     /// Returns the number of bits of a key whose total is in range.
     pub fn count_key_bits(&self, bank_count: usize) -> usize {
-        self.index_bit_count + self.count_total_bits(bank_count)
+        self.locate_total_bit(self.count_total_bits(bank_count))
+    }
+
+    /// Returns the position in a key of a `bit` of the total, which is no bit of an excess.
+    pub fn locate_total_bit(&self, bit: usize) -> usize {
+        self.index_bit_count
+            + bit
+            + self
+                .utilization
+                .as_ref()
+                .map_or(0, UtilizationKeys::count_added_bits)
+    }
+
+    /// Returns the planes of the keys without their indices, from the 61 planes of converted `totals`.
+    pub fn compute_key_planes(
+        &self,
+        builder: &mut Builder,
+        mut totals: Vec<NodeId>,
+    ) -> Vec<NodeId> {
+        self.get_cleared_bits().clear_planes(builder, &mut totals);
+        match &self.utilization {
+            Some(keys) => keys.widen_planes(builder, &totals),
+            None => totals,
+        }
     }
 
     /// Returns the bits of a converted total that its key lacks.

@@ -34,6 +34,7 @@ mod shuffle;
 mod stages;
 mod totals;
 mod tuning;
+mod utilization;
 mod variables;
 
 pub use bounds::{can_outgrow_tables, compute_amount_limit, compute_gross_limit};
@@ -46,6 +47,7 @@ pub use parameters::{
 };
 pub use row_map::RowMap;
 pub use set::{MAX_REPORT_COUNT, ReportSet, SetReport};
+pub use utilization::{BreachOrder, MAX_UTILIZATION_ROW_COUNT};
 
 pub(crate) use bundle::BundleLayout;
 pub(crate) use contributors::count_dealers;

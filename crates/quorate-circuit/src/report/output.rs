@@ -10,6 +10,7 @@ use super::bounds::MAX_MAGNITUDE;
 use super::layout::OVERFLOW_BIT;
 use super::parameters::{ReportParameters, ReportView};
 use super::radix;
+use crate::gadgets::count_bits;
 use crate::integer::decode_integers;
 use crate::{OutputFormat, ProgramError};
 
@@ -82,18 +83,24 @@ impl ReportParameters {
         let (_, key_bytes) = postcard::take_from_bytes::<u16>(elements)
             .map_err(|_| ProgramError::MalformedOutput)?;
         let key_size_bytes = key_bytes.len() / self.get_result_row_count();
-        if !(1..=16).contains(&key_size_bytes)
-            || key_size_bytes * self.get_result_row_count() != key_bytes.len()
-        {
+        if key_size_bytes == 0 || key_size_bytes * self.get_result_row_count() != key_bytes.len() {
             return Err(ProgramError::MalformedOutput);
         }
-        let read_key = |bytes: &[u8]| {
-            bytes
-                .iter()
-                .rev()
-                .fold(0, |key, &byte| key << 8 | u128::from(byte))
+        let mut keys = Vec::from_iter(key_bytes.chunks(key_size_bytes));
+        if !self.is_sorted_by_parties() {
+            keys.sort_unstable_by(|left, right| right.iter().rev().cmp(left.iter().rev()));
+        }
+        let total_bit_count = count_bits(total_offset.into()) + 1;
+        let utilization =
+            (self.create_utilization_keys(total_bit_count)).filter(|_| view == ReportView::Totals);
+        let read_key = |bytes: &[u8]| match &utilization {
+            Some(utilization) => utilization.narrow_key(bytes, index_bit_count),
+            None => (bytes.iter()).try_rfold(0u128, |key, &byte| {
+                Some(key.checked_mul(256)? | u128::from(byte))
+            }),
         };
-        let mut keys: Vec<u128> = key_bytes.chunks(key_size_bytes).map(read_key).collect();
+        let keys: Option<Vec<u128>> = keys.into_iter().map(read_key).collect();
+        let mut keys = keys.ok_or(ProgramError::MalformedOutput)?;
         let overflow_shift = match view {
             ReportView::Totals => index_bit_count + OVERFLOW_BIT,
             ReportView::Ranks => index_bit_count,
@@ -102,9 +109,6 @@ impl ReportParameters {
             return Err(ProgramError::Overflow);
         }
         keys.retain(|&key| key != 0 || !self.erases_rows());
-        if !self.is_sorted_by_parties() {
-            keys.sort_unstable_by(|left, right| right.cmp(left));
-        }
         let unit = self.rounding_unit_hundredths;
         let offset = i64::try_from(total_offset).map_err(|_| ProgramError::MalformedOutput)?;
         let mut indices = BTreeSet::new();

@@ -33,7 +33,7 @@ impl OutputStage {
         let key_bit_count = layout.count_key_bits(context.bank_count);
         let required_bits = [
             parameters.get_limits().map(|_| key_bit_count - 1),
-            (parameters.holder_rule).map(|_| layout.index_bit_count + ELIGIBLE_BIT),
+            (parameters.holder_rule).map(|_| layout.locate_total_bit(ELIGIBLE_BIT)),
         ];
         Self {
             required_bits: required_bits.into_iter().flatten().collect(),
@@ -41,7 +41,7 @@ impl OutputStage {
             key_bit_count,
             unit,
             addend,
-            plane_count: layout.index_bit_count * usize::from(parameters.erases_rows())
+            plane_count: layout.locate_total_bit(0) * usize::from(parameters.erases_rows())
                 + count_bits(((max_total + addend) / unit).into()),
         }
     }

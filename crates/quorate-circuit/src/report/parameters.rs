@@ -10,6 +10,7 @@ use super::filter_first::chunked::ChunkShape;
 use super::filter_first::{MAX_SHUFFLED_ROW_COUNT, Shape};
 use super::holders::HolderRule;
 use super::mapping::ReportMapping;
+use super::utilization::{BreachOrder, MAX_UTILIZATION_ROW_COUNT, UtilizationKeys};
 use crate::ProgramError;
 use crate::integer::MAX_RANKED_COUNT;
 
@@ -39,6 +40,8 @@ pub struct ReportParameters {
     pub has_ranks_view: bool,
     /// Releases only the rows that enough banks hold. It changes the encoding of the inputs.
     pub holder_rule: Option<HolderRule>,
+    /// The order of the rows, if the `mapping` has limits.
+    pub breach_order: BreachOrder,
     /// Stages of each Clos network: 1, 3, 5 or 7. More stages make bundles smaller, and cost rounds
     /// and opened bytes. `None` uses a cost model, so set it only to measure (`journal/top-k.md`).
     pub shuffle_stage_count: Option<u8>,
@@ -115,6 +118,7 @@ impl ReportParameters {
             is_floored: false,
             has_ranks_view: false,
             holder_rule: None,
+            breach_order: BreachOrder::Excess,
             shuffle_stage_count: None,
             algorithm: TopKAlgorithm::Shuffle,
             unavailable_algorithm_number: None,
@@ -149,6 +153,20 @@ impl ReportParameters {
     /// Returns the fewest holders of a released row, which is 0 without a rule.
     pub fn get_min_holder_count(&self) -> usize {
         self.holder_rule.map_or(0, |rule| rule.min_count)
+    }
+
+    /// Returns whether the keys have the quotients of `utilization`, which are wider than a field element.
+    pub(crate) fn has_wide_keys(&self) -> bool {
+        self.breach_order == BreachOrder::Utilization
+    }
+
+    /// Returns the keys for offset totals of `total_bit_count` bits, if the report is ranked by utilization.
+    pub(super) fn create_utilization_keys(
+        &self,
+        total_bit_count: usize,
+    ) -> Option<UtilizationKeys> {
+        let limits = self.get_limits().filter(|_| self.has_wide_keys())?;
+        Some(UtilizationKeys::new(limits, total_bit_count))
     }
 
     /// Returns whether the parties erase the selected rows that fail a condition, so that the result can have fewer.
@@ -237,6 +255,24 @@ impl ReportParameters {
             }
             if self.algorithm == TopKAlgorithm::RadixSelect {
                 return refuse("a radix select cannot apply min_holders".into());
+            }
+        }
+        if self.has_wide_keys() {
+            if row_count > MAX_UTILIZATION_ROW_COUNT {
+                return refuse(format!(
+                    "{row_count} rows, expected at most {MAX_UTILIZATION_ROW_COUNT} with rank_by = \"utilization\""
+                ));
+            }
+            if self
+                .get_limits()
+                .is_some_and(|limits| limits.iter().any(|&limit| limit < 0))
+            {
+                return refuse("a negative limit has no utilization".into());
+            }
+            if let algorithm @ (TopKAlgorithm::RadixSelect | TopKAlgorithm::ChunkedFilter) =
+                self.algorithm
+            {
+                return refuse(format!("{algorithm:?} cannot rank by utilization"));
             }
         }
         let result_row_count = self.get_result_row_count();

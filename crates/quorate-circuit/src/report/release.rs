@@ -16,6 +16,8 @@ pub(super) struct ReleaseFormat<'a> {
     index_bit_count: usize,
     /// The number of bits of a key whose total is in range.
     key_bit_count: usize,
+    /// In a released key, any bit from this one up indicates an overflow.
+    overflow_bit: usize,
     bank_count: usize,
     key_format: OutputFormat,
 }
@@ -30,6 +32,7 @@ impl<'a> ReleaseFormat<'a> {
             parameters,
             index_bit_count: layout.index_bit_count,
             key_bit_count: layout.count_key_bits(context.bank_count),
+            overflow_bit: layout.locate_total_bit(OVERFLOW_BIT),
             bank_count: context.included_banks.len(),
             key_format: OutputFormat::Keys {
                 index_bit_count: layout.index_bit_count as u8,
@@ -61,7 +64,7 @@ impl<'a> ReleaseFormat<'a> {
         let mut planes = table.load_stored_rows(&mut builder, rows);
         let mut overflow_planes = planes.split_off(self.key_bit_count.min(planes.len()));
         if self.parameters.holder_rule.is_some() {
-            overflow_planes.drain(..self.index_bit_count + OVERFLOW_BIT - self.key_bit_count);
+            overflow_planes.drain(..self.overflow_bit - self.key_bit_count);
         }
         if self.parameters.has_output_stage() {
             let bits = builder.read_bits(OUTPUT_BITS, output_bit_count * rows.len());
@@ -86,7 +89,7 @@ impl<'a> ReleaseFormat<'a> {
         });
         if !overflow_planes.is_empty() {
             let zero = builder.create_constant(0, rows.len());
-            planes.resize(self.index_bit_count + OVERFLOW_BIT, zero);
+            planes.resize(self.overflow_bit, zero);
             planes.extend(overflow_planes);
         }
         let format_planes = |planes| {

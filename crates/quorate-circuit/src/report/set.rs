@@ -105,6 +105,11 @@ impl ReportSet {
                     report.input_row_count, self.counterparty_count
                 ));
             }
+            if report.parameters.has_wide_keys() && report.limit_column.is_none() {
+                return refuse(format!(
+                    "report {name:?} has rank_by = \"utilization\", which requires above"
+                ));
+            }
             if report.parameters.holder_rule != self.get_holder_rule() {
                 return refuse(format!(
                     "min_holders of report {name:?} differs from that of the first report"

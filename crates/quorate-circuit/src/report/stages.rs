@@ -75,7 +75,7 @@ impl<'a> Report<'a> {
                 true => list_contributors(context)?,
                 false => Vec::new(),
             },
-            key_bit_count: layout.index_bit_count + PRIME_BIT_COUNT,
+            key_bit_count: layout.locate_total_bit(PRIME_BIT_COUNT),
         })
     }
 

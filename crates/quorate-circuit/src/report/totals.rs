@@ -79,7 +79,7 @@ impl<'a> Totals<'a> {
         self.get_mask().publish_totals(builder, sum);
     }
 
-    /// Returns the bit planes of the offset totals.
+    /// Returns the bit planes of the keys without their indices.
     pub fn compute_planes(&self, builder: &mut Builder) -> Vec<NodeId> {
         let length = self.layout.counterparty_count;
         let masked = Vec::from_iter(
@@ -88,17 +88,14 @@ impl<'a> Totals<'a> {
         let summands = self.get_mask().read_summands(builder);
         let (addends, carry) = compress_difference(builder, masked, summands);
         let columns = (0..PRIME_BIT_COUNT).map(|bit| vec![addends[0][bit], addends[1][bit]]);
-        let mut totals = sum_columns_with_carry(
+        let totals = sum_columns_with_carry(
             builder,
             columns.collect(),
             Some(carry),
             length,
             SumReader::NextLayer,
         );
-        self.layout
-            .get_cleared_bits()
-            .clear_planes(builder, &mut totals);
-        totals
+        self.layout.compute_key_planes(builder, totals)
     }
 
     fn get_mask(&self) -> ContributedMask<'_> {

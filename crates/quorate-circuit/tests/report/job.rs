@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::migration::BitEncoding;
-use quorate_circuit::report::{ReportParameters, ReportRow, ReportView};
+use quorate_circuit::report::{BreachOrder, ReportParameters, ReportRow, ReportView};
 use quorate_circuit::stage::{InputSource, Step};
 use quorate_circuit::{OutputFormat, Phase, Program, ProgramContext, ProgramError};
 use quorate_math::PRIME_MODULUS;
@@ -165,6 +165,18 @@ impl Job {
         let holder_counts = self.count_holders();
         totals.retain(|&(row, _)| holder_counts[row] >= self.parameters.get_min_holder_count());
         totals.sort_by_key(|&(row, total)| get_limit(row).unwrap_or(0) - total);
+        if self.parameters.breach_order == BreachOrder::Utilization {
+            let get_limit = |row| i128::from(get_limit(row).unwrap_or(0));
+            totals.sort_by(|&(left_row, left), &(right_row, right)| {
+                let order = match [get_limit(left_row), get_limit(right_row)] {
+                    [0, 0] => right.cmp(&left),
+                    [left_limit, right_limit] => {
+                        (i128::from(right) * left_limit).cmp(&(i128::from(left) * right_limit))
+                    }
+                };
+                order.then(left_row.cmp(&right_row))
+            });
+        }
         totals.truncate(self.parameters.top_count);
         let unit = self.parameters.rounding_unit_hundredths as i64;
         let create_row = |(counterparty_index, total): (usize, i64)| ReportRow {

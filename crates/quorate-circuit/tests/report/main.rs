@@ -10,6 +10,7 @@ mod overflow;
 mod prepared_filter;
 mod prepared_masks;
 mod radix;
+mod utilization;
 
 use bytes::Bytes;
 use job::{Job, Outcome};

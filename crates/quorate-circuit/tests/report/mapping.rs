@@ -13,7 +13,7 @@ use rand::Rng;
 use crate::job::Job;
 use crate::{DISTRIBUTIONS, Distribution, MAX_AMOUNT, TestResult};
 
-type GetLimit = fn(usize) -> i64;
+pub type GetLimit = fn(usize) -> i64;
 
 const BANK_COUNT: usize = 11;
 pub const ALGORITHMS: [TopKAlgorithm; 3] = [

@@ -40,6 +40,7 @@ use super::holders::ClearedBits;
 use super::keys::pack_keys;
 use super::layout::Layout;
 use super::parameters::ReportParameters;
+use super::utilization::UtilizationKeys;
 use crate::dealt_mask::DealtMask;
 use crate::gadgets::count_bits;
 use crate::stage::{NodeId, PRIME_BIT_COUNT, Stage, Step};
@@ -67,6 +68,8 @@ pub(crate) struct Dimensions {
     pub has_integer_result: bool,
     /// Whether earlier stages have stored the bits of the totals, which are whole keys. Only zeros may repeat.
     pub has_stored_keys: bool,
+    /// Whether [`UtilizationKeys`] widen the totals, which no prepared gadget can rank.
+    pub has_wide_keys: bool,
 }
 
 impl Dimensions {
@@ -77,7 +80,7 @@ impl Dimensions {
         is_dealt: bool,
     ) -> Result<BundleLayout, ProgramError> {
         let length = self.get_mask_length();
-        Ok(match is_dealt {
+        Ok(match is_dealt || self.has_wide_keys {
             true => BundleLayout::new(conversion::get_bundle_mask(length, threshold), None),
             false => BundleLayout::new(
                 DealtMask {
@@ -153,17 +156,29 @@ pub(crate) struct FilterFirst<'a> {
 
 impl<'a> FilterFirst<'a> {
     pub fn new(dimensions: Dimensions, context: &'a ProgramContext) -> Result<Self, ProgramError> {
+        Self::with_utilization(dimensions, None, context)
+    }
+
+    /// Like [`Self::new`]. Only a selection with `utilization` can build the stage that computes wide keys.
+    fn with_utilization(
+        dimensions: Dimensions,
+        utilization: Option<UtilizationKeys>,
+        context: &'a ProgramContext,
+    ) -> Result<Self, ProgramError> {
         let phase = context.phase;
         if phase != Phase::Preparation {
             context.validate_banks()?;
         }
-        let stages = match context.is_dealt || dimensions.has_stored_keys {
+        let stages = match context.is_dealt
+            || dimensions.has_stored_keys
+            || dimensions.has_wide_keys
+        {
             true if phase != Phase::Whole => {
                 return Err(ProgramError::InvalidContext(format!(
-                    "phase is {phase:?}, expected Whole with dealt randomness or chunks"
+                    "phase is {phase:?}, expected Whole with dealt randomness, chunks or wide keys"
                 )));
             }
-            true => Stages::Dealt(DealtStages::new(dimensions, context).into()),
+            true => Stages::Dealt(DealtStages::new(dimensions, utilization, context).into()),
             false => Stages::Prepared(PreparedStages::new(dimensions, context)?.into()),
         };
         Ok(Self {

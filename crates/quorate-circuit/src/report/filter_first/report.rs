@@ -22,13 +22,15 @@ const MAX_PREDICTED_CHUNK_STAGE_COUNT: usize = 2;
 
 impl ReportParameters {
     pub(crate) fn get_filter_first_dimensions(&self) -> Result<Dimensions, ProgramError> {
+        let layout = Layout::new(self);
         Ok(Dimensions {
             shape: self.get_filter_first_shape()?,
-            total_bit_count: PRIME_BIT_COUNT,
-            cleared_bits: Layout::new(self).get_cleared_bits(),
+            total_bit_count: layout.locate_total_bit(PRIME_BIT_COUNT) - layout.index_bit_count,
+            cleared_bits: layout.get_cleared_bits(),
             first_stage_index: CONVERSION_STAGE_INDEX,
             has_integer_result: false,
             has_stored_keys: false,
+            has_wide_keys: self.has_wide_keys(),
         })
     }
 }
@@ -53,12 +55,17 @@ impl<'a> FilteredReport<'a> {
             Some(shape) => shape.get_dimensions(),
             None => parameters.get_filter_first_dimensions()?,
         };
+        let layout = Layout::new(parameters);
         Ok(Self {
             parameters,
             context,
-            layout: Layout::new(parameters),
             chunks,
-            selection: FilterFirst::new(dimensions, context)?,
+            selection: FilterFirst::with_utilization(
+                dimensions,
+                layout.utilization.clone(),
+                context,
+            )?,
+            layout,
         })
     }
 

@@ -97,6 +97,7 @@ impl ChunkShape {
             first_stage_index: self.count_stages(),
             has_integer_result: false,
             has_stored_keys: true,
+            has_wide_keys: false,
         }
     }
 
@@ -202,15 +203,13 @@ impl ChunkPipeline<'_> {
             match step {
                 ChunkStep::Convert => {
                     let columns = self.get_conversion(chunk).add_published_totals(builder);
-                    let mut totals = sum_columns_modulo_prime(
+                    let totals = sum_columns_modulo_prime(
                         builder,
                         columns,
                         planes.bit_count,
                         SumReader::NextLayer,
                     );
-                    self.layout
-                        .get_cleared_bits()
-                        .clear_planes(builder, &mut totals);
+                    let totals = self.layout.compute_key_planes(builder, totals);
                     planes.store_planes(builder, &totals);
                     filter.draw_sample(builder, &totals);
                 }

@@ -1,5 +1,5 @@
-//! The stages with dealt randomness, where a prepared product costs as much as one of the due job. They also
-//! select among the candidates of a long list, in both modes.
+//! The stages with dealt randomness, where a prepared product costs as much as one of the due job. In both modes,
+//! they also select among the candidates of a long list, and by utilization.
 
 mod steps;
 
@@ -12,22 +12,29 @@ use crate::gadgets::{SumReader, sum_columns_modulo_prime};
 use crate::report::digits::DigitTable;
 use crate::report::keys::{KeyTable, compare_rows};
 use crate::report::query::Partitions;
+use crate::report::utilization::UtilizationKeys;
 use crate::report::variables::{DIGITS, KEY_BITS, RESULT_MASK};
-use crate::stage::NodeId;
+use crate::stage::{NodeId, PRIME_BIT_COUNT};
 use crate::{Builder, ProgramContext, ProgramError};
 
 /// The stages of one plan.
 pub(super) struct DealtStages<'a> {
     dimensions: Dimensions,
     shape: Shape,
+    utilization: Option<UtilizationKeys>,
     context: &'a ProgramContext,
 }
 
 impl<'a> DealtStages<'a> {
-    pub fn new(dimensions: Dimensions, context: &'a ProgramContext) -> Self {
+    pub fn new(
+        dimensions: Dimensions,
+        utilization: Option<UtilizationKeys>,
+        context: &'a ProgramContext,
+    ) -> Self {
         Self {
             dimensions,
             shape: dimensions.shape,
+            utilization,
             context,
         }
     }
@@ -77,6 +84,7 @@ impl<'a> DealtStages<'a> {
     fn convert_totals(&self, builder: &mut Builder) -> Result<Vec<NodeId>, ProgramError> {
         let is_packed = self.context.find_packed_parameters().is_some();
         let reader = match self.shape.filter {
+            _ if self.utilization.is_some() => SumReader::NextLayer,
             // Without the dealers' additions, the sample's indices take longer than the totals.
             Some(_) if is_packed => SumReader::LatePlaneOpenings,
             Some(_) => SumReader::NextLayer,
@@ -97,11 +105,14 @@ impl<'a> DealtStages<'a> {
             let mask = builder.concatenate_values(&result_mask.concat());
             builder.store_variable(RESULT_MASK, mask);
         }
-        let mut totals =
-            sum_columns_modulo_prime(builder, columns, self.dimensions.total_bit_count, reader);
+        let bit_count = self.dimensions.total_bit_count.min(PRIME_BIT_COUNT);
+        let mut totals = sum_columns_modulo_prime(builder, columns, bit_count, reader);
         self.dimensions
             .cleared_bits
             .clear_planes(builder, &mut totals);
+        if let Some(keys) = &self.utilization {
+            totals = keys.widen_planes(builder, &totals);
+        }
         if is_packed {
             totals
                 .iter_mut()
