@@ -243,3 +243,21 @@ def test_an_occurrence_shows_its_changes(page, cluster, ended_series):
         expect(page.locator("#changes td")).to_have_text(cells)
         page.locator("#changes").get_by_role("link", name=first_id).click()
         expect(page.locator("#changes")).to_contain_text("no previous report")
+
+
+def test_breaches_by_utilization_show_their_percentage(page, cluster, clients):
+    desk, *banks = clients
+    counterparties = b"counterparty_id,limit\nA,300\nB,0.3\nC,0\nD,5\n"
+    reports = [{"name": "used", "above": "limit", "rank_by": "utilization"}]
+    desk.create_report("utilization", counterparties, reports=reports)
+    for bank in banks:
+        bank.submit_exposures("utilization", {"A": 100, "B": 2, "C": 1, "D": 1})
+    rows = desk.get_report("utilization").rows
+    totals = [(row.counterparty_id, row.total_exposure) for row in rows]
+    assert totals == [("C", 4), ("B", 8), ("A", 400)]
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        page.goto(f"{server.url}#utilization")
+        expect(page.locator("#qualifiers")).to_contain_text("ranked by utilization")
+        percentages = page.locator("#report tbody td:last-child")
+        expect(percentages).to_have_text(["∞", "2,666.66%", "133.33%"])

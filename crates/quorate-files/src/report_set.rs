@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashMapExt, HashSet};
-use quorate_circuit::report::{MAX_REPORT_COUNT, RowMap};
+use quorate_circuit::report::{BreachOrder, MAX_REPORT_COUNT, RowMap};
 use serde::Deserialize;
 
 use crate::categories::CategoryColumn;
@@ -31,8 +31,11 @@ pub struct ReportDefinition {
     pub filter: BTreeMap<String, String>,
     /// The report has one row per value of this column.
     pub group_by: Option<String>,
-    /// The report has only the totals strictly above this column, ranked by the excess.
+    /// The report has only the totals strictly above this column.
     pub above: Option<String>,
+    /// The order of those totals.
+    #[serde(default)]
+    pub rank_by: BreachOrder,
     /// The members that get the report. The default is the recipients of the job.
     #[serde(default)]
     pub recipients: Vec<String>,
@@ -141,6 +144,11 @@ impl ReportDefinition {
         {
             return Err(self.build_error("a column name is empty").into());
         }
+        if self.rank_by == BreachOrder::Utilization && self.above.is_none() {
+            return Err(self
+                .build_error("rank_by = \"utilization\" requires above")
+                .into());
+        }
         let mut sources = Vec::from_iter(0..list.len());
         // An ambiguous cell matters only if no other column excludes its row.
         let mut ambiguous_rows = BTreeMap::new();
@@ -226,6 +234,10 @@ impl ReportDefinition {
         let mut limits = vec![(0, None); rows.get_output_row_count()];
         for (source, target) in rows.iter_pairs() {
             match (limits[target], cells[source]) {
+                (_, (line, Some(..0))) if self.rank_by == BreachOrder::Utilization => {
+                    let cause = format!("{column:?} is negative, so it has no utilization");
+                    return Err(self.build_error(&cause).attach_line(line));
+                }
                 ((_, None), cell) => limits[target] = cell,
                 ((first_line, Some(first)), (line, Some(limit))) if first != limit => {
                     let cause =
@@ -310,6 +322,11 @@ mod tests {
                 "differs from line 2",
             ),
             ("group_by = 'country'", "country"),
+            ("rank_by = 'utilization'", "requires above"),
+            (
+                "above = 'cap'\nrank_by = 'percent'",
+                "expected `excess` or `utilization`",
+            ),
             ("group_by = ''", "a column name is empty"),
             ("where = { sector = 'mining' }", "no row has"),
             ("groupby = 'sector'", "unknown field `groupby`"),

@@ -149,7 +149,7 @@ function listQualifiers(result, options) {
     options.group_count !== null && "Totals are grouped: each row adds up connected counterparties.",
     options.where && `Only rows with ${Object.entries(options.where).map((pair) => pair.join(" = ")).join(" and ")}.`,
     options.group_by && `Totals are grouped by ${options.group_by}.`,
-    options.above && `Only totals above ${options.above}, ranked by the excess.`,
+    options.above && `Only totals above ${options.above}, ranked by ${options.rank_by ?? "the excess"}.`,
     result.stale_banks.length > 0 && `Stale inputs were carried forward for ${summarizeBanks(result.stale_banks)}.`,
     ...describeMissingRows(result),
     result.absent_banks.length > 0 && `Totals exclude ${summarizeBanks(result.absent_banks)}.`,
@@ -221,6 +221,14 @@ function createChanges(id, report, signal) {
   return area;
 }
 
+/** Returns the total of a row as a percentage of its limit, rounded down to 2 decimal places. */
+function formatUtilization({ total_exposure: total, limit }) {
+  if (!total) return formatAmount(total);
+  const [dividend, divisor] = [total, limit].map((amount) => BigInt(amount.replace(".", "")));
+  if (divisor === 0n) return "∞";
+  return `${formatAmount(String((10_000n * dividend) / divisor).replace(/..$/, ".$&"))}%`;
+}
+
 function createReport(id, result, options, signal) {
   const { rows } = result;
   const createRow = (row) =>
@@ -232,6 +240,7 @@ function createReport(id, result, options, signal) {
       createElement("td.text.muted", { title: row.counterparty_id }, row.counterparty_id),
       createElement("td.number", {}, formatAmount(row.total_exposure)),
       row.limit ? createElement("td.number.muted", {}, formatAmount(row.limit)) : [],
+      options.rank_by ? createElement("td.number", {}, formatUtilization(row)) : [],
     );
   const [table, count] = [createElement("div.scroll"), createElement("small")];
   const showRows = (query) => {
@@ -239,6 +248,7 @@ function createReport(id, result, options, signal) {
     const matches = query ? rows.filter(isMatch) : rows;
     const idHeading = options.group_count !== null || options.group_by ? "Group ID" : "ID";
     const headings = [">Rank", "Name", idHeading, ">Total exposure", ...(options.above ? [">Limit"] : [])];
+    if (options.rank_by) headings.push(">Utilization");
     table.replaceChildren(createTable(headings, matches.slice(0, TABLE_ROW_COUNT).map(createRow)));
     const truncation = matches.length > TABLE_ROW_COUNT ? `; the first ${TABLE_ROW_COUNT} are shown` : "";
     count.textContent = (query ? `${matches.length} of ` : "") + formatCount(rows.length, "row") + truncation;

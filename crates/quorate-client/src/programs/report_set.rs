@@ -60,6 +60,7 @@ pub(crate) fn build_set(
         let mut parameters = ReportParameters {
             counterparty_count: report.rows.get_output_row_count(),
             top_count: definition.top.unwrap_or(defaults.top_count),
+            breach_order: definition.rank_by,
             has_ranks_view: members
                 .iter()
                 .any(|&member| roster.get_bank(member).is_some()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate_api::job_id::JobId;
 use quorate_api::specification::JobInstance;
 use quorate_circuit::Program;
-use quorate_circuit::report::SetReport;
+use quorate_circuit::report::{BreachOrder, SetReport};
 use quorate_files::format_amount;
 use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
@@ -100,6 +100,10 @@ pub struct SetReportSummary {
     /// The column of the limits.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub above: Option<String>,
+    /// `utilization`, if the totals above their limits are not ranked by the excess.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub rank_by: Option<BreachOrder>,
     /// The members that get it.
     pub recipients: Vec<String>,
 }
@@ -112,6 +116,8 @@ impl SetReportSummary {
             filter: report.filter.iter().cloned().collect(),
             group_by: report.group_column.clone(),
             above: report.limit_column.clone(),
+            rank_by: Some(report.parameters.breach_order)
+                .filter(|&order| order != BreachOrder::Excess),
             recipients: (report.recipients.iter())
                 .map(|&index| get_member_name(roster, MemberId(index as u16)))
                 .collect(),

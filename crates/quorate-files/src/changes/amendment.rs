@@ -200,7 +200,9 @@ struct RankComparison<'a> {
 impl RankComparison<'_> {
     /// Returns a cause only if unchanged amounts would give this change of the `rows` too.
     fn find_cause(&self, rows: [Option<&ReportRow>; 2]) -> Option<ChangeCause> {
-        let [first_rule, second_rule] = self.parameters.map(ReportParameters::get_min_holder_count);
+        let [first_rule, second_rule] = self
+            .parameters
+            .map(|parameters| (parameters.get_min_holder_count(), parameters.breach_order));
         let is_reranked = match rows {
             [Some(first), Some(second)] => {
                 first.total_exposure == second.total_exposure && first.rank != second.rank

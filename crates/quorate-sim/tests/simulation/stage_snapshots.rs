@@ -3,8 +3,12 @@
 //! A label names a mask by compiler version, plan, attempt, stage and opening. Two compilers with one
 //! version and different stages would cover two values with one mask, when a job resumes after an upgrade.
 
+use std::sync::Arc;
+
 use quorate_circuit::cleartext::CleartextEvaluator;
-use quorate_circuit::report::{ReportMapping, ReportParameters, RowMap, TopKAlgorithm};
+use quorate_circuit::report::{
+    BreachOrder, HolderRule, ReportMapping, ReportParameters, RowMap, TopKAlgorithm,
+};
 use quorate_circuit::stage::InputSource;
 use quorate_circuit::stage::Step;
 use quorate_circuit::{COMPILER_VERSION, Phase, Program, ProgramContext};
@@ -49,6 +53,18 @@ fn list_reports(algorithm: TopKAlgorithm) -> Vec<ReportParameters> {
             is_floored: true,
             has_ranks_view: true,
             ..build_report(300 * factor, 10)
+        },
+        ReportParameters {
+            holder_rule: Some(HolderRule::new(2, BANK_COUNT)),
+            ..build_report(6000, 10)
+        },
+        ReportParameters {
+            breach_order: BreachOrder::Utilization,
+            mapping: Some(Arc::new(ReportMapping {
+                limits_hundredths: Some((0..100).collect()),
+                ..mapping.clone()
+            })),
+            ..build_report(100, 10)
         },
         ReportParameters {
             mapping: Some(mapping.into()),

@@ -42,3 +42,4 @@ mod results;
 mod series_results;
 mod submissions;
 mod upgrade;
+mod utilization;

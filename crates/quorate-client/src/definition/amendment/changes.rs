@@ -262,6 +262,7 @@ fn restore_definition(roster: &Roster, report: &SetReport) -> ReportDefinition {
         filter: report.filter.iter().cloned().collect(),
         group_by: report.group_column.clone(),
         above: report.limit_column.clone(),
+        rank_by: report.parameters.breach_order,
         recipients: list_current_names(
             roster,
             report
