@@ -13,7 +13,7 @@ use crate::{DISTRIBUTIONS, Distribution, MAX_AMOUNT, TestResult, draw_heavy_tail
 const VARIANT_COUNT: usize = 4;
 
 const GET_UNEVEN_LIMIT: GetLimit =
-    |row| 1 + (row as i64 * 0x9e37_79b9_7f4b % MAX_AMOUNT >> (row % 47));
+    |row| 1 + ((row as i64 * 0x9e37_79b9_7f4b % MAX_AMOUNT) >> (row % 47));
 
 fn create_parameters(row_count: usize, top_count: usize, get_limit: GetLimit) -> ReportParameters {
     let rows = RowMap::new((0..row_count).map(Some), row_count);

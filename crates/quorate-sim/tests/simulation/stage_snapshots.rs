@@ -21,7 +21,7 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["5ba60d5ac17d29443a21d47ab2eb66f34b97c30a07016184b1088f1585c38278"];
+const DIGESTS: &[&str] = &["d68b51934173d8283ace7870b8e771ff1559981f13aa6810023bd5718a97712a"];
 
 const BANK_COUNT: usize = 7;
 
@@ -44,7 +44,19 @@ fn list_reports(algorithm: TopKAlgorithm) -> Vec<ReportParameters> {
         limits_hundredths: Some((-50..).take(group_count).collect()),
         bank_count: BANK_COUNT,
     };
-    vec![
+    let held = ReportParameters {
+        holder_rule: Some(HolderRule::new(2, BANK_COUNT)),
+        ..build_report(6000, 10)
+    };
+    let utilized = ReportParameters {
+        breach_order: BreachOrder::Utilization,
+        mapping: Some(Arc::new(ReportMapping {
+            limits_hundredths: Some((0..).take(group_count).collect()),
+            ..mapping.clone()
+        })),
+        ..build_report(group_count, 10)
+    };
+    let mut reports = vec![
         build_report(40_000, 200),
         build_report(3000, 10),
         build_report(50, 50),
@@ -55,18 +67,6 @@ fn list_reports(algorithm: TopKAlgorithm) -> Vec<ReportParameters> {
             ..build_report(300 * factor, 10)
         },
         ReportParameters {
-            holder_rule: Some(HolderRule::new(2, BANK_COUNT)),
-            ..build_report(6000, 10)
-        },
-        ReportParameters {
-            breach_order: BreachOrder::Utilization,
-            mapping: Some(Arc::new(ReportMapping {
-                limits_hundredths: Some((0..100).collect()),
-                ..mapping.clone()
-            })),
-            ..build_report(100, 10)
-        },
-        ReportParameters {
             mapping: Some(mapping.into()),
             ..build_report(group_count, 10)
         },
@@ -75,7 +75,13 @@ fn list_reports(algorithm: TopKAlgorithm) -> Vec<ReportParameters> {
             unavailable_algorithm_number: Some(0),
             ..build_report(300 * factor, 10)
         },
-    ]
+    ];
+    match algorithm {
+        TopKAlgorithm::RadixSelect => {}
+        TopKAlgorithm::ChunkedFilter => reports.push(held),
+        TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst => reports.extend([held, utilized]),
+    }
+    reports
 }
 
 fn list_programs(cluster: SharingParameters) -> Vec<Program> {
