@@ -7,7 +7,7 @@ From 3M on, a total can wrap around into the range, and nobody notices.
 
 Release 0.3.0 kept every total below M by refusing groups above 574 / B rows, so a set could not report sectors.
 Added banks then broke the argument: the parties assumed the amount limit of the current roster, but clients with an old roster and carried inputs kept
-a tenfold one. In `clients_with_an_old_roster_cannot_wrap_a_total_around`, 24 of 115 banks did so for a group of 99 rows, and the recipient got a wrong total.
+a tenfold one. In `clients_with_an_old_roster_cannot_wrap_a_total_around`, 24 of 115 banks do so for a group of 99 rows. With the checks disabled, the recipient gets 7.0 × 10^14 instead of 2.4 × 10^16.
 
 ## Options
 
@@ -31,5 +31,5 @@ states the number of slots. The client then fetches the signed chain, since one 
 
 ## Cost
 
-An input to a series is 9 bytes larger, and 43 with large groups. A bank downloads the table of each report with large groups once per amendment.
-A set of more than 114 banks with `group_by` has keys that are 3 to 7 bits wider, because they have room for the highest amount limit.
+An input to a series is by count about 12 bytes larger, and 46 with large groups. A bank downloads the table of each report with large groups once per amendment.
+A set of more than 114 banks with `group_by` has keys that are up to 7 bits wider, because they have room for the highest amount limit.

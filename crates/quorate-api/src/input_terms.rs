@@ -449,6 +449,19 @@ mod tests {
             let bounds = ReportBounds::new(specification, &report, Some(index));
             assert_eq!(bounds.can_carry(&record, 3), expected);
         }
+        // Release 0.3.0 signed no bounds, and release 0.1.0 no terms.
+        let terms = InputTerms::new(&job, &program, Digest::default(), &Policy::default());
+        let mut record = build_record(&roster, &identities[0], terms);
+        for terms in [record.terms.take(), None] {
+            record.terms = terms;
+            for (group_size, expected) in [(1200, true), (1202, false)] {
+                let mut report = report.clone();
+                let mapping = std::sync::Arc::make_mut(report.mapping.as_mut().unwrap());
+                mapping.rows = RowMap::new(vec![Some(0); group_size], 1);
+                let bounds = ReportBounds::new(specification, &report, Some(1));
+                assert_eq!(bounds.can_carry(&record, 11), expected);
+            }
+        }
     }
 
     #[test]
