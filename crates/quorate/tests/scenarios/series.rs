@@ -4,6 +4,7 @@ mod carry;
 mod catch_up;
 mod clocks;
 mod ending;
+mod export;
 mod late_inputs;
 mod skipping;
 

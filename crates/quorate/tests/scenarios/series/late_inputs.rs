@@ -18,6 +18,7 @@ use crate::amendments::choose_parameters;
 use crate::cluster::{
     Cluster, build_parameters, build_values, get_refusal, get_total, sleep_seconds,
 };
+use crate::completeness::wipe_each_disk;
 
 const LATE_BANK: usize = 3;
 const CONFIG: DirectoryConfig = DirectoryConfig {
@@ -333,11 +334,8 @@ async fn a_late_input_is_repaired_before_its_occurrence_opens() {
         cluster.stop_parties([LATE_BANK]);
         submit_late(cluster, &series, 200, false).await.unwrap();
         cluster.start_parties([LATE_BANK]);
-        for party in 0..4 {
-            sleep_seconds(20).await;
-            cluster.lock_world().wipe_disk(party);
-            cluster.start_parties([party]);
-        }
+        wipe_each_disk(cluster).await;
+        assert!(cluster.lock_world().now < get_opening_time(&series, 2));
         assert_eq!(run_occurrence(cluster, &series, 2).await, (203, true));
         cluster.stop_parties(0..4);
     }
