@@ -59,6 +59,16 @@ impl<Sink: ?Sized> Context<'_, Sink> {
         self.responsive_peers | PartySet::from_iter([self.party])
     }
 
+    /// Returns the healthy parties, or all responsive ones if most of those are suspected. That indicates
+    /// overload, which repeating work without the suspects would only increase.
+    pub fn find_timely_parties(&self) -> PartySet {
+        let responsive = self.get_responsive_parties();
+        match 2 * self.peer_view.healthy_parties.len() < responsive.len() {
+            true => responsive,
+            false => self.peer_view.healthy_parties,
+        }
+    }
+
     /// Returns the time to compare with those of jobs, and to store or report.
     pub fn get_wall_time(&self) -> Timestamp {
         self.wall_clock.offset.to_wall_time(self.now)

@@ -96,6 +96,8 @@ pub struct Demand<'a> {
     pub key_epoch: u64,
     /// The decided claim of its latest attempt that has one.
     pub claim: Option<&'a Claim>,
+    /// Whether this party knows of a submission to the job.
+    pub has_inputs: bool,
     /// The default until the job is due.
     pub state: AttemptState,
     /// That of the stage of the claim, if it is packed.

@@ -86,6 +86,8 @@ struct JobState {
     replacement_timer: ReplacementTimer,
     slow_dealer_backoff: SlowDealerBackoff,
     fallback_timer: FallbackTimer,
+    /// When the job first needed a generation.
+    first_seen_at: Option<Timestamp>,
     /// See [`Preparations::predict_lane_count`].
     lane_count: Option<usize>,
 }
@@ -316,11 +318,13 @@ impl Preparations {
             Some((claim, _)) => {
                 (!demand.state.is_restoring).then(|| (claim.generation, claim.offers.clone()))
             }
-            _ => {
-                let id = self.choose_generation(pass, demand, job, next);
-                job.lane_count = job.lane_count.or((id == next).then_some(1));
-                (self.collect_offers(pass, demand, id, usable.is_some())).map(|offers| (id, offers))
-            }
+            _ => self
+                .choose_generation(pass, demand, job, next)
+                .and_then(|id| {
+                    job.lane_count = job.lane_count.or((id == next).then_some(1));
+                    (self.collect_offers(pass, demand, id, usable.is_some()))
+                        .map(|offers| (id, offers))
+                }),
         };
         if let Some((generation, offers)) = proposal
             && job.proposed.replace(next) != Some(next)
@@ -468,7 +472,7 @@ impl Preparations {
             context.get_responsive_parties(),
         );
         if counts_slow_parties && users != responsive {
-            users = users & context.peer_view.healthy_parties;
+            users = users & context.find_timely_parties();
         }
         let user_count = match self.needs_packed_quorum(context, claim) {
             true => claim.offers.len(),
@@ -565,7 +569,7 @@ mod tests {
     use crate::job_order::JobPosition;
 
     /// Any message or task output of the preparations or the content store.
-    struct Envelope;
+    pub(super) struct Envelope;
 
     macro_rules! discard_payloads {
         ($($payload:ty),*) => {$(
@@ -578,21 +582,29 @@ mod tests {
     }
     discard_payloads!(Message, TaskOutput, content::Message, content::TaskOutput);
 
+    /// Returns the context of party 0, whose peers are all responsive.
+    pub(super) fn create_context(
+        party_count: usize,
+    ) -> Context<'static, Outbox<Envelope, Envelope>> {
+        Context::with_responsive_peers(Timestamp(1), PartyId(0), party_count, Outbox::default())
+    }
+
+    /// Returns the preparations of party 0.
+    pub(super) fn create_preparations(
+        scheme: &'static dyn BundleScheme,
+        parameters: SharingParameters,
+    ) -> Preparations {
+        let generator = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (roster, mut identities) = Roster::generate_local(parameters, generator);
+        let (roster, identity) = (Arc::new(roster), Arc::new(identities.remove(0)));
+        Preparations::new(scheme, PartyId(0), roster, identity, [0; 32].into())
+    }
+
     /// Advances one job twice, and returns the number of bundles that party 0 starts to deal.
     fn count_dealing_tasks(continuity: Option<ContinuityValue>, is_restoring: bool) -> usize {
-        let outbox = Outbox::<Envelope, Envelope>::default();
-        let context = &mut Context::with_responsive_peers(Timestamp(1), PartyId(0), 3, outbox);
-        let generator = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (roster, mut identities) =
-            Roster::generate_local(SharingParameters::new(3, 1).unwrap(), generator);
-        let (roster, identity) = (Arc::new(roster), Arc::new(identities.remove(0)));
-        let preparations = &mut Preparations::new(
-            &MaskedBundles,
-            context.party,
-            roster,
-            identity,
-            [0; 32].into(),
-        );
+        let context = &mut create_context(3);
+        let preparations =
+            &mut create_preparations(&MaskedBundles, SharingParameters::new(3, 1).unwrap());
         let content = &mut Content::new(context.now, &Default::default());
         let program = Arc::new(Program::Report(ReportParameters::new(1024, 10)));
         let program = PreparedProgram::new(
@@ -611,6 +623,7 @@ mod tests {
             position,
             key_epoch: 0,
             claim: None,
+            has_inputs: false,
             packed_progress: PackedProgress::default(),
             state: AttemptState {
                 is_restoring,

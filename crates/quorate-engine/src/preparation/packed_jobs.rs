@@ -5,8 +5,9 @@ use quorate_types::ids::{JobDigest, PartySet};
 
 use super::claim::{Claim, GenerationId};
 use super::packed_stage::{PackedProgress, estimate_packed_bytes};
-use super::packing_policy::choose_packed_parameters;
+use super::packing_policy::{FIRST_INPUT_TIMEOUT, choose_packed_parameters};
 use super::{Demand, JobState, Pass, Preparations, PreparedProgram};
+use crate::job_order::Priority;
 use crate::preparation::context::Context;
 
 impl Preparations {
@@ -63,14 +64,16 @@ impl Preparations {
     }
 
     /// Returns the generation whose bundles this party collects: `unpacked`, or the packed one that competes for its register.
+    /// Returns `None` while it is too early to choose.
     pub(super) fn choose_generation(
         &self,
         pass: &Pass,
         demand: &Demand,
         job: &mut JobState,
         unpacked: GenerationId,
-    ) -> GenerationId {
+    ) -> Option<GenerationId> {
         let (context, is_due) = (&*pass.context, demand.position.priority.is_due());
+        let first_seen_at = *job.first_seen_at.get_or_insert(context.now);
         // A due job that has lost a preparation takes the path with fewer rounds.
         let has_fallen_back = (is_due && (demand.claim.is_some() || unpacked.attempt > 0))
             || !job.rejected.is_empty()
@@ -82,7 +85,7 @@ impl Preparations {
             .find_packed_parameters(&demand.program)
             .filter(|_| !has_fallen_back)
         else {
-            return unpacked;
+            return Some(unpacked);
         };
         let packed = GenerationId {
             lane_count: packing.lane_count,
@@ -90,20 +93,29 @@ impl Preparations {
         };
         let generation = pass.unused_generations.get(&packed.compute_digest());
         // The first job in the order would wait for every round, while the links are idle.
-        if generation.is_none() && is_due && self.jobs.is_empty() {
-            return unpacked;
+        if generation.is_none() && self.jobs.is_empty() {
+            // So would one whose submissions start with its creation. Once bundles are dealt, a change could race with their claim.
+            let may_be_cold = self.packed_lane_count.is_none()
+                && demand.claim.is_none()
+                && matches!(demand.position.priority, Priority::Open(_));
+            if is_due || (may_be_cold && demand.has_inputs) {
+                return Some(unpacked);
+            }
+            if may_be_cold && context.now - first_seen_at < FIRST_INPUT_TIMEOUT {
+                return None;
+            }
         }
         // Suspicion comes and goes under load, so it only prevents the start.
         let parties = match generation {
             Some(_) => context.get_responsive_parties(),
-            None => pass.view.preferred_dealers,
+            None => context.find_timely_parties(),
         };
         let [members, leavers] = [packed, unpacked].map(|id| {
             self.holdings
                 .find_parties(parties, id.compute_digest(), |_| true)
         });
         if (parties - leavers).len() < packing.get_quorum_size() {
-            return unpacked;
+            return Some(unpacked);
         }
         let lacks_members = (members | leavers).len()
             >= self.roster.get_parameters().get_quorum_size()
@@ -111,7 +123,7 @@ impl Preparations {
         let is_lagging = lacks_members
             || generation.is_some_and(|generation| generation.could_claim_unpacked(&self.holdings));
         (job.fallback_timer).record_lag(context.now, is_lagging, is_due, packing.party_count);
-        packed
+        Some(packed)
     }
 
     /// Returns whether `claim` is packed, and neither this party nor t+1 others have its result.
@@ -149,5 +161,74 @@ impl Preparations {
         let is_due = demand.position.priority.is_due();
         (job.fallback_timer).record_lag(context.now, is_lagging, is_due, context.peers.len() + 1);
         job.fallback_timer.is_expired()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use quorate_circuit::Program;
+    use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
+    use quorate_transfer::content::Content;
+    use quorate_types::continuity::ContinuityValue;
+    use quorate_types::ids::{Digest, PartyId};
+    use quorate_types::time::Timestamp;
+
+    use super::*;
+    use crate::job_order::JobPosition;
+    use crate::preparation::tests::{create_context, create_preparations};
+    use crate::preparation::{ClusterView, DealtBundles};
+
+    const PARTY_COUNT: usize = 22;
+
+    /// Advances two open jobs once per second, whose inputs are known as in `input_states`. Returns which of them then take the unpacked generation.
+    fn find_unpacked_jobs(healthy_count: usize, input_states: &[bool]) -> [bool; 2] {
+        let parameters = SharingParameters::with_default_threshold(PARTY_COUNT).unwrap();
+        let context = &mut create_context(PARTY_COUNT);
+        context.peer_view.healthy_parties = PartySet::with_all(healthy_count);
+        let mut preparations = create_preparations(&DealtBundles, parameters);
+        let content = &mut Content::new(context.now, &Default::default());
+        let program = Arc::new(Program::Report(ReportParameters {
+            algorithm: TopKAlgorithm::FilterFirst,
+            ..ReportParameters::new(20_000, 10)
+        }));
+        let program = PreparedProgram::new(&program, parameters, &DealtBundles, 0).unwrap();
+        let view = ClusterView {
+            continuity: Some(ContinuityValue::from_bytes([1; 16])),
+            preferred_dealers: PartySet::from_iter([PartyId(1)]),
+        };
+        let jobs = [1, 2].map(|byte| JobDigest(Digest([byte; 32])));
+        for &has_inputs in input_states {
+            let demands = jobs.map(|job| Demand {
+                program: program.clone(),
+                position: JobPosition {
+                    priority: Priority::Open(Timestamp(9)),
+                    job,
+                },
+                key_epoch: 0,
+                claim: None,
+                has_inputs,
+                state: Default::default(),
+                packed_progress: PackedProgress::default(),
+            });
+            preparations.advance_jobs(context, content, &view, &demands);
+            context.now = context.now + Duration::from_secs(1);
+        }
+        jobs.map(|job| preparations.predict_lane_count(job, &program) == Some(1))
+    }
+
+    #[test]
+    fn the_first_job_is_unpacked_if_a_submission_follows_its_creation_at_once() {
+        let outcomes = [&[false, true][..], &[false, false, false, true]]
+            .map(|input_states| find_unpacked_jobs(PARTY_COUNT, input_states));
+        assert_eq!(outcomes, [[true, false], [false, false]]);
+    }
+
+    #[test]
+    fn suspects_prevent_packing_unless_they_are_the_majority() {
+        let outcomes = [19, 18, 11, 10].map(|count| find_unpacked_jobs(count, &[false])[1]);
+        assert_eq!(outcomes, [false, true, true, false]);
     }
 }

@@ -13,6 +13,8 @@ const PACKED_MASK_LENGTHS: RangeInclusive<usize> = 1 << 14..=1 << 17;
 const MIN_LANE_COUNT: usize = 3;
 /// A packed quorum leaves out at least n divided by this number of parties.
 const SLACK_DIVISOR: usize = 8;
+/// The first open job in the order is packed only if no submission follows its creation within this time.
+pub(super) const FIRST_INPUT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Nobody waits for an open job, so it lags this many times as long as a due one before it falls back.
 const OPEN_JOB_TIMEOUT_FACTOR: u32 = 4;
 /// The time without a lag extends the timeout up to this multiple.

@@ -61,6 +61,7 @@ fn build_demand<'a>(
             _ => expected_key_epoch,
         },
         claim: job.get_claim(),
+        has_inputs: job.iter_input_blobs().next().is_some(),
         state,
         packed_progress: PackedProgress::default(),
     })

@@ -264,7 +264,7 @@ impl Epochs {
         // A slow member cannot replace a blocked one. Suspicion outlasts its cause, so it counts only
         // while a layer is late.
         let members = match is_late {
-            true => members & context.peer_view.healthy_parties,
+            true => members & context.find_timely_parties(),
             false => members,
         };
         !blocked_parties.is_empty()
@@ -394,6 +394,8 @@ pub(super) fn find_probable_base(context: &JobContext, job: &JobState) -> Option
 mod tests {
     use std::time::Duration;
 
+    use quorate_types::ids::PartyId;
+
     use super::*;
     use crate::engine::mode::ModeEvent;
     use crate::engine::tests::components::run_test;
@@ -412,6 +414,30 @@ mod tests {
             });
             assert_eq!(attempts, [3, 3, 4, 4, 4, 5]);
         });
+    }
+
+    #[test]
+    fn one_blocked_party_starts_no_epoch_while_most_parties_are_suspected() {
+        for (healthy_count, expected_attempt) in [(4, 0), (3, 1), (1, 0)] {
+            run_test(Mode::Dealt, |job, context| {
+                context.peer_view.healthy_parties = PartySet::with_all(healthy_count);
+                let states = [Readiness::Blocked, Readiness::Ready, Readiness::Ready];
+                for (peer, readiness) in (1..).map(PartyId).zip(states) {
+                    let progress = Progress {
+                        is_member: true,
+                        readiness,
+                        ..Progress::default()
+                    };
+                    job.handle_progress(context, peer, progress);
+                }
+                job.update_members(context, true);
+                for _ in 0..2 {
+                    context.now = context.now + Duration::from_secs(2);
+                    job.notify_mode(context, ModeEvent::Tick { is_first: true });
+                }
+                assert_eq!(job.state.attempt.0, expected_attempt, "{healthy_count}");
+            });
+        }
     }
 
     #[test]

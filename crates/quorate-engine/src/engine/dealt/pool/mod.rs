@@ -292,7 +292,7 @@ impl SegmentPool {
         }
         if state.consumer.limit_bytes.is_none() && consumer.attempt != state.consumer.attempt {
             state.unhealthy_count =
-                context.parameters.party_count - context.peer_view.healthy_parties.len();
+                context.parameters.party_count - context.find_timely_parties().len();
         }
         (state.window).select_segments(&consumer, &state.claims, &state.entries);
         state.consumer = consumer;
