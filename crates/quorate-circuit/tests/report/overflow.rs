@@ -2,7 +2,7 @@
 
 use quorate_circuit::ProgramError;
 use quorate_circuit::custom::MAX_MAGNITUDE;
-use quorate_circuit::report::{ReportParameters, ReportView, compute_amount_limit};
+use quorate_circuit::report::{BreachOrder, ReportParameters, ReportView, compute_amount_limit};
 
 use crate::job::Job;
 use crate::mapping::{ALGORITHMS, build_groups, build_job, build_parameters};
@@ -172,6 +172,26 @@ fn a_large_group_is_exact_within_its_limit_and_overflows_up_to_the_detectable_ma
                     );
                 }
             }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_large_group_ranked_by_utilization_is_exact_or_overflows() -> TestResult {
+    let parameters = ReportParameters {
+        breach_order: BreachOrder::Utilization,
+        ..build_parameters(build_groups(200), Some(|row| 7 + row as i64), 4)
+    };
+    let (group_limit, magnitude) = (
+        parameters.compute_group_limit(11),
+        parameters.get_detectable_magnitude(),
+    );
+    let mut job = build_job(parameters, |_, _| 0, 0)?;
+    for (amount, is_overflow) in [(group_limit - 1, false), (magnitude / 11, true)] {
+        for sign in [1, -1] {
+            (0..11).for_each(|bank| job.set_amount(bank, 40, sign * amount as i64));
+            assert_eq!(detect_overflow(&job)?, is_overflow);
         }
     }
     Ok(())
