@@ -105,7 +105,7 @@ impl Layout {
             .build_transport(&roster, identity.unwrap_or(&identities[0]));
         let sender = self.sender.clone();
         tokio::spawn(async move {
-            let answer = fetch_chain(config, party, &roster).await;
+            let answer = fetch_chain(config, party, &roster).await.ok();
             if let Some(update) = answer.and_then(|data| postcard::from_bytes(&data).ok()) {
                 sender.send_event(Event::Chain(update));
             }

@@ -117,12 +117,21 @@ impl Service for ServerState {
     }
 }
 
+/// Why [`fetch_chain`] has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchError {
+    /// The party knows neither the key nor the chain, or has another wire version.
+    Refused,
+    /// The connection failed or timed out, which proves nothing about the key.
+    Unanswered,
+}
+
 /// Returns the answer of the [`ChainServer`] at the address of `party` in `config` to a member that knows `roster`.
 pub async fn fetch_chain(
     config: TransportConfig,
     party: PartyId,
     roster: &Roster,
-) -> Option<Bytes> {
+) -> Result<Bytes, FetchError> {
     // A key that is not in the roster yet gets the emulated links of an unused ID.
     let unused_member = || {
         MemberId(
@@ -134,15 +143,19 @@ pub async fn fetch_chain(
         )
     };
     let member = config.find_own_member().unwrap_or_else(unused_member);
-    let sockets = SocketFactory::new(member, config.links_file.clone(), false).ok()?;
+    let sockets = SocketFactory::new(member, config.links_file.clone(), false)
+        .or(Err(FetchError::Unanswered))?;
     let config = TransportConfig {
         roster_fingerprint: derive_fingerprint(roster),
         ..config
     };
-    let (connector, _shutdown) = Connector::new(config, sockets).ok()?;
+    let (connector, _shutdown) = Connector::new(config, sockets).or(Err(FetchError::Unanswered))?;
     (request_answer(&connector, party, roster.get_version()).await)
         .inspect_err(|error| tracing::debug!(%party, %error, "cannot fetch the chain"))
-        .ok()
+        .map_err(|error| match error.get_refusal_reason() {
+            Some(_) => FetchError::Refused,
+            None => FetchError::Unanswered,
+        })
 }
 
 async fn request_answer(

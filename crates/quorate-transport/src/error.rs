@@ -28,6 +28,9 @@ pub enum TransportError {
     Links(#[from] LinksError),
 }
 
+/// The reason of a refusal by an end whose roster lacks the dialer's key.
+pub const KEY_REFUSAL_REASON: &str = "the remote end does not accept this identity key";
+
 /// The cause of the end of a connection or of a connection attempt.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ConnectionError {
@@ -86,9 +89,7 @@ impl ConnectionError {
             | rustls::Error::NoApplicationProtocol => {
                 "the two ends have different roster fingerprints or wire versions"
             }
-            rustls::Error::AlertReceived(AccessDenied) => {
-                "the remote end does not accept this identity key"
-            }
+            rustls::Error::AlertReceived(AccessDenied) => KEY_REFUSAL_REASON,
             rustls::Error::InvalidCertificate(_) => {
                 "the key of the remote end does not match the roster"
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quorate_transport::membership::Membership;
-use quorate_transport::{TransportConfig, fetch_chain};
+use quorate_transport::{FetchError, TransportConfig, fetch_chain};
 use quorate_types::identity::PublicKeys;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::roster::{Roster, RosterLink};
@@ -46,6 +46,7 @@ impl ChainFetcher {
     pub(crate) fn start_fetch(
         self: &Arc<Self>,
         party: PartyId,
+        is_key_refused: bool,
         report_refusal: impl FnOnce() + Send + 'static,
     ) {
         let mut pending_parties = self.pending_parties.lock();
@@ -55,10 +56,7 @@ impl ChainFetcher {
         pending_parties.insert(party);
         let fetcher = self.clone();
         tokio::spawn(async move {
-            // A party can catch up between its refusal and its answer, so only its next refusal counts.
-            let was_current = fetcher.current_parties.lock().contains(party);
-            let has_answered = fetcher.fetch_links(party).await.is_some();
-            if (was_current || !has_answered) && !fetcher.is_outdated() {
+            if fetcher.confirm_refusal(party, is_key_refused).await {
                 report_refusal();
             }
             let mut parties = fetcher.pending_parties.lock();
@@ -66,9 +64,25 @@ impl ChainFetcher {
         });
     }
 
-    async fn fetch_links(&self, party: PartyId) -> Option<()> {
-        let answer = fetch_chain(self.transport.clone(), party, &self.roster).await?;
-        let (version, links): (u32, Vec<RosterLink>) = postcard::from_bytes(&answer).ok()?;
+    /// Fetches the chain of `party`, and returns whether its refusal is independent of the versions.
+    async fn confirm_refusal(&self, party: PartyId, is_key_refused: bool) -> bool {
+        // A party can catch up between its refusal and its answer, so only its next refusal counts.
+        let was_current = self.current_parties.lock().contains(party);
+        let is_confirmed = match fetch_chain(self.transport.clone(), party, &self.roster).await {
+            Ok(answer) => {
+                self.adopt_answer(party, &answer);
+                // A party refuses a replaced key from the decision on, before the link has its signatures.
+                was_current && !is_key_refused
+            }
+            Err(error) => error == FetchError::Refused,
+        };
+        is_confirmed && !self.is_outdated()
+    }
+
+    fn adopt_answer(&self, party: PartyId, answer: &[u8]) {
+        let Ok((version, links)) = postcard::from_bytes::<(u32, Vec<RosterLink>)>(answer) else {
+            return;
+        };
         if version == self.roster.get_version() {
             self.current_parties.lock().insert(party);
             self.chain.send_if_modified(|chain| {
@@ -80,12 +94,77 @@ impl ChainFetcher {
                         .is_ok()
             });
         }
-        Some(())
     }
 
     /// Returns whether the chain has other parties than the connections, or lacks their key.
     fn is_outdated(&self) -> bool {
         let chain = self.chain.borrow();
         chain.get_epoch() != self.roster.get_epoch() || chain.find_by_keys(&self.own_keys).is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use quorate_transport::{ChainServer, Listener};
+    use quorate_types::identity::Identity;
+    use quorate_types::ids::MemberId;
+
+    use super::*;
+
+    const PARTY: PartyId = PartyId(0);
+
+    /// Returns the fetcher of `identity` for a `PARTY` at `socket`.
+    fn create_fetcher(
+        roster: &Roster,
+        identity: Arc<Identity>,
+        socket: &TcpListener,
+    ) -> ChainFetcher {
+        let keys = [roster.list_members()[0].keys, identity.get_public_keys()];
+        ChainFetcher::new(&Membership {
+            identity: identity.clone(),
+            roster: roster.clone().into(),
+            member: MemberId(1),
+            transport: TransportConfig {
+                signing_key: identity.get_signing_key().clone(),
+                member_keys: (0..)
+                    .map(MemberId)
+                    .zip(keys.map(|keys| keys.signing_key))
+                    .collect(),
+                party_members: vec![MemberId(0)],
+                party_addresses: vec![socket.local_addr().unwrap().to_string()],
+                roster_fingerprint: roster.get_epoch(),
+                links_file: None,
+            },
+        })
+    }
+
+    #[tokio::test]
+    async fn only_a_refusal_that_no_roster_version_can_explain_is_confirmed() {
+        let parameters = quorate_math::SharingParameters::new(3, 1).unwrap();
+        let [
+            (roster, mut identities),
+            (other_roster, mut other_identities),
+        ] = [(); 2].map(|()| Roster::generate_local(parameters, &mut rand::rng()));
+        let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+        let member = create_fetcher(&roster, identities.remove(1).into(), &socket);
+        let stranger = create_fetcher(&other_roster, other_identities.remove(1).into(), &socket);
+        let listener = Listener::start_accepting(socket, MemberId(0), None).unwrap();
+        let server = ChainServer::start_serving(
+            &listener,
+            identities[0].get_signing_key().clone(),
+            (&roster, &[]),
+            |_, version| postcard::to_stdvec(&(version, Vec::<RosterLink>::new())).unwrap(),
+        );
+        assert!(stranger.confirm_refusal(PARTY, true).await);
+        assert!(!member.confirm_refusal(PARTY, false).await);
+        assert!(member.confirm_refusal(PARTY, false).await);
+        // The party has decided a rotation, whose link is not signed yet.
+        assert!(!member.confirm_refusal(PARTY, true).await);
+        drop((server.unwrap(), listener));
+        // The listener's task closes the socket.
+        tokio::task::yield_now().await;
+        assert!(!member.confirm_refusal(PARTY, true).await);
     }
 }
