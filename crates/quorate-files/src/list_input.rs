@@ -2,11 +2,12 @@
 //!
 //! Each column is read as the amounts of an exposure file are, with all its checks.
 
+use std::panic::resume_unwind;
 use std::time::SystemTime;
 
 use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
-use crate::counterparties::{CounterpartyList, ID_COLUMN, normalize_id};
+use crate::counterparties::{Counterparty, CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::exposures::Exposures;
 use crate::file_source::FileSource;
@@ -18,6 +19,10 @@ use crate::table::{TableLayout, TableSource, matches_column, read_table_with_hea
 
 /// Each column takes one pass over the file.
 const MAX_COLUMN_COUNT: usize = 256;
+/// The most columns that are read at once.
+const MAX_THREAD_COUNT: usize = 8;
+/// The most cells of those columns, unless there is only one. It bounds their memory.
+const MAX_PARSED_CELL_COUNT: usize = 1 << 20;
 
 /// What an input must fit.
 #[derive(Clone, Copy)]
@@ -95,9 +100,8 @@ impl<'a> InputTarget<'a> {
     ) -> Result<ProgramInput, FileError> {
         let attach_file = |kind| LineError::from(kind).attach_file(file_name);
         let (columns, shared_headings) = self.assign_columns(options).map_err(attach_file)?;
-        let mut result = ProgramInput::default();
-        for column in &columns {
-            let (input, heading) = (column.input, column.get_heading());
+        let read_column = |column: &InputColumn| {
+            let heading = column.get_heading();
             let file_name = match columns.len() {
                 1 => file_name.to_owned(),
                 _ => format!("{file_name}, column {heading}"),
@@ -107,33 +111,47 @@ impl<'a> InputTarget<'a> {
                 expect_total: column.expected_total.clone(),
                 ..options.clone()
             };
-            let Some(index) = column.index else {
-                let value = parse_scalar_column(source, &column_options, input)
-                    .map_err(|error| error.attach_file(&file_name))?;
-                result.arrays.insert(input.name.clone(), value);
-                continue;
-            };
+            if column.index.is_none() {
+                let values = parse_scalar_column(source, &column_options, column.input);
+                return Ok((values.map_err(|error| error.attach_file(&file_name))?, None));
+            }
             let has_control_total = options.has_control_total();
             let exposures =
                 Exposures::parse_column(&file_name, source, &column_options, has_control_total)?;
             exposures.check_qualifiers(self.currency, self.as_of)?;
-            let amounts;
-            (amounts, result.skipped_ids) = exposures.compute_listed_amounts(list)?;
-            (result.id_count, result.layout) =
-                (exposures.get_id_count(), exposures.get_layout().clone());
-            let values = (result.arrays.entry(input.name.clone()))
-                .or_insert_with(|| vec![0; input.get_element_count()]);
-            let rows = values.chunks_mut(get_row_length(input)).zip(amounts);
-            for ((row, hundredths), counterparty) in rows.zip(list.iter_counterparties()) {
-                let range = [input.minimum, input.maximum];
-                row[index] =
-                    convert_hundredths(hundredths, get_place_count(input), range, options.round)
-                        .map_err(|cause| {
-                            let id = truncate_cell(counterparty.id);
-                            let cause = format!("the net {} of {id:?} {cause}", column.name);
-                            exposures
-                                .build_id_error(counterparty.id, FileErrorKind::ProgramInput(cause))
-                        })?;
+            let (values, skipped_ids) = column.convert_amounts(&exposures, list, options.round)?;
+            let summary = (
+                exposures.get_id_count(),
+                skipped_ids,
+                exposures.get_layout().clone(),
+            );
+            Ok((values, Some(summary)))
+        };
+        let mut result = ProgramInput::default();
+        for batch in columns.chunks((MAX_PARSED_CELL_COUNT / list.len()).clamp(1, MAX_THREAD_COUNT))
+        {
+            let outcomes: Vec<Result<_, FileError>> = std::thread::scope(|scope| {
+                let threads = Vec::from_iter(
+                    batch
+                        .iter()
+                        .map(|column| scope.spawn(|| read_column(column))),
+                );
+                let outcomes = threads.into_iter().map(|thread| thread.join());
+                Vec::from_iter(
+                    outcomes.map(|outcome| outcome.unwrap_or_else(|panic| resume_unwind(panic))),
+                )
+            });
+            for (InputColumn { input, index, .. }, outcome) in batch.iter().zip(outcomes) {
+                let (values, summary) = outcome?;
+                let array = (result.arrays.entry(input.name.clone()))
+                    .or_insert_with(|| vec![0; input.get_element_count()]);
+                let row_length = array.len() / values.len();
+                for (row, value) in array.chunks_mut(row_length).zip(values) {
+                    row[index.unwrap_or(0)] = value;
+                }
+                if let Some(summary) = summary {
+                    (result.id_count, result.skipped_ids, result.layout) = summary;
+                }
             }
         }
         (result.layout.ignored_columns).retain(|heading| {
@@ -280,6 +298,29 @@ impl<'a> InputTarget<'a> {
 }
 
 impl InputColumn<'_> {
+    /// Returns this column's element for each counterparty of `list`, and the skipped IDs.
+    fn convert_amounts(
+        &self,
+        exposures: &Exposures,
+        list: &CounterpartyList,
+        is_rounded: bool,
+    ) -> Result<(Vec<i64>, Vec<String>), FileError> {
+        let (mut amounts, skipped_ids) = exposures.compute_listed_amounts(list)?;
+        let (place_count, range) = (
+            get_place_count(self.input),
+            [self.input.minimum, self.input.maximum],
+        );
+        for (amount, Counterparty { id, .. }) in amounts.iter_mut().zip(list.iter_counterparties())
+        {
+            *amount =
+                convert_hundredths(*amount, place_count, range, is_rounded).map_err(|cause| {
+                    let cause = format!("the net {} of {:?} {cause}", self.name, truncate_cell(id));
+                    exposures.build_id_error(id, FileErrorKind::ProgramInput(cause))
+                })?;
+        }
+        Ok((amounts, skipped_ids))
+    }
+
     fn get_heading(&self) -> &str {
         self.heading.as_deref().unwrap_or(&self.name)
     }

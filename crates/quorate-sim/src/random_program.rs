@@ -1,9 +1,11 @@
 //! Random users' programs as jobs, with their inputs and their results in cleartext.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use quorate_circuit::custom::{
-    BankInput, CustomProgram, Input, Operation, OutputArray, generate_input, generate_program,
+    BankInput, CustomProgram, Input, Operation, OutputArray, generate_extended_program,
+    generate_input, generate_program,
 };
 use quorate_types::ids::{BankId, Digest};
 use rand::{Rng, SeedableRng};
@@ -28,14 +30,21 @@ pub struct RandomProgram {
 }
 
 impl RandomProgram {
+    /// The seeds whose programs also divide by arrays, select along an axis and sum by index.
+    pub const EXTENDED_SEEDS: Range<u64> = 1 << 40..(1 << 40) + (1 << 32);
+
     /// Returns the program. Every bank has an input, and may be absent.
     pub fn build_program(self) -> CustomProgram {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let banks =
             Vec::from_iter((0..self.bank_count).map(|bank| BankId::from_index(bank).to_string()));
         let operation_count = random.random_range(1..=MAX_OPERATION_COUNT);
-        let tagged_program = generate_program(&banks, "risk-desk", operation_count, &mut random)
-            .and_then(|program| {
+        let generate = match Self::EXTENDED_SEEDS.contains(&self.seed) {
+            true => generate_extended_program,
+            false => generate_program,
+        };
+        let tagged_program =
+            generate(&banks, "risk-desk", operation_count, &mut random).and_then(|program| {
                 let mut definition = program.get_definition().clone();
                 definition.operations.push(Operation::Input(
                     Input::new(TAG_NAME, [64], 0..=1).with_default(0),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{CustomProgram, Definition};
+use super::{CustomProgram, Definition, ProgramList};
 use crate::ProgramError;
 
 const FORMAT_NAME: &str = "quorate-program";
@@ -25,7 +25,13 @@ impl CustomProgram {
                 header.format, header.version
             )));
         }
-        parse_file::<Definition>(content)?.program.try_into()
+        let program = Self::try_from(parse_file::<Definition>(content)?.program)?;
+        match program.get_list().and_then(ProgramList::get_content) {
+            Some(_) => Err(ProgramError::InvalidParameters(
+                "a program file cannot have the content of a list".to_owned(),
+            )),
+            None => Ok(program),
+        }
     }
 
     /// Returns the content of a program file, with one line per operation and per output, and without a list.

@@ -42,8 +42,35 @@ pub fn generate_program(
     let mut builder = ProgramBuilder::new(banks);
     let outputs = match rng.random_ratio(1, 5) {
         true => add_circuit(&mut builder, banks, 20 * operation_count, rng)?,
-        false => add_arithmetic(&mut builder, banks, operation_count, rng)?,
+        false => add_arithmetic(&mut builder, banks, operation_count, draw_operation, rng)?,
     };
+    finish_program(builder, outputs, recipient)
+}
+
+/// Like [`generate_program`], over the integers, and also with the operations that release 0.3.0 lacks.
+/// Tests of that release depend on the programs of each seed, so those never have them.
+pub fn generate_extended_program(
+    banks: &[String],
+    recipient: &str,
+    operation_count: usize,
+    rng: &mut impl Rng,
+) -> Result<CustomProgram, ProgramError> {
+    let mut builder = ProgramBuilder::new(banks);
+    let outputs = add_arithmetic(
+        &mut builder,
+        banks,
+        operation_count,
+        draw_extended_operation,
+        rng,
+    )?;
+    finish_program(builder, outputs, recipient)
+}
+
+fn finish_program(
+    mut builder: ProgramBuilder,
+    outputs: Vec<Array>,
+    recipient: &str,
+) -> Result<CustomProgram, ProgramError> {
     for (index, array) in outputs.into_iter().enumerate() {
         builder.declare_output(&format!("output_{index}"), array, [recipient])?;
     }
@@ -80,11 +107,16 @@ fn draw_item<T: Clone>(items: &[T], rng: &mut impl Rng) -> T {
     items[rng.random_range(0..items.len())].clone()
 }
 
-fn add_arithmetic(
+fn add_arithmetic<Generator: Rng>(
     builder: &mut ProgramBuilder,
     banks: &[String],
     operation_count: usize,
-    rng: &mut impl Rng,
+    draw_operation: fn(
+        &ProgramBuilder,
+        &[Array],
+        &mut Generator,
+    ) -> Result<Operation, ProgramError>,
+    rng: &mut Generator,
 ) -> Result<Vec<Array>, ProgramError> {
     let (rows, columns) = (rng.random_range(1..=4), rng.random_range(1..=5));
     let shapes = [
@@ -211,6 +243,62 @@ fn draw_operation(
             axis,
         },
     })
+}
+
+fn draw_extended_operation(
+    builder: &ProgramBuilder,
+    arrays: &[Array],
+    rng: &mut impl Rng,
+) -> Result<Operation, ProgramError> {
+    let recent = &arrays[arrays.len() - 3..];
+    let [operand, other] = [recent, arrays].map(|pool| draw_item(pool, rng));
+    let [operand, other] = draw_item(&[[operand, other], [other, operand]], rng);
+    let shape = &builder.get_type(operand)?.shape;
+    let axis = rng.random_range(0..shape.len().max(1));
+    let [axis_length, row_length] =
+        [shape.get(axis), shape.last()].map(|length| *length.unwrap_or(&1));
+    let count = rng.random_range(1..=row_length);
+    Ok(match rng.random_range(0..16) {
+        0 => Operation::Remainder {
+            operand,
+            divisor: draw_magnitude(59, rng),
+        },
+        1..3 => Operation::Quotient {
+            dividend: operand,
+            divisor: other,
+            factor: draw_magnitude(30, rng),
+            limit: rng.random::<bool>().then(|| draw_magnitude(40, rng)),
+        },
+        3 => Operation::Modulo {
+            dividend: operand,
+            divisor: other,
+        },
+        4 => Operation::RowTopKValues { operand, count },
+        5 => Operation::RowTopKIndices { operand, count },
+        6 => Operation::OrderStatistics {
+            operand,
+            ranks: (0..count)
+                .map(|_| rng.random_range(0..row_length))
+                .collect(),
+        },
+        7..10 => Operation::TakeAlongAxis {
+            operand,
+            indices: other,
+        },
+        10 => Operation::SumByIndex {
+            operand,
+            axis,
+            indices: (0..axis_length)
+                .map(|_| rng.random_range(0..axis_length))
+                .collect(),
+        },
+        _ => draw_operation(builder, arrays, rng)?,
+    })
+}
+
+/// Returns a positive number of a random size, up to `2^max_bit_count`.
+fn draw_magnitude(max_bit_count: u32, rng: &mut impl Rng) -> i64 {
+    (rng.random_range(0..1 << max_bit_count) >> rng.random_range(0..max_bit_count)) + 1
 }
 
 fn add_circuit(

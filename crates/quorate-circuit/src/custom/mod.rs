@@ -53,7 +53,7 @@ pub use definition::{
 };
 pub use exchange::{BankInput, OutputArray};
 pub(crate) use filtered::FilteredPlan;
-pub use generator::{generate_input, generate_program};
+pub use generator::{generate_extended_program, generate_input, generate_program};
 pub use list::{
     ListAxis, ListColumn, ListContent, ListGroups, ListOperation, OutputLabels, ProgramList,
     RankFormula,

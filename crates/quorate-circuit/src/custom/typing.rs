@@ -8,6 +8,7 @@ use super::shape::{
 use super::{Array, BinaryOperator, BooleanCircuit, Input, Operation, Reduction};
 use crate::ProgramError;
 use crate::integer::MAX_RANKED_COUNT;
+use crate::report::RowMap;
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -400,7 +401,6 @@ fn infer_binary(
     ArrayType::new(broadcast_shapes(&left.shape, &right.shape)?, bounds)
 }
 
-/// The range holds for any `indices`, so that a program over a list accepts any groups.
 fn infer_indexed_sum(
     operand: &ArrayType,
     axis: usize,
@@ -411,7 +411,9 @@ fn infer_indexed_sum(
     check_condition(indices.len() == length && largest_index < length, || {
         format!("expected {length} indices, each less than {length}")
     })?;
-    let bounds = operand.get_bounds().map(|bound| bound * length as i128);
+    let map = RowMap::new(indices.iter().copied().map(Some), largest_index + 1);
+    let summand_count = map.get_max_group_size() as i128;
+    let bounds = operand.get_bounds().map(|bound| bound * summand_count);
     ArrayType::new(
         operand.with_axis_length(axis, largest_index + 1)?.shape,
         find_bounds(bounds.into_iter().chain([0])),

@@ -63,6 +63,10 @@ fn one_program_fits_lists_of_any_length() -> TestResult {
     let evaluate_list = |sectors, amounts| {
         let bound = program.bind_list(build_content(sectors))?;
         assert_eq!(bound.to_json(), program.to_json());
+        let source = serde_json::to_string(&bound)?;
+        let file = format!(r#"{{"format":"quorate-program","version":1,"program":{source}}}"#);
+        let error = CustomProgram::from_json(file.as_bytes()).unwrap_err();
+        assert!(error.to_string().contains("content of a list"), "{error}");
         evaluate_both_ways(&bound, &BTreeMap::from([(1, build_input(amounts))]))
     };
     assert_eq!(

@@ -11,10 +11,11 @@ mod refusals;
 mod row_order;
 mod unproven_inputs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_circuit::custom::{
-    Array, BankInput, CustomProgram, Input, ProgramBuilder, generate_input, generate_program,
+    Array, BankInput, CustomProgram, Input, Operation, ProgramBuilder, generate_extended_program,
+    generate_input, generate_program,
 };
 use quorate_circuit::stage::Step;
 use quorate_circuit::{Program, ProgramContext, evaluate_cleartext};
@@ -147,6 +148,28 @@ fn random_programs_agree_with_the_reference_and_reveal_nothing() -> TestResult {
         max_stage_count = max_stage_count.max(revealed.len());
     }
     assert!(max_stage_count > 3);
+    Ok(())
+}
+
+#[test]
+fn random_divisions_and_selections_agree_with_the_reference() -> TestResult {
+    let banks = BANKS.map(String::from);
+    let seed_count = std::env::var("QUORATE_SEED_COUNT").map_or(Ok(100), |count| count.parse())?;
+    let mut names = BTreeSet::new();
+    for seed in 0..seed_count {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let program = generate_extended_program(&banks, "risk-desk", 8, &mut rng)?;
+        names.extend((program.get_definition().operations.iter()).map(Operation::get_name));
+        let inputs = (0..BANKS.len()).map(|bank| (bank, generate_input(&program, bank, &mut rng)));
+        evaluate_both_ways(&program, &inputs.collect())
+            .map_err(|error| format!("seed {seed}: {error}"))?;
+    }
+    let expected = "remainder quotient modulo row_top_k_values row_top_k_indices order_statistics \
+                    take_along_axis sum_by_index";
+    assert!(
+        expected.split(' ').all(|name| names.contains(name)),
+        "{names:?}"
+    );
     Ok(())
 }
 

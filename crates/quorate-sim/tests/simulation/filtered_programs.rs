@@ -1,4 +1,4 @@
-//! Faults during users' programs whose top-k filters first, with both kinds of randomness.
+//! Faults during users' programs that divide or whose top-k filters first, with both kinds of randomness.
 
 use std::time::Duration;
 
@@ -42,6 +42,12 @@ fn run_program(
     Ok(())
 }
 
+fn kill_two_parties(simulation: &mut Simulation) {
+    let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+    simulation.run_for(Duration::from_secs(15));
+    simulation.end_fault(outage);
+}
+
 /// Starts the faults after each of 24 delays, which cover all stages.
 fn sweep_delays(start_faults: impl Fn(&mut Simulation) + Sync) {
     let programs = (0..).map(|seed| RandomProgram {
@@ -57,10 +63,18 @@ fn sweep_delays(start_faults: impl Fn(&mut Simulation) + Sync) {
 #[test]
 #[ignore = "second tier"]
 fn two_parties_fail_in_any_stage() {
-    sweep_delays(|simulation| {
-        let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
-        simulation.run_for(Duration::from_secs(15));
-        simulation.end_fault(outage);
+    sweep_delays(kill_two_parties);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn two_parties_fail_during_divisions_and_selections() {
+    let programs = RandomProgram::EXTENDED_SEEDS.map(|seed| RandomProgram {
+        seed,
+        bank_count: PARTY_COUNT,
+    });
+    (Vec::from_iter(programs.take(12).enumerate()).into_par_iter()).for_each(|case| {
+        run_program(case, kill_two_parties).unwrap_or_else(|error| panic!("{case:?}: {error}"))
     });
 }
 

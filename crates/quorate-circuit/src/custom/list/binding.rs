@@ -20,7 +20,7 @@ const MAX_DECIMAL_PLACE_COUNT: u8 = 2;
 /// How the arrays of a program's first operations depend on the list. It is empty without a declaration.
 #[derive(Clone, Debug, Default)]
 pub(in crate::custom) struct ListTyping {
-    /// The longest list, with the widest ranges and the most groups.
+    /// The longest list, with the widest ranges and the most groups, of which all but one have one row.
     pub(super) placeholder: ListContent,
     pub(super) axes: Vec<ArrayAxes>,
     read_cell_count: usize,
@@ -128,7 +128,9 @@ impl ListTyping {
                 require_max_count("max_group_count", max_group_count, row_count)?;
                 let build_groups = || ListGroups {
                     ids: vec![String::new(); max_group_count].into(),
-                    indices: (0..row_count).map(|row| row % max_group_count).collect(),
+                    indices: (0..row_count)
+                        .map(|row| row.min(max_group_count - 1))
+                        .collect(),
                 };
                 let groups = self.placeholder.groups.entry(column.clone());
                 let count = groups.or_insert_with(build_groups).ids.len();
