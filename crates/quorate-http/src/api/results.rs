@@ -254,7 +254,7 @@ async fn follow_reports(
     // Like the later downloads of a follower, this one continues while it makes progress.
     let client = state.client.clone().with_progress_timeout(timeout);
     let job = client.get_job_for_display(&id, deadline).await?;
-    job.require_counterparties()?;
+    job.require_report()?;
     job.check_recipient(state.client.get_member(), query.report.as_deref())?;
     let cursor = ResultCursor::new(job.get_id(), query.report);
     let lines = futures_util::stream::unfold(Some((state, cursor)), move |position| async move {

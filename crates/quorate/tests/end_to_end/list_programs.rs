@@ -207,6 +207,13 @@ fn the_input_of_a_late_bank_follows_its_ids_across_an_amendment() {
     assert!(table.body.starts_with(&expected), "{}", table.body);
     (cluster.run_as(RISK_DESK, &format!("job restate {id} fix --bank bank-02")))
         .expect_error(1, "restate");
+    for route in ["result", "results"] {
+        (desk.call_api(&format!("GET /v1/jobs/{id}/{route}"), "")).expect_error(
+            422,
+            "invalid_input",
+            "runs a user's program",
+        );
+    }
     let reviewed = cluster.run_as("bank-02", &format!("job show {id} --program"));
     assert_eq!(reviewed.expect_success().stdout, program);
 }
