@@ -57,7 +57,6 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
                 Secret::Variable { is_bits, .. } | Secret::PreparedMask { is_bits, .. },
             ) => *is_bits,
             Kind::Secret(Secret::Permutation(_))
-            | Kind::Literal(_)
             | Kind::PublicVariable(_)
             | Kind::PackedVariable(_)
             | Kind::PublicPlanes(_)
@@ -67,6 +66,7 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
             | Kind::Pack(_) => false,
             Kind::Translate([table, _], _) => is_in_subfield[table.0 as usize],
             Kind::Constant(scalar) => *scalar <= 1,
+            Kind::Literal(bytes) => bytes.iter().fold(0, |bits, byte| bits | byte) <= 1,
             Kind::Sum(terms) => {
                 are_operands_in_subfield
                     && !terms

@@ -1,9 +1,15 @@
 //! Sums of the rows of a table that have equal public keys.
 
-use quorate_math::{Field, unpack_nibbles};
+use quorate_math::unpack_nibbles;
 
+use super::buffer::Buffer;
 use super::reader::Reader;
 use crate::stage::NodeId;
+
+/// With fewer rows per tuple of keys, the tuples' sums would cost more than they save.
+const MIN_ROWS_PER_TUPLE: usize = 8;
+/// The sums of this many tuples stay in the cache.
+const MAX_TUPLE_COUNT: usize = 256;
 
 impl Reader<'_> {
     /// Overwrites `output` with the [`crate::stage::Operation::SumByKey`] of `source` and `keys`.
@@ -27,18 +33,46 @@ impl Reader<'_> {
     }
 }
 
-/// Groups the rows by key first, so that each sum stays in registers.
+/// One pass over the rows serves several lists: it sums them by the tuple of their keys, and the sums of each
+/// list follow from those. The tuples are few compared with the rows.
 fn sum_rows(rows: &[u8], keys: &[u8], radix: usize, row_size_bytes: usize, output: &mut [u8]) {
     let (row_count, stride_bytes) = (rows.len() / row_size_bytes, output.len() / radix);
-    let (coefficients, mut groups) = (vec![1; row_count], vec![Vec::new(); radix]);
-    for (list, keys) in keys.chunks_exact(row_count).enumerate() {
-        for (row, &key) in rows.chunks_exact(row_size_bytes).zip(keys) {
-            groups[usize::from(key) & (radix - 1)].push(row);
+    let key_bit_count = radix.ilog2() as usize;
+    let tuple_bit_count = (row_count / MIN_ROWS_PER_TUPLE)
+        .clamp(1, MAX_TUPLE_COUNT)
+        .ilog2();
+    let pass_list_count = (tuple_bit_count as usize / key_bit_count.max(1)).max(1);
+    let mut tuples = vec![0; row_count];
+    let mut sums = Buffer::new(row_size_bytes << (pass_list_count * key_bit_count));
+    output.fill(0);
+    for (pass, keys) in keys.chunks(pass_list_count * row_count).enumerate() {
+        tuples.fill(0);
+        for list in keys.chunks_exact(row_count).rev() {
+            for (tuple, &key) in tuples.iter_mut().zip(list) {
+                *tuple = *tuple << key_bit_count | usize::from(key) & (radix - 1);
+            }
         }
-        for (group, sums) in groups.iter_mut().zip(output.chunks_exact_mut(stride_bytes)) {
-            let sum = &mut sums[list * row_size_bytes..][..row_size_bytes];
-            Field::Binary.write_combination(sum, &coefficients[..group.len()], group);
-            group.clear();
+        sums.fill(0);
+        for (row, &tuple) in rows.chunks_exact(row_size_bytes).zip(&tuples) {
+            add_row(&mut sums[tuple * row_size_bytes..], row);
+        }
+        for list in 0..keys.len() / row_count {
+            let start = (pass * pass_list_count + list) * row_size_bytes;
+            for (tuple, sum) in sums.chunks_exact(row_size_bytes).enumerate() {
+                let key = tuple >> (list * key_bit_count) & (radix - 1);
+                add_row(&mut output[key * stride_bytes + start..], sum);
+            }
         }
     }
+}
+
+/// Adds `row` to the start of `sums`. A row is too short to pay for the dispatch of a kernel.
+#[inline]
+fn add_row(sums: &mut [u8], row: &[u8]) {
+    let (blocks, tail) = row.as_chunks::<64>();
+    let (sum_blocks, sum_tail) = sums[..row.len()].as_chunks_mut::<64>();
+    for (sum, block) in sum_blocks.iter_mut().zip(blocks) {
+        *sum = std::array::from_fn(|index| sum[index] ^ block[index]);
+    }
+    (sum_tail.iter_mut().zip(tail)).for_each(|(sum, byte)| *sum ^= byte);
 }
