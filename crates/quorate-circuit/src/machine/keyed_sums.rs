@@ -76,3 +76,32 @@ fn add_row(sums: &mut [u8], row: &[u8]) {
     }
     (sum_tail.iter_mut().zip(tail)).for_each(|(sum, byte)| *sum ^= byte);
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn sums_are_exact_for_any_number_of_lists_per_pass() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let (list_count, size_bytes) = (5, 70);
+        for (row_count, radix) in [(3, 1), (3, 16), (130, 4), (2100, 2), (2100, 16), (40, 512)] {
+            let [rows, keys] = [size_bytes, list_count]
+                .map(|count| Vec::from_iter((0..count * row_count).map(|_| rng.random::<u8>())));
+            let mut expected = vec![0; radix * list_count * size_bytes];
+            for (index, &key) in keys.iter().enumerate() {
+                let (list, row) = (index / row_count, index % row_count);
+                let start = (usize::from(key) % radix * list_count + list) * size_bytes;
+                for column in 0..size_bytes {
+                    expected[start + column] ^= rows[row * size_bytes + column];
+                }
+            }
+            let mut sums = vec![1; expected.len()];
+            sum_rows(&rows, &keys, radix, size_bytes, &mut sums);
+            assert!(sums == expected, "row_count={row_count}, radix={radix}");
+        }
+    }
+}
