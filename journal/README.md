@@ -17,6 +17,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Two layers per round](two-layers-per-round.md)
 - [Ring inputs](ring-inputs.md)
 - [Report sets](report-sets.md)
+- [Minimum holders, and breaches by utilization](disclosure-and-ranking.md)
 - [Group bounds](group-bounds.md)
 - [Users' programs over the integers](integer-programs.md)
 - [A cheaper top-k in users' programs](program-top-k.md)
