@@ -194,7 +194,7 @@ impl Runs {
         else {
             return;
         };
-        if prepared.program.has_phases()
+        if (prepared.program.has_phases() || preparation.packed_shares.is_some())
             && let Some((randomness, granted)) = self.find_early_work(directory, job, &preparation)
         {
             let priority = Priority::Open(job.instance.get_deadline() + job.get_rank_offset());

@@ -15,6 +15,7 @@ mod held_inputs;
 mod key_epochs;
 mod limits;
 mod members;
+mod packed_ranking;
 mod packet_filter;
 mod partial_uploads;
 mod recovery;
