@@ -289,6 +289,7 @@ fn a_party_accepts_a_program_only_with_its_own_recipients_and_suppliers() {
                 view,
             }],
             suppliers: [BankId(supplier)].into_iter().collect(),
+            counterparties: None,
             ..build_plan().job.get_specification().clone()
         };
         specification

@@ -162,6 +162,7 @@ fn parties_in_containers_report_the_samples_through_a_lost_volume() {
         "quorate_faulty_party",
         "quorate_stale_bank",
         "quorate_absent_bank",
+        "quorate_carried_input_expiry_timestamp_seconds",
     ];
     for name in words.filter(|word| word.starts_with("quorate_") && !sparse_names.contains(word)) {
         let declaration = format!("# TYPE {} ", name.trim_end_matches("_total"));
