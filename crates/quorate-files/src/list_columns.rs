@@ -28,7 +28,7 @@ pub(crate) struct ListColumns<'a> {
     list: &'a CounterpartyList,
     source: TableSource<'a>,
     options: &'a InputOptions,
-    text_columns: BTreeMap<(String, ColumnType), Rc<Vec<ListCell>>>,
+    cached_columns: BTreeMap<(String, ColumnType), Rc<Vec<ListCell>>>,
 }
 
 impl<'a> ListColumns<'a> {
@@ -42,7 +42,7 @@ impl<'a> ListColumns<'a> {
             list,
             source,
             options,
-            text_columns: BTreeMap::new(),
+            cached_columns: BTreeMap::new(),
         }
     }
 
@@ -53,21 +53,21 @@ impl<'a> ListColumns<'a> {
         column_type: ColumnType,
     ) -> Result<Rc<Vec<ListCell>>, LineError> {
         let key = (name.to_owned(), column_type);
-        if !self.text_columns.contains_key(&key) {
+        if !self.cached_columns.contains_key(&key) {
             let cells = self.read_cells(name, column_type)?;
-            self.text_columns.insert(key.clone(), Rc::new(cells));
+            self.cached_columns.insert(key.clone(), Rc::new(cells));
         }
-        Ok(self.text_columns[&key].clone())
+        Ok(self.cached_columns[&key].clone())
     }
 
     /// Returns the line of each cell of the column `name`, and its hundredths unless it is empty or
     /// `rows` omit its row.
     pub(crate) fn read_limits(
-        &self,
+        &mut self,
         name: &str,
         rows: &RowMap,
     ) -> Result<Vec<(usize, Option<i64>)>, LineError> {
-        let cells = self.read_cells(name, ColumnType::Number)?;
+        let cells = self.read_text(name, ColumnType::Number)?;
         let parse_limit = |parser: &mut DecimalParser, cell: &ListCell| {
             let cause = match parser.parse_cell(cell.line, Cell::new(&cell.text, cell.is_number), 2)
             {
@@ -86,7 +86,7 @@ impl<'a> ListColumns<'a> {
         };
         let mut parser = DecimalParser::new(Rounding::NoiseOnly);
         // A later cell may show what an earlier `1,234` means.
-        for cell in &cells {
+        for cell in cells.iter() {
             if parse_limit(&mut parser, cell).is_ok() && parser.has_proven_mark() {
                 break;
             }
@@ -137,5 +137,24 @@ impl<'a> ListColumns<'a> {
                 .ok_or_else(build_error)
         })?;
         ids.next().map_or(Ok(cells), |_| Err(build_error().into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_with_one_column_of_limits_read_the_file_once() {
+        let bytes = b"counterparty_id,limit\nA,5\nB,7\n";
+        let list = CounterpartyList::parse_bytes("list.csv", bytes).unwrap();
+        let options = InputOptions::default();
+        let mut columns = ListColumns::new(&list, TableSource::Bytes(bytes), &options);
+        let first_limits = columns.read_limits("limit", &RowMap::new([Some(0), None], 1));
+        assert_eq!(first_limits.unwrap(), [(2, Some(500)), (3, None)]);
+
+        columns.source = TableSource::Bytes(b"");
+        let second_limits = columns.read_limits("limit", &RowMap::new([None, Some(0)], 1));
+        assert_eq!(second_limits.unwrap(), [(2, None), (3, Some(700))]);
     }
 }
