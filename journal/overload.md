@@ -91,6 +91,34 @@ The last two rows also waited for spare dealers while jobs competed. That was dr
 
 The test runs four jobs on the slow links. Repeating on every query, they repeat 891 of 4,476 corrections and deal 43.9 MB each. They now repeat none, and deal 34.2 to 34.5 MB with five seeds, like one job alone.
 
+## Mass suspicion on real processes
+
+Twelve jobs at 31 parties on a host with a load average of about 160 still took 204 MB each (one run, development build). The parties' logs often counted only 2 to 12 healthy parties.
+One blocked party then started an epoch, preparations were replaced up to seven times, and new jobs skipped packing. All three now ignore suspicions if most responsive parties are suspected.
+
+`quorate-bench hourly --parties 31 --seed 7`, release builds on 32 cores without other work. The second commit has all changes of this section and the last, which were not timed separately.
+
+| commit | wait, s | CPU floor, s | MB per party and job | CPU s per party and job | virtual CPUs' wait for the host, s |
+| --- | --- | --- | --- | --- | --- |
+| `36ba1b72`, one run | 56.6 | 52.1 | 115 | 2.07 | 26 |
+| `26c3895c` | 42.4, 59.7, 44.0 | 37.6, 51.3, 39.0 | 87, 110, 86 | 1.65, 2.11, 1.69 | 51, 114, 29 |
+
+An earlier run of the packed preparation took 42.7 s and 106 MB, so the gain in time is not established. **The targets of 30 s and 65 MB are missed**, and a disturbed host still raises the cost.
+The wait is bound by CPU time, whose profile is flat: the largest computation has 6%, and the kernel 32%. So the bytes have to fall. One party's messages in a lone job of 88 MB:
+
+| part | MB | floor of this design |
+| --- | --- | --- |
+| corrections of the due job | 32.2 | the same: one byte per gate's mask |
+| bundles and openings of the packed preparation | 18.9 | the same |
+| inputs, and the own client's upload with the list | 14.4 | the same, unless the inputs are packed |
+| openings of the due job | 21.3 | about 12, if every layer is coded |
+| heartbeats, progress, registers | 1.3 | |
+
+That floor is about 79 MB. Batching messages could save at most 1.3 MB, so it was not built. Neither were packed inputs or a cheaper path for 2t+1 parties.
+
+With 10 of 31 parties down, one job took 1.12 times its no-fault wait if they failed before its creation (`slow-disk --sync-delay 0s`), and 1.41 times its job time if they failed during it (`hundred`).
+These are single runs of a development build on a busy host, before the change above. In the first case a party received 253 MB.
+
 ## Still open
 
 - Only the command line takes turns. `hourly --parties 31` once failed at a load average of 280, and was not repeated at that load.

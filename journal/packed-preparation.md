@@ -54,7 +54,7 @@ The same commit on an idle machine with 32 cores, alternately with and without p
 The aim was 112 MB, 0.55 times the wait and 0.45 times the CPU time. All three are missed.
 
 Thirty jobs at 31 parties followed in each run, within a limit of 130 s for both. Only one packed run ended in time, with a wait of 42.7 s, 106 MB per job
-and a peak of 1,481 MB. The limit cut off the other five, so that load has no comparison. Why a job then takes 106 MB instead of 91 is not known.
+and a peak of 1,481 MB. The limit cut off the other five, so that load has no comparison. [Overload](overload.md#mass-suspicion-on-real-processes) has later runs and likely causes of the further bytes.
 
 ## Faults
 
@@ -72,7 +72,9 @@ So such violations occur without packing too. These runs do not show whether pac
 
 ## What failed
 
-- **A lone cold job on idle links waits longer**, for the 12 rounds of its preparation. The parties choose the generation at the job's creation, when they cannot know that it will be due at once.
+- **A lone cold job on idle links waited longer**, for the 12 rounds of its preparation. The first open job now waits up to 2 s for a submission, and stays unpacked if one arrives.
+  `hourly-cold --jobs 1 --parties 31` fell from 10.1, 10.5 and 10.2 s to 7.8, 7.7 and 7.4 s, and rose from 94 to 114 MB (release builds of `36ba1b72` and `26c3895c`, alternately).
+- Leaving a started packed generation at the first submission avoids that delay, but races with the claim. One such run dealt the conversion's segment twice, and took 214 MB.
 - In a simulated run, 12 due reports had memory for one preparation, and each waited for its packed rounds in turn. The first due job in the order no longer starts a packed generation.
 
 ## Counted, not built
