@@ -5,6 +5,7 @@
 
 use std::io::{BufRead, Read};
 
+use quorate_api::plan::Plan;
 use quorate_api::statement::ResultCertificate;
 use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{Digest, MemberId};
@@ -12,6 +13,7 @@ use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::audit::{AuditDocument, AuditError, find_roster_version};
+use super::unique_names::check_unique_names;
 
 pub(crate) const EXPORT_FORMAT: &str = "quorate-audit-export-v1";
 const SIGNATURE_CONTEXT: &str = "quorate v1 audit export line";
@@ -81,7 +83,12 @@ impl ExportLine {
     }
 
     /// Returns the digest, if the line is signed by its signer, and any result is certified for that member.
-    fn verify_line(&self, roster: &Roster) -> Result<Digest, Box<dyn std::error::Error>> {
+    /// It raises `min_version` to the line's roster version, so that a replaced key cannot sign for later events.
+    fn verify_line(
+        &self,
+        roster: &Roster,
+        min_version: &mut u32,
+    ) -> Result<Digest, Box<dyn std::error::Error>> {
         let version = find_roster_version(roster, &self.roster_fingerprint)?;
         let signer =
             (version.find_by_name(&self.signer)).ok_or("the signer is no member of the roster")?;
@@ -94,6 +101,11 @@ impl ExportLine {
         {
             return Err("the content differs from what its signer has signed".into());
         }
+        if version.get_version() < std::mem::replace(min_version, version.get_version()) {
+            return Err(
+                "it is signed under a roster version before that of an earlier line".into(),
+            );
+        }
         if let Statement::Result {
             job_id,
             certificate,
@@ -101,23 +113,26 @@ impl ExportLine {
         } = &self.statement
         {
             certificate.verify_proof(roster)?;
-            if certificate.job.id.to_string() != *job_id || !is_recipient(certificate, signer) {
-                return Err(format!(
-                    "the certificate is not that of a result of {job_id} for {}",
-                    self.signer
-                )
-                .into());
+            let plan = (find_recipient_plan(certificate, signer))
+                .filter(|_| certificate.job.id.to_string() == *job_id)
+                .ok_or_else(|| {
+                    let signer = &self.signer;
+                    format!("the certificate is not that of a result of {job_id} for {signer}")
+                })?;
+            if plan.names_other_roster(&version) {
+                return Err("it is signed under a roster version before that of its job".into());
             }
         }
         Ok(digest)
     }
 }
 
-fn is_recipient(document: &AuditDocument, member: MemberId) -> bool {
-    document.plan.is_some()
-        && postcard::from_bytes(&document.proof).is_ok_and(|ResultCertificate { plan, .. }| {
-            plan.job.get_specification().find_view(member).is_some()
-        })
+/// Returns the plan of `document`, if that is a certificate of a result for `member`.
+fn find_recipient_plan(document: &AuditDocument, member: MemberId) -> Option<Plan> {
+    document.plan.as_ref()?;
+    let ResultCertificate { plan, .. } = postcard::from_bytes(&document.proof).ok()?;
+    plan.job.get_specification().find_view(member)?;
+    Some(plan)
 }
 
 /// Signs the lines of one export in order.
@@ -171,7 +186,7 @@ pub(crate) fn verify_export(
     is_selected: impl Fn(&str) -> bool,
 ) -> Result<VerifiedExport, AuditError> {
     let (mut export, mut previous, mut has_ended) = (VerifiedExport::default(), None, false);
-    let (mut bytes, mut line_count) = (Vec::new(), 0);
+    let (mut bytes, mut line_count, mut min_version) = (Vec::new(), 0, 0);
     while (&mut reader)
         .take(MAX_LINE_BYTES)
         .read_until(b'\n', &mut bytes)?
@@ -183,10 +198,11 @@ pub(crate) fn verify_export(
         if line.trim_ascii().is_empty() {
             continue;
         }
-        let line: ExportLine =
-            serde_json::from_slice(&line).map_err(|error| build_error(&error))?;
+        let line: ExportLine = check_unique_names(&line)
+            .and_then(|()| serde_json::from_slice(&line))
+            .map_err(|error| build_error(&error))?;
         let digest = line
-            .verify_line(roster)
+            .verify_line(roster, &mut min_version)
             .map_err(|error| build_error(&error))?;
         let is_in_order = match (previous.replace(digest), &line.statement) {
             (None, Statement::Start(_) | Statement::Result { .. }) => true,

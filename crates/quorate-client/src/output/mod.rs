@@ -6,4 +6,5 @@ pub(crate) mod reconstruction;
 pub(crate) mod result;
 pub(crate) mod series_results;
 pub(crate) mod stale_inputs;
+mod unique_names;
 pub(crate) mod verdict;

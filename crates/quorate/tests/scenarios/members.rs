@@ -1,6 +1,7 @@
 //! Changes of the members that hold no shares, with default policies.
 
 mod agreement;
+mod export;
 mod groups;
 mod programs;
 mod series;
