@@ -5,6 +5,7 @@ mod chunked_lists;
 mod floor;
 mod group_totals;
 mod kept_options;
+mod list_programs;
 mod order;
 mod programs;
 mod skipped_ids;
