@@ -24,7 +24,7 @@ the handover therefore apply unchanged. The record's `missed_occurrence` changes
 from the missed occurrence, and a cancellation keeps the input.
 
 One rule of the closing changes. The end of a slot after a late input has the support of an absence, as the end at position 0 has. Without that, the other
-banks' inputs would close the job before the timely file arrives. The agreement models have one bank, and do not cover this rule. It decides when a party
+banks' inputs would close the job before the timely file arrives. The agreement models have one bank, and do not cover this rule, which has a unit test. It decides when a party
 proposes an end, and not which values a register can decide.
 
 ## Cost
@@ -37,3 +37,6 @@ Binding the input to the missed occurrence's definition would avoid that, but a 
 - With `--replace`, amounts that equal those of the closed slot were reported as saved, while a late replacement in the next slot still held other amounts.
   Such a command now continues to the first open slot.
 - `audit verify` called a replaced late input a contradiction, because the certificate names its bank as stale.
+- A timely input replaced the late one, and a cancellation then discarded both, so the next occurrence carried an older input. A replaced late input is now
+  repaired and handed over until the occurrence has a plan, and a cancellation restores it.
+- A discarded input still counted as the bank's newest. It refused a late file, and a repetition of its own file exited 0 although no report would use it.

@@ -308,6 +308,9 @@ pub struct SlotStatus {
     pub has_skipped_ids: Option<bool>,
     /// [`InputRecord::get_source_occurrence`] of the last one.
     pub source_occurrence: Option<u32>,
+    /// The same of the input that later occurrences can carry. That is not the last one if a cancellation has
+    /// discarded it.
+    pub kept_occurrence: Option<u32>,
     /// Whether the slot accepts no further input.
     pub is_closed: bool,
     /// Whether the party has stored an input that was proposed for the register at `position`.
@@ -316,6 +319,13 @@ pub struct SlotStatus {
     pub may_be_sealed: bool,
     /// The number of slots of the job, which limits the amounts.
     pub slot_count: usize,
+}
+
+impl SlotStatus {
+    /// Returns whether the last input is a timely one of a cancelled occurrence.
+    pub fn is_discarded(&self) -> bool {
+        self.kept_occurrence != self.source_occurrence
+    }
 }
 
 /// One party's degree-t share of one view of a result.

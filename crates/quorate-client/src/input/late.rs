@@ -90,9 +90,10 @@ pub(crate) async fn submit_with_options<E: Environment>(
             )
         };
         let status = read_status().await?;
-        let has_source =
-            |status: SlotStatus| status.revision_count > 0 && status.source_occurrence >= source;
-        let outcome = if status.is_closed && !has_source(status) {
+        let has_source = |status: SlotStatus| status.kept_occurrence >= source;
+        let outcome = if status.kept_occurrence > source {
+            Err(Refusal::NewerInput(id.with_occurrence(status.kept_occurrence)).into())
+        } else if status.is_discarded() || (status.is_closed && !has_source(status)) {
             Err(Refusal::JobClosed(id.clone()).into())
         } else {
             let (reader, owned) = (reader.clone(), job.clone());

@@ -434,6 +434,7 @@ pub(super) async fn read_slot<E: Environment>(
             latest = std::cmp::max_by_key(latest, status, |slot| {
                 (
                     slot.position,
+                    slot.is_discarded(),
                     slot.is_closed,
                     slot.amounts_tag.is_none(),
                     slot.has_undecided_input,

@@ -146,6 +146,14 @@ impl Slot {
         self.get_value(0, Certainty::Decided)?.get_expired_record()
     }
 
+    /// Returns the last late input if a timely one has replaced it. A cancellation discards only the latter.
+    pub fn find_replaced_late_record(&self) -> Option<&InputRecord> {
+        let end = Some(self.find_end(Certainty::Decided)).filter(ChainEnd::has_timely_input)?;
+        (0..end.position)
+            .filter_map(|position| self.get_value(position, Certainty::Decided)?.get_record())
+            .rfind(|record| record.missed_occurrence.is_some())
+    }
+
     /// Returns whether the slot says, with this `certainty`, that its bank is no supplier.
     pub fn is_excluded(&self, certainty: Certainty) -> bool {
         self.get_value(0, certainty) == Some(&SlotValue::Excluded)
@@ -206,8 +214,12 @@ impl Slot {
     }
 
     /// Returns the decided state, unless an accepted value is about to change it.
-    pub fn get_settled_status(&self) -> Option<SlotStatus> {
+    pub fn get_settled_status(&self, is_cancelled: bool) -> Option<SlotStatus> {
         let end = self.find_end(Certainty::Decided);
+        let kept_record = match is_cancelled && end.has_timely_input() {
+            true => self.find_replaced_late_record(),
+            false => end.get_fresh_record(),
+        };
         let is_settled =
             end.is_closed || self.get_value(end.position, Certainty::Accepted).is_none();
         is_settled.then(|| SlotStatus {
@@ -219,6 +231,7 @@ impl Slot {
                 .and_then(|record| record.has_skipped_ids),
             source_occurrence: (end.get_fresh_record())
                 .and_then(InputRecord::get_source_occurrence),
+            kept_occurrence: kept_record.and_then(InputRecord::get_source_occurrence),
             is_closed: end.is_closed,
             has_undecided_input: false,
             may_be_sealed: false,
@@ -236,7 +249,8 @@ mod tests {
         let (mut slot, confirmation) = (Slot::default(), SlotValue::Confirmed { nonce: 1 });
         let mut record_value = |value, certainty| {
             slot.record_value(0, Candidate { value, certainty });
-            slot.get_settled_status().map(|status| status.is_closed)
+            slot.get_settled_status(false)
+                .map(|status| status.is_closed)
         };
         assert_eq!(
             record_value(confirmation.clone(), Certainty::Probable),

@@ -402,6 +402,10 @@ impl Job {
         (closing.certainty == Certainty::Decided).then_some(closing.value)
     }
 
+    pub(crate) fn is_cancelled(&self) -> bool {
+        matches!(self.get_decided_closing(), Some(Closing::Cancelled { .. }))
+    }
+
     /// Returns whether the job has stopped collecting inputs at time `now`.
     pub(crate) fn should_close(&self, now: Timestamp) -> bool {
         now >= self.instance.get_deadline()
@@ -547,9 +551,12 @@ impl Job {
         deadline_support: EndSupport,
     ) {
         if let Some(plan) = self.build_plan(Certainty::Decided) {
+            let restored_inputs = (self.get_slots().iter().filter(|_| self.is_cancelled()))
+                .filter_map(Slot::find_replaced_late_record);
             // No job takes an input from the last occurrence of a series.
             let inputs = (plan.value.inputs.iter().flatten())
                 .chain(self.get_slots().iter().filter_map(Slot::get_expired_record))
+                .chain(restored_inputs)
                 .filter(|_| !plan.value.closing.is_end_of_series());
             let planned_blobs = inputs.flat_map(|record| record.bundle.iter_content());
             let digests = planned_blobs.map(|id| id.digest).collect();
@@ -559,8 +566,7 @@ impl Job {
         }
         self.slots.set_submitters(self.get_submitters());
         let closing = self.get_decided_closing();
-        let takes_no_input =
-            self.missed_range.is_some() || matches!(closing, Some(Closing::Cancelled { .. }));
+        let takes_no_input = self.missed_range.is_some() || self.is_cancelled();
         let absence_support = match takes_no_input {
             true => EndSupport::Permitted,
             false => deadline_support.max(self.ends.absence_support),

@@ -36,11 +36,14 @@ impl NeededInput {
 }
 
 impl Job {
-    /// Yields the last decided input of each slot, whether it is used or expired, while the job retains it.
+    /// Yields the last decided input of each slot, whether it is used or expired, and the late input that a
+    /// cancellation restores, while the job retains them.
     pub(crate) fn iter_saved_inputs(&self) -> impl Iterator<Item = (BankId, &InputRecord)> {
-        ((0..).zip(self.get_slots())).filter_map(|(bank, slot)| {
-            let record = (slot.find_end(Certainty::Decided).record).or(slot.get_expired_record())?;
-            (self.references_blob(record.bundle.header.digest)).then_some((BankId(bank), record))
+        ((0..).zip(self.get_slots())).flat_map(move |(bank, slot)| {
+            let last = (slot.find_end(Certainty::Decided).record).or(slot.get_expired_record());
+            (last.into_iter().chain(slot.find_replaced_late_record()))
+                .filter(|record| self.references_blob(record.bundle.header.digest))
+                .map(move |record| (BankId(bank), record))
         })
     }
 }

@@ -232,8 +232,8 @@ impl Directory {
         }
     }
 
-    /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input to an
-    /// occurrence that was not cancelled, carried or expired, or else absence. Returns `None` until that is decided.
+    /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input that
+    /// no cancellation has discarded, carried or expired, or else absence. Returns `None` until that is decided.
     pub(crate) fn find_carried_value(
         &self,
         instance: &JobInstance,
@@ -273,17 +273,19 @@ impl Directory {
             if bank >= plan.inputs.len() || plan.excluded_banks.contains(BankId::from_index(bank)) {
                 return Some(SlotValue::Excluded);
             }
-            let record = (plan.inputs.get(bank)?.as_ref())
-                .or(predecessor.get_slots().get(bank)?.get_expired_record());
+            let slot = predecessor.get_slots().get(bank)?;
+            let mut record = (plan.inputs.get(bank)?.as_ref()).or(slot.get_expired_record());
             // Release 0.1.0 carried the inputs of cancelled occurrences. Once used, such an input stays.
             let is_discarded = |record: &InputRecord| {
                 let closing = self.find_closing(&id.with_occurrence(record.occurrence));
                 record.missed_occurrence.is_none()
                     && matches!(closing, Some(Closing::Cancelled { .. }))
             };
-            if matches!(plan.closing, Closing::Cancelled { .. }) && record.is_none_or(is_discarded)
-            {
-                continue;
+            if predecessor.is_cancelled() && record.is_none_or(is_discarded) {
+                record = slot.find_replaced_late_record();
+                if record.is_none() {
+                    continue;
+                }
             }
             return Some(match record.cloned() {
                 Some(record) if instance.can_carry_from(record.get_source_occurrence()) => {

@@ -236,7 +236,7 @@ fn requests_and_responses_keep_their_format() {
         concat!(
             "0700 07061111111111111111111111111111111111111111111111111111111111111111",
             "02036140320009040307000170 07070361403201010501 070a03614032 070c ",
-            "07000a03614032 0705000000000000000000 070b00"
+            "07000a03614032 070500000000000000000000 070b00"
         )
     );
 }
@@ -369,4 +369,31 @@ fn a_lagging_party_proposes_no_absence_behind_a_missed_occurrence_whose_source_i
     fixture::decide_plan(context, resources, closing);
     let value = resources.directory.find_carried_value(&successor, 0);
     assert_eq!(value, Some(SlotValue::Closed));
+}
+
+#[test]
+fn a_decision_to_run_ends_no_slot_whose_last_input_is_late() {
+    let (mut outbox, id) = (crate::action::Outbox::default(), fixture::get_job_id());
+    let context = &mut fixture::create_context(&mut outbox);
+    let resources = &mut fixture::create_resources(context);
+    for (bank, missed_occurrence) in [(0, Some(1)), (1, None)] {
+        let value = SlotValue::Fresh(InputRecord {
+            missed_occurrence,
+            ..build_plan().inputs[0].clone().unwrap()
+        });
+        let register = JobRegister::Slot { bank, position: 0 };
+        fixture::decide_register(context, resources, register, &value);
+    }
+    // The timely input that has permitted this may still lose its register, and be proposed for the next.
+    let closing = Closing::Run {
+        key_epoch: 0,
+        roster: None,
+    };
+    fixture::decide_register(context, resources, JobRegister::Closing, &closing);
+    (resources.directory).advance_job(context, &mut resources.content, &id);
+    let job = &resources.directory.jobs[&id];
+    assert_eq!(
+        [0, 1].map(|bank| job.is_end_permitted(JobRegister::Slot { bank, position: 1 })),
+        [false, true]
+    );
 }

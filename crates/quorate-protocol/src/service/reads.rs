@@ -13,7 +13,7 @@ use quorate_types::roster::Roster;
 
 use super::Requester;
 use crate::context::Context;
-use crate::directory::{Directory, JobRegister, JobRegisters};
+use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 use crate::runs::Resources;
 
 /// A response, or `None` if the request has to wait for a change of its job.
@@ -121,7 +121,8 @@ pub(super) fn read_slot(
     };
     let job = job.filter(|_| !directory.get_registers().is_sealed());
     let slot = job.map(|job| job.get_slot(bank)).transpose()?;
-    let status = slot.and_then(|slot| slot.get_settled_status());
+    let is_cancelled = job.is_some_and(Job::is_cancelled);
+    let status = slot.and_then(|slot| slot.get_settled_status(is_cancelled));
 
     let status = status.map(|status| {
         let (bank, position) = (bank.to_index(), status.position);

@@ -387,7 +387,7 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
     let is_open_at =
         |time| job.is_collecting() && !directory.get_input_owner(job).should_close(time);
     // A cancellation is final before the slots, and with them the plan, are decided.
-    let is_cancelled = matches!(job.get_decided_closing(), Some(Closing::Cancelled { .. }));
+    let is_cancelled = job.is_cancelled();
     let failure = (job.get_failure().cloned()).or(is_cancelled.then_some(JobFailure::Cancelled));
     let state = match run.as_ref().map(|run| &run.state) {
         _ if failure.is_some() => JobState::Failed,

@@ -203,20 +203,80 @@ async fn other_amounts_for_one_occurrence_need_a_replacement_and_the_last_one_co
 async fn a_late_input_passes_cancelled_occurrences() {
     let cluster = &Cluster::start_with(4, 1, CONFIG).await;
     let series = create_series(cluster, 10 * PERIOD).await;
-    let cancel_job = async |id: &str| {
-        let id = id.parse().unwrap();
-        (cluster.desk.cancel_job(&id, cluster.get_deadline()).await).unwrap()
-    };
-    cancel_job("hourly@2").await;
+    cancel_job(cluster, "hourly@2").await;
     sleep_seconds(6).await;
     let receipt = submit_late(cluster, &series, 200, false).await.unwrap();
     assert_eq!(receipt.job.occurrence, Some(3));
-    cancel_job("hourly@3").await;
+    cancel_job(cluster, "hourly@3").await;
     assert_eq!(run_occurrence(cluster, &series, 4).await, (203, true));
-    cancel_job("hourly").await;
+    cancel_job(cluster, "hourly").await;
     let missed = series.with_occurrence(4).unwrap();
     let refusal = get_refusal(submit_late(cluster, &missed, 300, false).await);
     assert_eq!(refusal, Refusal::SeriesEnded("hourly".parse().unwrap()));
+}
+
+async fn cancel_job(cluster: &Cluster, id: &str) {
+    let id = id.parse().unwrap();
+    (cluster.desk.cancel_job(&id, cluster.get_deadline()).await).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_restores_the_late_input_that_a_timely_one_has_replaced() {
+    for is_dealt in [false, true] {
+        let cluster = &Cluster::start_with_parameters(choose_parameters(is_dealt), CONFIG).await;
+        let mut parameters = build_parameters("hourly");
+        parameters.deadline = 12 * PERIOD;
+        parameters.series = Some(Series::new(24 * PERIOD, 72 * PERIOD).with_start_at_creation());
+        let series = cluster.create_job(&parameters).await.unwrap();
+        cluster.submit_inputs(&series, 0..4, 100).await;
+        cluster.wait_for_result(&series).await.unwrap();
+        submit_late(cluster, &series, 200, true).await.unwrap();
+        let job = wait_for_occurrence(cluster, &series, 2).await;
+        cluster.submit_input(&job, LATE_BANK, 300).await.unwrap();
+        wipe_each_disk(cluster).await;
+        cancel_job(cluster, "hourly@2").await;
+        wipe_each_disk(cluster).await;
+        let job = wait_for_occurrence(cluster, &series, 3).await;
+        cluster.submit_inputs(&job, 0..LATE_BANK, 1).await;
+        tokio::time::sleep(parameters.deadline).await;
+        assert_eq!(cluster.wait_for_total(&job).await, 203);
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_discarded_input_neither_refuses_nor_stands_for_a_late_one() {
+    for (missed_occurrence, amount) in [(1, 200), (2, 300), (2, 400)] {
+        let cluster = &Cluster::start_default().await;
+        let series = create_series(cluster, 10 * PERIOD).await;
+        let job = wait_for_occurrence(cluster, &series, 2).await;
+        cluster.submit_input(&job, LATE_BANK, 300).await.unwrap();
+        cancel_job(cluster, "hourly@2").await;
+        let missed = series.with_occurrence(missed_occurrence).unwrap();
+        let receipt = submit_late(cluster, &missed, amount, false).await.unwrap();
+        assert_eq!(receipt.job.occurrence, Some(3));
+        let expected = (i128::from(amount) + 3, true);
+        assert_eq!(run_occurrence(cluster, &series, 3).await, expected);
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_late_input_refuses_an_older_one() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, 10 * PERIOD).await;
+    let missed = wait_for_occurrence(cluster, &series, 2).await;
+    sleep_seconds(6).await;
+    submit_late(cluster, &missed, 200, false).await.unwrap();
+    let job = wait_for_occurrence(cluster, &series, 3).await;
+    cluster.submit_input(&job, LATE_BANK, 300).await.unwrap();
+    cancel_job(cluster, "hourly@3").await;
+    let refusal = get_refusal(submit_late(cluster, &series, 100, true).await);
+    assert_eq!(refusal, Refusal::NewerInput(missed.get_id()));
+    let refusal = get_refusal(submit_late(cluster, &missed, 400, false).await);
+    assert_eq!(refusal, Refusal::AlreadySubmitted(job.get_id()));
+    submit_late(cluster, &missed, 400, true).await.unwrap();
+    assert_eq!(run_occurrence(cluster, &series, 4).await, (403, true));
 }
 
 #[tokio::test(start_paused = true)]
