@@ -82,13 +82,9 @@ impl ExportLine {
         ))
     }
 
-    /// Returns the digest, if the line is signed by its signer, and any result is certified for that member.
-    /// It raises `min_version` to the line's roster version, so that a replaced key cannot sign for later events.
-    fn verify_line(
-        &self,
-        roster: &Roster,
-        min_version: &mut u32,
-    ) -> Result<Digest, Box<dyn std::error::Error>> {
+    /// Returns the digest and the roster version, if the line is signed by its signer, and any result is certified
+    /// for that member. A key that was replaced before a job closed cannot sign its result.
+    fn verify_line(&self, roster: &Roster) -> Result<(Digest, u32), Box<dyn std::error::Error>> {
         let version = find_roster_version(roster, &self.roster_fingerprint)?;
         let signer =
             (version.find_by_name(&self.signer)).ok_or("the signer is no member of the roster")?;
@@ -100,11 +96,6 @@ impl ExportLine {
             || (version.verify_value(signer, SIGNATURE_CONTEXT, &digest, &signature)).is_err()
         {
             return Err("the content differs from what its signer has signed".into());
-        }
-        if version.get_version() < std::mem::replace(min_version, version.get_version()) {
-            return Err(
-                "it is signed under a roster version before that of an earlier line".into(),
-            );
         }
         if let Statement::Result {
             job_id,
@@ -123,7 +114,7 @@ impl ExportLine {
                 return Err("it is signed under a roster version before that of its job".into());
             }
         }
-        Ok(digest)
+        Ok((digest, version.get_version()))
     }
 }
 
@@ -201,8 +192,8 @@ pub(crate) fn verify_export(
         let line: ExportLine = check_unique_names(&line)
             .and_then(|()| serde_json::from_slice(&line))
             .map_err(|error| build_error(&error))?;
-        let digest = line
-            .verify_line(roster, &mut min_version)
+        let (digest, version) = line
+            .verify_line(roster)
             .map_err(|error| build_error(&error))?;
         let is_in_order = match (previous.replace(digest), &line.statement) {
             (None, Statement::Start(_) | Statement::Result { .. }) => true,
@@ -218,6 +209,10 @@ pub(crate) fn verify_export(
             return Err(build_error(
                 &"an earlier line is missing, or belongs to another export",
             ));
+        }
+        if version < std::mem::replace(&mut min_version, version) {
+            let cause = "it is signed under a roster version before that of an earlier line";
+            return Err(build_error(&cause));
         }
         export.signer = line.signer;
         match line.statement {
