@@ -119,7 +119,8 @@ pub async fn run_roster_change(options: &Options) -> anyhow::Result<Summary> {
 }
 
 /// Makes one change of the parties in every second occurrence. The last bank submits to none, so its carried input moves.
-/// `submission` is the time of each submission, and `resharing` that from the proposal until the old stores are erased.
+/// `submission_across_seal` is the time of the submissions to a job during which the parties change, and `resharing`
+/// that from the proposal until the old stores are erased.
 async fn change_parties(
     testbed: &Testbed,
     workload: &dyn Workload,
@@ -219,6 +220,7 @@ pub async fn run_occurrence(
     expected_banks: &[usize],
 ) -> anyhow::Result<Measurement> {
     let (started_at, deadline) = (Instant::now(), testbed.desk.compute_deadline(3 * PERIOD));
+    let first_epoch = testbed.desk.get_chain().get_epoch();
     let submit_input = async |index| {
         let submit = |client: NetworkClient| async move {
             client
@@ -232,7 +234,12 @@ pub async fn run_occurrence(
     };
     try_join_all((0..bank_count + usize::from(new_bank.is_some())).map(submit_input)).await?;
     let mut measurement = Measurement::default();
-    measurement.add_duration("submission", started_at.elapsed());
+    let has_new_parties = testbed.desk.get_chain().get_epoch() != first_epoch;
+    let name = match has_new_parties {
+        true => "submission_across_seal",
+        false => "submission",
+    };
+    measurement.add_duration(name, started_at.elapsed());
     let result = testbed.desk.get_result(job, true, deadline).await?;
     let job_time = testbed.desk.get_wall_time() - result.certificate.plan.get_due_time();
     measurement.job_seconds.push(job_time.as_secs_f64());

@@ -328,7 +328,7 @@ fn cross_13_parties(consortium: &mut ChangingConsortium) {
     consortium.complete_change(&fingerprint, &names);
     consortium.check_carrying_report();
     let removals = names.join(" --remove-party ");
-    let command = format!("roster propose --remove-party {removals} --threshold 1");
+    let command = format!("roster propose --remove-party {removals}");
     let fingerprint = consortium.propose_change(DESK, &command);
     consortium.complete_change(&fingerprint, &[]);
     names.iter().for_each(|bank| consortium.wait_for_exit(bank));
