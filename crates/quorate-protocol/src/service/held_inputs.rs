@@ -25,6 +25,9 @@ fn find_holding(context: &mut Context, resources: &mut Resources, bundle: &Bundl
     if !resources.content.is_referenced(bundle.header.digest) {
         return Holding::Held;
     }
+    if let Some(reshared) = resources.inputs.get_reshared_mut() {
+        reshared.request_input(bundle.header.digest);
+    }
     let ((blobs, is_complete), content) =
         (resources.list_input_blobs(bundle), &mut resources.content);
     for &digest in &blobs {

@@ -96,6 +96,11 @@ impl ResharedInputs {
         self.queue.lacks_approval(header)
     }
 
+    /// Lets the input with `header` move first, if it has yet to, because its bank's client waits for a receipt.
+    pub(crate) fn request_input(&mut self, header: Digest) {
+        self.queue.request_input(header);
+    }
+
     /// Returns whether the previous epoch must keep an input until its bank approves. No repair can supply such an
     /// input, so it does not count as missing.
     pub(crate) fn has_unapproved_input(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_api::roster_change::RosterApproval;
+use quorate_component::action::CLIENT_PRIORITY;
 use quorate_component::peers::timeouts::RESULT_HOLDER_TIMEOUT;
 use quorate_transfer::content::Urgency;
 use quorate_types::ids::{BankId, Digest};
@@ -36,15 +37,26 @@ struct QueuedInput {
     /// Whether it was in the window while no input made progress.
     is_stalled: bool,
     is_denied: bool,
+    /// Whether its bank's client has waited for its receipt.
+    is_requested: bool,
     /// See [`NeededInput::awaits_approval`].
     awaits_approval: bool,
+}
+
+impl QueuedInput {
+    fn get_urgency(&self) -> Urgency {
+        match self.is_requested {
+            true => self.need.urgency.min(Urgency::Needed(CLIENT_PRIORITY)),
+            false => self.need.urgency,
+        }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct MoveQueue {
     /// By header.
     inputs: BTreeMap<Digest, QueuedInput>,
-    /// The approved inputs. All parties that have the same decisions have the same order.
+    /// The approved inputs. All parties that have the same decisions and requests have the same order.
     order: BTreeSet<(Urgency, Digest)>,
     approvals: BTreeMap<BankId, Signed<RosterApproval>>,
     /// When any input last made progress.
@@ -79,6 +91,7 @@ impl MoveQueue {
                 need,
                 is_stalled: previous.is_some_and(|input| input.is_stalled),
                 is_denied: previous.is_some_and(|input| input.is_denied),
+                is_requested: previous.is_some_and(|input| input.is_requested),
                 awaits_approval: first_roster
                     .as_ref()
                     .is_none_or(|roster| need.awaits_approval(roster)),
@@ -94,13 +107,22 @@ impl MoveQueue {
         }
         self.order = (self.inputs.iter())
             .filter(|(_, input)| self.approvals.contains_key(&input.need.bank))
-            .map(|(&header, input)| (input.need.urgency, header))
+            .map(|(&header, input)| (input.get_urgency(), header))
             .collect();
     }
 
     pub(super) fn remove_input(&mut self, header: Digest) {
         if let Some(input) = self.inputs.remove(&header) {
-            self.order.remove(&(input.need.urgency, header));
+            self.order.remove(&(input.get_urgency(), header));
+        }
+    }
+
+    /// Moves the input with `header` ahead of those that nobody waits for.
+    pub(super) fn request_input(&mut self, header: Digest) {
+        if let Some(input) = self.inputs.get_mut(&header) {
+            let is_ordered = self.order.remove(&(input.get_urgency(), header));
+            input.is_requested = true;
+            (self.order).extend(is_ordered.then_some((input.get_urgency(), header)));
         }
     }
 
@@ -187,8 +209,7 @@ impl MoveQueue {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_window_grows_only_while_no_input_makes_progress() {
+    fn create_queue() -> MoveQueue {
         let mut queue = MoveQueue::default();
         for header in (0..10).map(|byte| Digest([byte; 32])) {
             let (bank, urgency) = (BankId(0), Urgency::LOWEST);
@@ -205,12 +226,28 @@ mod tests {
                     need,
                     is_stalled: false,
                     is_denied: false,
+                    is_requested: false,
                     awaits_approval: true,
                 },
             );
             queue.order.insert((urgency, header));
         }
-        let mut now = Timestamp::default();
+        queue
+    }
+
+    #[test]
+    fn a_requested_input_enters_the_window_first() {
+        let (mut queue, last) = (create_queue(), Digest([9; 32]));
+        queue.request_input(last);
+        let (urgency, header) = queue.fill_window(Timestamp::default())[0];
+        assert!(urgency.is_awaited() && header == last);
+        queue.remove_input(last);
+        assert_eq!(queue.order.len(), 9);
+    }
+
+    #[test]
+    fn the_window_grows_only_while_no_input_makes_progress() {
+        let (mut queue, mut now) = (create_queue(), Timestamp::default());
         let lengths = [true, true, true, false, false].map(|has_progress| {
             now = now + RESULT_HOLDER_TIMEOUT;
             if has_progress {
