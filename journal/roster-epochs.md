@@ -44,8 +44,12 @@ The parties refuse a rotated key one register round before they can prove the ro
 Two reports of too few copies were faults of the checkers. `chaos` searched only the first epoch's directories (82 reports in one run), and now counts bundles and reshared shares in each epoch.
 The simulator counted the holders of a bundle among the parties of the epoch that answered, and not of the one that it was uploaded to (seed 625,000,038).
 
+A submission that the seal interrupted after its decision gets its receipt only once its input has moved, and that waited behind the inputs of 30 series. Such an input now moves first.
+
 ## Left open
 
+- In one of four runs of `chaos --change-parties --parties 7`, two parties failed within 0.1 s of the seal, and a program of the old epoch stayed at layer 6 until they returned. Two others had joined its committee.
+  About 800 simulated runs and 45 on real processes with such faults at the seal did not repeat it.
 - Seeds 375,000,009 and 1,062,500,557 exceed the time to resume, because 8 or more reports queue under a budget of 16 KiB. Both pass with a budget of 1 GiB, and the second changes no party.
 - A repetition of a submission needs `--replace` after its bank's key has changed.
 - Untested: a long history. The random seeds use only the machines of the first roster.
