@@ -45,6 +45,7 @@ Two reports of too few copies were faults of the checkers. `chaos` searched only
 The simulator counted the holders of a bundle among the parties of the epoch that answered, and not of the one that it was uploaded to (seed 625,000,038).
 
 A submission that the seal interrupted after its decision gets its receipt only once its input has moved, and that waited behind the inputs of 30 series. Such an input now moves first.
+In `roster-change --counterparties 4000`, with its three changes of the parties, the longest `submission_across_seal` fell from 14.9 s to 4.6 s. Those are single runs of the dev profile on an overloaded host, whose load differed.
 
 ## Left open
 
