@@ -580,6 +580,7 @@ impl Client {
                     };
                 let options = SubmitOptions {
                     is_replacement,
+                    needs_proof: has_proof,
                     late_reader: carries_if_late.then_some(reader),
                 };
                 let source = has_proof.then(|| values.require_source()).transpose()?;

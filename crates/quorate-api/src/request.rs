@@ -306,6 +306,8 @@ pub struct SlotStatus {
     pub amounts_tag: Option<Digest>,
     /// [`InputRecord::has_skipped_ids`] of the last one.
     pub has_skipped_ids: Option<bool>,
+    /// [`InputRecord::file_commitment`] of the last one.
+    pub file_commitment: Option<Digest>,
     /// [`InputRecord::get_source_occurrence`] of the last one.
     pub source_occurrence: Option<u32>,
     /// The same of the input that later occurrences can carry. That is not the last one if a cancellation has

@@ -78,8 +78,8 @@ impl<E: Environment> Client<E> {
             let job = receipt.job.compute_digest();
             let openings = [&self.identity, &latest.identity]
                 .map(|identity| FileOpening::new(identity, job, record.amounts_tag, file.clone()));
-            let cause = "these amounts were saved earlier, from another file or with other options; \
-                         nothing changed, and only that submission has a proof";
+            let cause = "these amounts are saved, but from another file or with other options; nothing changed. \
+                         While the job is open, a replacement makes this file the input";
             (openings.into_iter())
                 .find(|opening| record.file_commitment == Some(opening.compute_commitment()))
                 .ok_or_else(|| ClientError::InvalidOption("proof", cause.to_owned()))

@@ -119,11 +119,12 @@ impl<E: Environment> Client<E> {
         is_replacement: bool,
         deadline: Timestamp,
     ) -> Result<StoredInput, ClientError> {
+        let options = SubmitOptions::from(is_replacement);
         let upload = upload_input(
             self,
             self.identity.clone(),
             job,
-            (values.into(), is_replacement),
+            (values.into(), &options),
             UploadGoal::Quorum,
             deadline,
         );

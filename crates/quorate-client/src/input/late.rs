@@ -43,6 +43,8 @@ impl ValueReader {
 pub struct SubmitOptions {
     /// Whether the input may replace other amounts for the same occurrence.
     pub is_replacement: bool,
+    /// Whether the caller needs a proof of the file. A replacement then also replaces equal amounts from another file.
+    pub needs_proof: bool,
     /// If present and the occurrence has closed, the input is saved for the following occurrences.
     pub late_reader: Option<ValueReader>,
 }
@@ -51,7 +53,7 @@ impl From<bool> for SubmitOptions {
     fn from(is_replacement: bool) -> Self {
         Self {
             is_replacement,
-            late_reader: None,
+            ..Self::default()
         }
     }
 }
@@ -67,7 +69,7 @@ pub(crate) async fn submit_with_options<E: Environment>(
 ) -> Result<InputReceipt, ClientError> {
     let is_replacement = options.is_replacement;
     let submit_values = |job: Job, values| async move {
-        let (input, goal) = ((values, is_replacement), UploadGoal::Proposal);
+        let (input, goal) = ((values, options), UploadGoal::Proposal);
         let (input, upload) =
             upload_input(client, tag_identity.clone(), &job, input, goal, deadline).await?;
         commit_input(client, input, upload, deadline).await

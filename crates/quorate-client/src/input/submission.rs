@@ -33,6 +33,7 @@ use crate::input::bounds::check_bounds;
 use crate::input::commit::{Commit, ProposalOutcome};
 use crate::input::file_opening::FileOpening;
 use crate::input::group_floor::mark_salt;
+use crate::input::late::SubmitOptions;
 use crate::input::upload::{Upload, UploadGoal};
 use crate::input::upload_seeds::Seed;
 use crate::requests::exchange::Exchange;
@@ -85,6 +86,8 @@ pub struct StoredInput {
     fingerprint: AmountsFingerprint,
     amounts_tag: Digest,
     file_commitment: Option<Digest>,
+    /// The file that a saved input with these amounts must commit to, and the identity that opens commitments.
+    required_file: Option<(FileSource, Arc<Identity>)>,
     terms: Option<Arc<Signed<InputTerms>>>,
     has_skipped_ids: bool,
     is_replacement: bool,
@@ -145,7 +148,17 @@ impl StoredInput {
                 // Reports say that such an input may have skipped IDs, so it can stay.
                 None => !self.status.is_closed && !self.is_at_limit(),
             };
-        self.has_same_amounts() && !needs_revision
+        self.has_same_amounts() && !needs_revision && !self.should_replace_file()
+    }
+
+    /// Returns whether the slot is open, and its last input does not commit to the required file.
+    fn should_replace_file(&self) -> bool {
+        let required = self.required_file.clone().zip(self.status.amounts_tag);
+        !self.status.is_closed
+            && required.is_some_and(|((file, identity), tag)| {
+                let opening = FileOpening::new(&identity, self.job.compute_digest(), tag, file);
+                self.status.file_commitment != Some(opening.compute_commitment())
+            })
     }
 
     fn is_at_limit(&self) -> bool {
@@ -191,7 +204,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
     client: &'a Client<E>,
     tag_identity: Arc<Identity>,
     job: &Job,
-    (values, is_replacement): (InputValues, bool),
+    (values, options): (InputValues, &SubmitOptions),
     goal: UploadGoal,
     deadline: Timestamp,
 ) -> Result<(StoredInput, Option<Upload<'a, E>>), ClientError> {
@@ -262,8 +275,8 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         ))
     });
     let amounts_tag = fingerprint.create_tag(mark_salt(bundle.header.digest));
-    let opening =
-        source.map(|file| FileOpening::new(&commitment_identity, digest, amounts_tag, file));
+    let opening = (source.clone())
+        .map(|file| FileOpening::new(&commitment_identity, digest, amounts_tag, file));
     let mut input = StoredInput {
         terms,
         job: job.instance.clone(),
@@ -271,8 +284,10 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         amounts_tag,
         file_commitment: opening.as_ref().map(FileOpening::compute_commitment),
         fingerprint,
+        required_file: (source.zip(Some(commitment_identity)))
+            .filter(|_| options.needs_proof && options.is_replacement),
         has_skipped_ids,
-        is_replacement,
+        is_replacement: options.is_replacement,
         missed_occurrence: job.missed_occurrence,
         status,
         missing_tag: None,

@@ -229,6 +229,7 @@ impl Slot {
             has_skipped_ids: end
                 .get_fresh_record()
                 .and_then(|record| record.has_skipped_ids),
+            file_commitment: (end.get_fresh_record()).and_then(|record| record.file_commitment),
             source_occurrence: (end.get_fresh_record())
                 .and_then(InputRecord::get_source_occurrence),
             kept_occurrence: kept_record.and_then(InputRecord::get_source_occurrence),

@@ -49,6 +49,7 @@ impl SubmitQuery {
     pub(super) fn build_options(&self, reader: ValueReader) -> SubmitOptions {
         SubmitOptions {
             is_replacement: self.replace,
+            needs_proof: self.with_proof,
             late_reader: self.carry_if_late.then_some(reader),
         }
     }

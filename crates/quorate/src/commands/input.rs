@@ -139,6 +139,7 @@ impl SubmitCommand {
                 let (values, summary, reader) = read_values(client, &job, file)?;
                 let options = SubmitOptions {
                     is_replacement: self.replace,
+                    needs_proof: proof_file.is_some(),
                     late_reader: self.carry_if_late.then_some(reader),
                 };
                 let (source, started_at) = (values.source.clone(), Instant::now());

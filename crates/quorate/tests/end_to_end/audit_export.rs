@@ -89,6 +89,7 @@ fn an_export_and_a_proof_connect_a_file_to_signed_rows_across_key_rotations() {
         "input submit single reordered.csv --scale 1000 --proof other.json",
     );
     outcome.expect_error(2, "from another file");
+    check_replaced_file(&cluster);
     let bank = TestServer::start_server(&cluster, "bank-02");
     let saved = bank.call_api(
         "PUT /v1/jobs/single/input?scale=1000&with_proof=true",
@@ -150,6 +151,26 @@ fn an_export_and_a_proof_connect_a_file_to_signed_rows_across_key_rotations() {
     verify_files(&cluster, "earlier.jsonl empty.jsonl served.jsonl").expect_success();
     check_proofs(&cluster);
     check_altered_exports(&cluster, &export);
+}
+
+/// `1.csv` and `reordered.csv` have the same amounts.
+fn check_replaced_file(cluster: &TestCluster) {
+    let submit_file =
+        |arguments: &str| cluster.run_as("bank-01", &format!("input submit {arguments}"));
+    let replacement = "reordered.csv --scale 1000 --replace --proof replaced.json";
+    submit_file(&format!("single {replacement}")).expect_error(2, "from another file");
+    submit_file("open-1 1.csv --scale 1000").expect_success();
+    submit_file("open-1 reordered.csv --scale 1000 --replace").expect_success();
+    submit_file("open-1 reordered.csv --scale 1000 --proof replaced.json")
+        .expect_error(2, "from another file");
+    for _ in 0..2 {
+        submit_file(&format!("open-1 {replacement}")).expect_success();
+        let proof: Value = serde_json::from_str(&read_file(cluster, "replaced.json")).unwrap();
+        assert_eq!(proof["revision"], 1);
+    }
+    let verification =
+        "audit verify --roster cluster/roster.toml replaced.json --input reordered.csv";
+    cluster.run_quorate(verification).expect_success();
 }
 
 fn check_proofs(cluster: &TestCluster) {

@@ -93,6 +93,7 @@ async fn submit_losses(
     let values = reader.read_values(&job).unwrap();
     let options = SubmitOptions {
         is_replacement: false,
+        needs_proof: false,
         late_reader: Some(reader),
     };
     let submission =

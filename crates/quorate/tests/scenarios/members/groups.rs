@@ -305,6 +305,7 @@ async fn a_late_input_is_checked_against_the_groups_of_its_unopened_occurrence()
     let submit_late = async |amount| {
         let options = SubmitOptions {
             is_replacement: true,
+            needs_proof: false,
             late_reader: Some(ValueReader::new(
                 move |_| Ok(vec![amount; ROW_COUNT].into()),
             )),

@@ -36,6 +36,7 @@ async fn submit_late(
 ) -> Result<InputReceipt, ClientError> {
     let options = SubmitOptions {
         is_replacement,
+        needs_proof: false,
         late_reader: Some(ValueReader::new(move |_| Ok(build_values(amount).into()))),
     };
     let bank = &cluster.banks[LATE_BANK];
@@ -343,6 +344,7 @@ async fn a_late_input_is_read_for_the_list_of_the_occurrence_that_takes_it() {
     let values = series.compute_values(&exposures).unwrap();
     let options = SubmitOptions {
         is_replacement: false,
+        needs_proof: false,
         late_reader: Some(ValueReader::new(move |job| {
             Ok(job.compute_values(&exposures)?.into())
         })),
