@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use quorate_math::Field;
+use quorate_math::{Field, SharingParameters};
 use quorate_sim::history::{EventKind, FaultKind, SubmitOutcome};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::party_changes::PartyChange;
 use quorate_sim::random_program::RandomProgram;
-use quorate_sim::{JobScript, Simulation};
+use quorate_sim::{ClusterConfig, JobScript, Simulation};
 use quorate_types::ids::{BankId, BankSet, PartySet};
 
-use crate::common::{TestResult, select_parties};
+use crate::common::{TestResult, select_parties, start_cluster};
 use crate::party_changes::{
     SECOND, SHAPE, TIMEOUT, finish_run, rekey_parties, start_parties, wait_for_retirement,
 };
@@ -305,6 +305,41 @@ fn a_change_that_drops_unapproved_inputs_erases_them_without_waiting() -> TestRe
     simulation.run_until("the job fails", 2 * TIMEOUT, |simulation| {
         simulation.count_events(is_failure) > 0
     })
+}
+
+/// On short links, the first party that fails can move the others to an attempt in which they reach no input without it.
+#[test]
+fn a_bare_quorum_fails_a_prepared_job_with_a_dropped_input() -> TestResult {
+    let (none, last_two) = (PartySet::default(), select_parties([5, 6]));
+    let cases = [(last_two, none), (none, last_two)];
+    for (seed, (removed, absent)) in (1..=6).flat_map(|seed| cases.map(|case| (seed, case))) {
+        let config = ClusterConfig {
+            latency: Duration::from_millis(1)..=Duration::from_millis(2),
+            ..ClusterConfig::new(SharingParameters::new(7, 2).expect("the size is allowed"))
+        };
+        let simulation = &mut start_cluster(config, seed)?;
+        simulation.start_job(JobScript {
+            shape: ReportShape {
+                counterparty_count: 50,
+                top_count: 5,
+            },
+            ..build_open_job("open", 7, 20 * SECOND)
+        });
+        wait_for_inputs(simulation, 6)?;
+        simulation.start_party_changes(&[PartyChange {
+            removed,
+            silent_banks: BankSet::from_iter([SILENT_BANK]),
+            drops_unapproved_inputs: true,
+            ..rekey_parties([0])
+        }]);
+        wait_for_retirement(simulation, 1, PartySet::default())?;
+        simulation.start_fault(FaultKind::Kill, absent);
+        let is_failure = |kind: &_| matches!(kind, EventKind::JobFailed { reason, .. } if reason.contains("bank-04 cannot move"));
+        simulation.run_until("the job fails", 2 * TIMEOUT, |simulation| {
+            simulation.count_events(is_failure) > 0
+        })?;
+    }
+    Ok(())
 }
 
 #[test]

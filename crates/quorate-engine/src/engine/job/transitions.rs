@@ -84,10 +84,17 @@ impl Job {
         let is_lost = |input: &InputId| {
             (banks.iter()).any(|bank| *input == InputId::from_bank(bank.to_index(), input.part))
         };
-        // The holders of a committed result join no epoch. If the others are no quorum, they reach no input.
+        // The holders of a committed result and the parties that have failed the last attempt evaluate no further
+        // layer. If the others are no quorum, they reach no input. A snapshot may be past it, and waits for absent peers.
+        let failed_peers = reports.find_peers(context.peers, |peer| reports.is_exhausted(peer));
         let committed_peers = reports.find_peers(context.peers, |peer| peer.is_result_committed);
-        let is_stranded = !banks.is_empty()
-            && (context.peers - committed_peers).len() + 1 < context.parameters.get_quorum_size();
+        let candidates = match failed_peers.is_empty() || certified.is_some() {
+            true => context.peers,
+            false => context.responsive_peers,
+        };
+        let workers = candidates - committed_peers - failed_peers;
+        let is_stranded =
+            !banks.is_empty() && workers.len() + 1 < context.parameters.get_quorum_size();
         if let Some(run) = self.state.phase.get_run()
             && (is_stranded
                 || (run.executor.is_loading()
