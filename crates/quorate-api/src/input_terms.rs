@@ -251,7 +251,7 @@ mod tests {
     };
     use quorate_math::SharingParameters;
     use quorate_types::identity::Identity;
-    use quorate_types::ids::{MemberId, encode_value};
+    use quorate_types::ids::{BankId, BankSet, MemberId, encode_value};
     use quorate_types::signed::Signed;
     use rand::SeedableRng;
 
@@ -309,6 +309,36 @@ mod tests {
             file_commitment: None,
             terms: Some(Signed::new(roster, identity, MemberId(0), terms).into()),
         }
+    }
+
+    #[test]
+    fn a_restatement_needs_no_input_of_a_bank_that_was_added_after_its_occurrence() {
+        let (roster, identities, source) = build_job(None);
+        let (id, banks) = ("fix".parse().unwrap(), roster.get_banks());
+        let restatement = source.build_restatement(&roster, id, BankId(0), banks, Duration::ZERO);
+        let check_job = |specification: &Specification, min_bank_count| {
+            let definition = Definition {
+                specification: Specification {
+                    suppliers: BankSet::with_all(4),
+                    ..specification.clone()
+                },
+                created_at: Timestamp(0),
+            };
+            let job = JobInstance {
+                definition: Signed::new(&roster, &identities[3], MemberId(3), definition),
+                occurrence: None,
+            };
+            let policy = Policy {
+                min_bank_count,
+                ..Policy::default()
+            };
+            let report = Program::Report(ReportParameters::new(2, 1));
+            policy.check_job(&roster, &job, &report, false)
+        };
+        let refusal = Err(PolicyViolation::BankCount(3, 4));
+        assert_eq!(check_job(&restatement, None), Ok(()));
+        assert_eq!(check_job(&restatement, Some(4)), refusal);
+        assert_eq!(check_job(source.get_specification(), None), refusal);
     }
 
     #[test]

@@ -310,7 +310,11 @@ impl Policy {
         let bank_count = specification
             .min_bank_count
             .max(specification.get_min_fresh_count(roster.get_parameters().threshold));
-        let min_bank_count = self.get_min_bank_count(specification.suppliers.len());
+        let min_bank_count = match (specification.get_restatement(), self.min_bank_count) {
+            // The parties require all inputs of the occurrence, which has none of the banks that were added later.
+            (Some(_), None) => specification.min_bank_count,
+            _ => self.get_min_bank_count(specification.suppliers.len()),
+        };
         if bank_count < min_bank_count {
             return Err(PolicyViolation::BankCount(bank_count, min_bank_count));
         }
