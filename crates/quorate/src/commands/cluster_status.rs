@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::ensure;
-use quorate_client::{ClusterStatus, NetworkClient, PartyHealth};
+use quorate_client::{ClusterStatus, PartyHealth};
 
 use super::connection::ConnectionOptions;
 use super::exit_status::{NoQuorumError, UsageError};
@@ -39,9 +39,11 @@ impl StatusCommand {
     /// Runs the command.
     pub fn run_command(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
-            let party_index = self.find_party_index(client)?;
+            let name = (self.safe_to_stop.as_ref().and_then(Option::as_deref))
+                .unwrap_or(client.get_name());
             let started_at = client.compute_deadline(Duration::ZERO);
             let mut status = client.get_cluster_status(deadline).await?;
+            let mut party_index = self.find_party_index(&status, name)?;
             while self.wait && self.check_status(&status, party_index).is_err() {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 let remaining_time = deadline - client.compute_deadline(Duration::ZERO);
@@ -54,6 +56,7 @@ impl StatusCommand {
                 // poll, the previous status is outdated.
                 if !is_last_poll || remaining_time >= MIN_POLL_DURATION {
                     status = next_status?;
+                    party_index = self.find_party_index(&status, name)?;
                 }
                 if is_last_poll {
                     break;
@@ -68,18 +71,18 @@ impl StatusCommand {
         })
     }
 
-    /// Returns the party that the command is about: the named one, or else the client's own.
-    fn find_party_index(&self, client: &NetworkClient) -> Result<Option<usize>, UsageError> {
-        let roster = client.get_roster();
-        let member = match &self.safe_to_stop {
-            Some(Some(name)) => roster.find_by_name(name),
-            _ => Some(client.get_member()),
-        };
-        match member.and_then(|member| roster.get_party(member)) {
-            None if self.safe_to_stop.is_some() => Err(UsageError::new(
-                "--safe-to-stop needs the name of a bank in the roster",
-            )),
-            party => Ok(party.map(|party| party.to_index())),
+    /// Returns the index of the party of `name` in `status`. A change of the parties shifts the indices, and the
+    /// client may learn of one during any request.
+    fn find_party_index(
+        &self,
+        status: &ClusterStatus,
+        name: &str,
+    ) -> Result<Option<usize>, UsageError> {
+        match status.parties.iter().position(|party| party.name == name) {
+            None if self.safe_to_stop.is_some() => Err(UsageError::new(format!(
+                "--safe-to-stop needs the name of a bank in the roster that runs a party, and {name:?} is none; do not stop a removed party, which exits once the new parties hold its data"
+            ))),
+            index => Ok(index),
         }
     }
 

@@ -474,3 +474,19 @@ fn lists_of_several_chunks_move_with_an_open_and_a_finished_job() {
         assert!(rows.contains(expected), "{rows}");
     }
 }
+
+#[test]
+#[ignore = "second tier"]
+fn safe_to_stop_names_its_own_party_after_a_change_that_shifts_the_indices() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let roster_path = cluster.get_directory().join("roster.toml");
+    let first_roster = fs::read(&roster_path).unwrap();
+    (cluster.run_quorate("cluster change cluster --remove-party bank-01")).expect_success();
+    let check_party = |name: &str| {
+        fs::write(&roster_path, &first_roster).unwrap();
+        cluster.run_as(RISK_DESK, &format!("cluster status --safe-to-stop {name}"))
+    };
+    check_party("bank-01").expect_error(2, "do not stop a removed party");
+    let stdout = check_party("bank-04").stdout;
+    assert!(stdout.contains("NOT safe to stop bank-04"), "{stdout}");
+}
