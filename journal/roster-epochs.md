@@ -47,6 +47,15 @@ The simulator counted the holders of a bundle among the parties of the epoch tha
 A submission that the seal interrupted after its decision gets its receipt only once its input has moved, and that waited behind the inputs of 30 series. Such an input now moves first.
 In `roster-change --counterparties 4000`, with its three changes of the parties, the longest `submission_across_seal` fell from 14.9 s to 4.6 s. Those are single runs of the dev profile on an overloaded host, whose load differed.
 
+## Review
+
+A model-labelled review on real processes made 45 random changes at 4 and 7 parties, with kills, freezes, wiped disks and restored backups at four steps. It also ran rival proposals, a party that missed
+three changes, data of 0.3.0 at 4 and 14 parties, inputs of 150,000 rows, and series with late inputs, minimum holders, large groups and inputs by ID across 13 parties. No input or result was lost or wrong. It found three faults:
+
+- A job with a dropped input stayed `running` with exactly 2t+1 parties, in 4 of 4 runs. The first party to fail moved the others to an attempt whose first stage reads no input. On the simulator's default links of 60 to 120 ms, the same case passed.
+- `--safe-to-stop` answered for another party, by the index in the client's earlier roster.
+- Default policies refused the restatement of an occurrence from before a bank was added.
+
 ## Left open
 
 - In one of four runs of `chaos --change-parties --parties 7`, two parties failed within 0.1 s of the seal, and a program of the old epoch stayed at layer 6 until they returned. Two others had joined its committee.

@@ -290,6 +290,22 @@ fn a_job_fails_at_its_deadline_with_the_name_of_a_bank_that_has_not_approved() -
 }
 
 #[test]
+#[should_panic(expected = "the second change waits for the silent bank")]
+fn an_unapproved_input_of_the_previous_change_blocks_no_change_that_drops_it() {
+    let simulation = &mut save_unapproved_input().unwrap();
+    simulation.start_party_changes(&[PartyChange {
+        silent_banks: BankSet::from_iter([SILENT_BANK]),
+        drops_unapproved_inputs: true,
+        ..rekey_parties([1])
+    }]);
+    let has_changed = |simulation: &Simulation| simulation.get_latest_roster().get_version() == 2;
+    simulation.run_for(20 * SECOND);
+    let is_prompt = has_changed(simulation);
+    (simulation.run_until("the second change is in effect", 2 * TIMEOUT, has_changed)).unwrap();
+    assert!(is_prompt, "the second change waits for the silent bank");
+}
+
+#[test]
 fn a_change_that_drops_unapproved_inputs_erases_them_without_waiting() -> TestResult {
     let simulation = &mut start_parties(4, 8)?;
     simulation.start_job(build_open_job("open", 4, 30 * SECOND));
