@@ -17,13 +17,11 @@ use parking_lot::Mutex;
 use quorate_component::storage::{BlobName, ReadError, ReadResult, WriteError};
 use quorate_engine::engine::list_snapshot_names;
 use quorate_types::ids::{Digest, PlanDigest};
-use quorate_types::time::TICK_INTERVAL;
 use rustix::fs::StatVfs;
 
 use super::data_stamp::{DirectoryId, SnapshotListing, get_change_time};
 use super::directory_watch::DirectoryWatch;
 use super::error::{StorageError, WithPath, to_write_error};
-use super::shared_sync::SharedSync;
 use super::sync_pool::SyncPool;
 use super::{StorageConfig, StorageStatistics, files};
 
@@ -49,24 +47,13 @@ pub(super) struct StagedBlob {
 pub(super) struct BlobFiles {
     config: StorageConfig,
     statistics: Arc<StorageStatistics>,
-    sync_pool: SyncPool,
-    /// In the order of [`BLOB_KINDS`].
-    directory_syncs: [Arc<SharedSync>; 3],
+    directory_syncs: SyncPool,
     /// In the order of [`BLOB_KINDS`].
     watches: [DirectoryWatch; 3],
     /// The blobs whose deletion has failed, and that the party has neither written nor read since.
     failed_deletions: Mutex<BTreeSet<BlobName>>,
     /// The temporary files of failed writes that could not be removed.
     undeleted_files: Mutex<Vec<PathBuf>>,
-}
-
-/// Returns the index of the kind of `name` in [`BLOB_KINDS`].
-fn get_kind_index(name: BlobName) -> usize {
-    match name {
-        BlobName::Content(_) => 0,
-        BlobName::Checkpoint(_) => 1,
-        BlobName::Result(_) => 2,
-    }
 }
 
 impl BlobFiles {
@@ -104,13 +91,7 @@ impl BlobFiles {
             Self {
                 config: config.clone(),
                 statistics,
-                sync_pool: SyncPool::new(2 * MAX_WRITE_COUNT).with_path(&directory)?,
-                directory_syncs: BLOB_KINDS.map(|to_name| {
-                    let directory = get_directory(to_name(Digest::default()));
-                    SharedSync::new(TICK_INTERVAL, move || {
-                        fs::File::open(&directory)?.sync_all()
-                    })
-                }),
+                directory_syncs: SyncPool::new(2 * MAX_WRITE_COUNT).with_path(&directory)?,
                 watches,
                 failed_deletions: Mutex::default(),
                 undeleted_files: Mutex::default(),
@@ -144,7 +125,7 @@ impl BlobFiles {
             self.release_bytes(size_bytes);
             self.record_write_failure(name, size_bytes, &error)
         })?;
-        match self.write_file(name, file, data) {
+        match self.write_file(name, (file, &staged.path), data) {
             Ok(()) => Ok(staged),
             Err(error) => Err(self.discard_blob(name, staged, &error)),
         }
@@ -302,9 +283,14 @@ impl BlobFiles {
         ReadError::Failed(error)
     }
 
-    fn write_file(&self, name: BlobName, mut file: fs::File, data: &[u8]) -> io::Result<()> {
-        let directory_sync =
-            self.directory_syncs[get_kind_index(name)].request_sync(&self.sync_pool);
+    fn write_file(
+        &self,
+        name: BlobName,
+        (mut file, path): (fs::File, &Path),
+        data: &[u8],
+    ) -> io::Result<()> {
+        let path = path.to_owned();
+        let directory_sync = (self.directory_syncs).start_sync(move || files::sync_parent(&path));
         let checksum = match name {
             BlobName::Content(digest) => digest,
             BlobName::Checkpoint(_) | BlobName::Result(_) => compute_checksum(name, data),
@@ -402,7 +388,11 @@ impl BlobFiles {
     }
 
     fn get_watch(&self, name: BlobName) -> &DirectoryWatch {
-        &self.watches[get_kind_index(name)]
+        &self.watches[match name {
+            BlobName::Content(_) => 0,
+            BlobName::Checkpoint(_) => 1,
+            BlobName::Result(_) => 2,
+        }]
     }
 
     fn get_path(&self, name: BlobName) -> PathBuf {

@@ -14,7 +14,6 @@ mod health;
 mod record_log;
 mod record_store;
 mod record_writer;
-mod shared_sync;
 mod state_file;
 mod sync_pool;
 #[cfg(test)]

@@ -22,18 +22,13 @@ impl SyncPool {
         PriorityPool::new("sync", max_sync_count).map(Self)
     }
 
-    /// Runs `task`, which reports the result of its sync itself.
-    pub(super) fn spawn_task(&self, task: impl FnOnce() + Send + 'static) {
-        self.0.spawn_task(0, task);
-    }
-
     /// Starts `sync`.
     pub(super) fn start_sync(
         &self,
         sync: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) -> PendingSync {
         let (sender, receiver) = flume::bounded(1);
-        self.spawn_task(move || drop(sender.send(sync())));
+        self.0.spawn_task(0, move || drop(sender.send(sync())));
         PendingSync {
             receiver,
             result: None,
