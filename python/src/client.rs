@@ -302,8 +302,10 @@ impl Client {
             timeout,
             parse_table,
             move |exposures, job| {
+                let exposures =
+                    (exposures.assign_ids(&job, &list_orders)).map_err(convert_client_error)?;
                 let reader = move |job: &Job| {
-                    let values = exposures.compute_values(&client, job, &list_orders)?;
+                    let values = client.compute_report_values(job, &exposures)?;
                     sender.send(values.skipped_ids.clone()).ok();
                     Ok(values)
                 };

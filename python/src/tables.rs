@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use quorate_client::{ClientError, InputValues, Job, JobOptions, ListSource, NetworkClient};
+use quorate_client::{ClientError, Job, JobOptions, ListSource};
 use quorate_files::{
     Exposures, FileError, FileErrorKind, InputFile, InputOptions, InputTarget, ListFile,
     MemoryCell, MemoryColumn, ProgramInput, TableSource, check_qualifier_columns, parse_file,
@@ -161,26 +161,20 @@ impl ExposureTable {
 }
 
 impl ParsedExposures {
-    /// Returns the values that a bank submits to the report `job`, and the skipped IDs.
-    pub(crate) fn compute_values(
-        &self,
-        client: &NetworkClient,
+    /// Returns the exposures by ID. A vector gets the IDs of `job`, and keeps them if it is late for that job.
+    pub(crate) fn assign_ids(
+        self,
         job: &Job,
         list_orders: &ListOrders,
-    ) -> Result<InputValues, ClientError> {
-        let exposures = match self {
-            Self::ById(exposures) => exposures,
+    ) -> Result<Exposures, ClientError> {
+        match self {
+            Self::ById(exposures) => Ok(*exposures),
             Self::InListOrder(amounts, options) => {
                 list_orders.check_order(job)?;
-                let list = job.require_counterparties()?;
-                &parse_columns(
-                    list.iter_counterparties().map(|row| row.id),
-                    amounts,
-                    options,
-                )?
+                let rows = job.require_counterparties()?.iter_counterparties();
+                parse_columns(rows.map(|row| row.id), &amounts, &options)
             }
-        };
-        client.compute_report_values(job, exposures)
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 import time
 from datetime import UTC, datetime, timedelta
 
+import numpy as np
 import pandas as pd
 import pytest
 from local_cluster import TIMEOUT_SECONDS
@@ -79,3 +80,19 @@ def test_a_late_input_is_carried_and_an_amendment_is_checked_against_it(clients)
     refusals = desk.check_amendment("late", ["A"], max_input_age="7day")["refusals"]
     assert ["max_removed_percent" in refusal["cause"] for refusal in refusals] == [True] * 4
     assert len(desk.get_counterparties("late@3")) == 2
+
+
+def test_a_late_vector_keeps_the_ids_of_the_occurrence_that_it_has_missed(clients):
+    desk, *banks = clients
+    desk.create_report(
+        "late-vector", ["A", "B"], every="1day", deadline="1day", start_at=datetime.now(UTC)
+    )
+    desk.cancel_job("late-vector@1")
+    assert desk.amend_series("late-vector", ["B", "A"]) == "late-vector@2"
+    receipts = [
+        banks[0].submit_exposures("late-vector@1", exposures, carry_if_late=True)
+        for exposures in (np.array([7, 1]), {"A": 7, "B": 1})
+    ]
+    # Other amounts would be refused without `replace`.
+    assert receipts[0]["job"]["id"] == "late-vector@2"
+    assert receipts[0]["inputs"] == receipts[1]["inputs"]
