@@ -92,7 +92,16 @@ impl JobResult {
             let program = self.job.require_custom_program()?;
             result.ids = OutputIds::label_outputs(program, list, &outputs);
             result.skipping_banks.clone_from(&self.skipping_banks);
-            for (bank, change) in &self.list_changes {
+            let has_input_by_id = |bank: &String| {
+                (program
+                    .get_list()
+                    .into_iter()
+                    .flat_map(ProgramList::iter_inputs))
+                .any(|input| input.bank.as_ref().is_none_or(|name| name == bank))
+            };
+            for (bank, change) in
+                (self.list_changes.iter()).filter(|(bank, _)| has_input_by_id(bank))
+            {
                 let ids = Vec::from_iter(
                     (list.iter_counterparties().zip(&change.is_mismatched))
                         .filter(|(_, is_mismatched)| **is_mismatched)

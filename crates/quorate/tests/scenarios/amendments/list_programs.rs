@@ -147,6 +147,19 @@ fn check_result(result: &JobResult, list: &List, inputs: &[Amounts]) {
     }
 }
 
+async fn create_series(cluster: &Cluster, program: CustomProgram, list: String) -> Job {
+    let options = JobOptions {
+        every: Some(Duration::from_secs(20)),
+        deadline: Some(Duration::from_secs(5)),
+        max_input_age: Some(Duration::from_secs(3600)),
+        start_at: Some(format_time(cluster.desk.compute_deadline(Duration::ZERO))),
+        ..JobOptions::default()
+    };
+    let source = ListSource::File("list".to_owned(), list.into());
+    let parameters = options.build_program_with_list(parse_id("hourly"), program, Some(&source));
+    cluster.create_job(&parameters.unwrap()).await.unwrap()
+}
+
 async fn run_series(seed: u64) {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let parameters = choose_parameters(seed % 2 == 1);
@@ -160,18 +173,9 @@ async fn run_series(seed: u64) {
     };
     (0..4).for_each(|bank| cluster.set_policy(bank, policy.clone()));
     let cluster = &cluster;
-    let options = JobOptions {
-        every: Some(Duration::from_secs(20)),
-        deadline: Some(Duration::from_secs(5)),
-        max_input_age: Some(Duration::from_secs(3600)),
-        start_at: Some(format_time(cluster.desk.compute_deadline(Duration::ZERO))),
-        ..JobOptions::default()
-    };
     let mut list = generate_list(random);
-    let source = ListSource::File("list".to_owned(), format_list(&list).into());
     let program = build_program(cluster.desk.get_bank_names()).unwrap();
-    let parameters = options.build_program_with_list(parse_id("hourly"), program, Some(&source));
-    let mut next_job = cluster.create_job(&parameters.unwrap()).await.unwrap();
+    let mut next_job = create_series(cluster, program, format_list(&list)).await;
     let digest = next_job.instance.get_specification().get_program_digest();
     let (mut inputs, mut silent_bank) = (vec![Amounts::new(); 4], None);
     for occurrence in 1..=8 {
@@ -217,4 +221,38 @@ async fn exhaustive_carried_and_late_inputs_follow_their_ids() {
     for seed in 2..100 {
         run_series(seed).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_carried_input_without_amounts_by_id_lacks_no_id() {
+    let cluster = &Cluster::start_default().await;
+    let banks = cluster.desk.get_bank_names();
+    let mut builder = ProgramBuilder::new(banks.clone());
+    builder.declare_list(MAX_ROW_COUNT).unwrap();
+    let build_input = |bank: &String| Input::new("x", [], 0..=9).with_bank(bank);
+    let mut total = builder.declare_input(build_input(&banks[3])).unwrap();
+    for bank in &banks[..3] {
+        let input = builder.declare_list_input(build_input(bank)).unwrap();
+        total = builder.add_arrays(total, input).unwrap();
+    }
+    builder.declare_output("y", total, ["risk-desk"]).unwrap();
+    let list = "counterparty_id\nA\n".to_owned();
+    let first = create_series(cluster, builder.build_program().unwrap(), list.clone()).await;
+    let digest = first.instance.get_specification().get_program_digest();
+    let submit_values = async |job: &Job, bank: usize, values: Vec<i64>| {
+        let job = job.clone().with_approval(digest);
+        let submission =
+            cluster.banks[bank].submit_input(&job, values, false, cluster.get_deadline());
+        submission.await.unwrap();
+    };
+    submit_values(&first, 3, vec![5]).await;
+    let second = amend_series(cluster, AmendmentOptions::default(), Some(list + "B\n")).await;
+    let second = wait_for_occurrence(cluster, &second, 2).await;
+    for bank in 0..3 {
+        submit_values(&second, bank, vec![1, 2]).await;
+    }
+    let result = cluster.wait_for_result(&second).await.unwrap();
+    let result = result.to_program_result().unwrap();
+    assert_eq!(result.outputs[0].values, [8, 11]);
+    assert_eq!(result.missing_ids, BTreeMap::new());
 }
