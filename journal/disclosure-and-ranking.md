@@ -19,6 +19,9 @@ The selected rows that do not qualify must be erased with their indices, and a r
 like the erasure for limits: it concatenated 71 products, and storing that needed another opening. One product of concatenated planes takes one round, also for limits.
 The main job then opens 7,424,250 bytes instead of 7,420,700, with its preparation.
 
+`quorate-bench hourly --jobs 1 --seed 7`, without and with `--min-holders 2`, alternately in a development build on a loaded host, waited 2.34, 2.30 and 2.41 s against
+2.54, 2.38 and 2.54 s. A party received 28.7, 27.1 and 26.9 MB against 27.1, 27.3 and 28.1 MB.
+
 The width of the count is stored in the job, and not derived from each occurrence's banks, because carried inputs have it in their encoding.
 An input is carried only under an equal rule. Allowing a higher minimum would let a creator count the holders of a silent bank's rows by amendments.
 
@@ -44,6 +47,9 @@ Single runs on real processes, in a development build on a loaded host, all equa
 | 11 parties, links of 20 to 150 ms | 40,000 | 1.8 s | 5.5 s with round limits, 6.2 s with any | 197 MB |
 | 7 parties | 200,000 | 1.2 s | 6.5 s | 577 MB |
 | 4 parties, dealt | 200,000 | 1.6 s | 16.3 s | 1.8 GB |
-| 22 parties, packed | 8,000 | 2.5 s | 4.5 s | 202 MB |
+| 22 parties, packed | 40,000 | 2.8 s | 3.1 s | 451 MB |
+
+The first version never finished at 22 parties and 40,000 rows. The wrong guess was the host's load, until the parties turned out to be idle: the report has no phases with PRSS,
+and the same predicate started the packed stage. No test had combined it with packing.
 
 One stage computes all quotients, which is why the rows are limited. Dividing that stage by rows would bound its segment, at 8 more rounds per part.
