@@ -1,6 +1,7 @@
 //! The operations of a bank that supplies an input.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
 use quorate_api::statement::InputReceipt;
@@ -17,6 +18,7 @@ use crate::input::submission;
 use crate::input::submission::{InputValues, StoredInput, upload_input};
 use crate::input::upload::UploadGoal;
 use crate::programs::report;
+use crate::roster::chain::read_views;
 use crate::state::job::Job;
 
 impl<E: Environment> Client<E> {
@@ -83,6 +85,8 @@ impl<E: Environment> Client<E> {
         let amounts = &Arc::new(Zeroizing::new(values));
         self.check_policy(job)?;
         self.follow_epochs(|client| async move {
+            // Added banks lower the limits. One view suffices, so that the check needs no quorum.
+            read_views(&client, |_| false, Some(Duration::ZERO), deadline).await?;
             (check_bounds(&client, job, amounts.clone(), job.bank_count, deadline).await).map(drop)
         })
         .await

@@ -129,6 +129,9 @@ async fn clients_with_an_old_roster_cannot_wrap_a_total_around() {
     wait_for_occurrence(&cluster, &series, 3).await;
     let job = series.with_occurrence(3).unwrap();
     assert_eq!(job.get_amount_limit(), AMOUNT_LIMIT_HUNDREDTHS);
+    let (amounts, deadline) = (vec![MAX_AMOUNT; GROUP_SIZE + 1], cluster.get_deadline());
+    let outcome = cluster.banks[22].check_input(&job, amounts, deadline).await;
+    assert_error(outcome, "is not below 100000000000000 hundredths");
     if submit_amounts(&cluster, 0..24, &job, vec![MAX_AMOUNT; GROUP_SIZE + 1])
         .await
         .is_ok()
