@@ -1,6 +1,7 @@
 //! Input bundles from the bank's client to the parties' shares.
 
 use quorate_api::bundle::{Bundle, BundleError, VerifiedHeader};
+use quorate_api::dealt_bundle::DealtBundle;
 use quorate_circuit::{InputKind, InputPart};
 use quorate_math::{
     Field, PRIME_MODULUS, ShareIndex, SharingParameters, index_shares, pack_bits,
@@ -164,5 +165,27 @@ fn a_stored_input_stays_secret_from_a_thief_of_more_than_t_identity_keys() {
         quorate_math::reconstruct_vector(Field::Prime, 3, &shares).unwrap(),
         get_values()[2],
         "the identity keys have decrypted the input"
+    );
+}
+
+/// A known issue: a client holds the corrections of all parties at once.
+#[test]
+#[should_panic(expected = "the client holds")]
+fn the_size_of_a_dealt_bundle_in_memory_is_independent_of_the_party_count() {
+    let [small_bytes, large_bytes] = [16, 31].map(|party_count| {
+        let random = &mut ChaCha20Rng::seed_from_u64(1);
+        let parameters = SharingParameters::with_default_threshold(party_count).unwrap();
+        let (roster, identities) = Roster::generate_local(parameters, random);
+        let (identity, values) = (&identities[usize::from(BANK.0)], get_values());
+        let bundle =
+            DealtBundle::share_values(&roster, identity, BANK, BINDING, &LAYOUT, &values, random);
+        let corrections = bundle.unwrap().corrections.into_iter().flatten();
+        corrections
+            .map(|correction| correction.len())
+            .sum::<usize>()
+    });
+    assert!(
+        large_bytes <= small_bytes,
+        "the client holds {small_bytes} bytes at 16 parties, and {large_bytes} at 31"
     );
 }

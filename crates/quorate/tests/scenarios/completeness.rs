@@ -1,5 +1,6 @@
 //! A party repairs whatever it must keep, and counts it as missing until it has it.
 
+mod archive_size;
 mod conflicts;
 mod lost_amendments;
 mod lost_content;

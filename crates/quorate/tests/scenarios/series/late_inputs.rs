@@ -280,6 +280,22 @@ async fn a_restored_late_input_refuses_an_older_one() {
     assert_eq!(run_occurrence(cluster, &series, 4).await, (403, true));
 }
 
+/// A known issue: `SlotStatus` has only the `amounts_tag` of the discarded input.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repetition is refused: Refused(AlreadySubmitted")]
+async fn a_restored_late_input_is_repeated_without_a_replacement() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, 10 * PERIOD).await;
+    let missed = wait_for_occurrence(cluster, &series, 2).await;
+    sleep_seconds(6).await;
+    submit_late(cluster, &missed, 200, false).await.unwrap();
+    let job = wait_for_occurrence(cluster, &series, 3).await;
+    cluster.submit_input(&job, LATE_BANK, 300).await.unwrap();
+    cancel_job(cluster, "hourly@3").await;
+    let outcome = submit_late(cluster, &missed, 200, false).await;
+    outcome.expect("the repetition is refused");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_late_input_beyond_the_maximum_age_is_refused_and_blocks_no_amendment() {
     let cluster = &Cluster::start_default().await;
