@@ -19,3 +19,4 @@ mod privacy;
 mod programs;
 mod report;
 mod report_job;
+mod utilization_memory;
