@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use quorate_circuit::Program;
-use quorate_circuit::report::{RowMap, normalize_id};
+use quorate_circuit::report::{RowMap, fold_id_case};
 use serde::{Deserialize, Serialize};
 
 use crate::content_id::ContentId;
@@ -109,7 +109,7 @@ impl NumberedLists {
                 }
                 let mut assign_number = |id| {
                     let next_number = (old_count + numbers.len()) as u32;
-                    *numbers.entry(normalize_id(id)).or_insert(next_number)
+                    *numbers.entry(fold_id_case(id)).or_insert(next_number)
                 };
                 let (id, _, group_id) = list.decode_row(location)?;
                 let number = old_row.unwrap_or_else(|| assign_number(id));
@@ -121,7 +121,7 @@ impl NumberedLists {
         if keeps_groups.contains(&true) {
             let mut group_numbers = OptionalRows::new(old_count);
             for (location, index) in lists[0].iter_locations().zip(0..) {
-                if let Some(&number) = numbers.get(&normalize_id(lists[0].decode_row(location)?.0))
+                if let Some(&number) = numbers.get(&fold_id_case(lists[0].decode_row(location)?.0))
                 {
                     group_numbers.set_row(index, number);
                 }

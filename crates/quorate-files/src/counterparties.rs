@@ -1,14 +1,15 @@
 //! The counterparty list of a job.
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::hash::BuildHasher;
 use std::path::Path;
 
 use foldhash::{HashMap, HashMapExt, HashSet};
 pub use quorate_circuit::report::MAX_COUNTERPARTY_COUNT;
-pub(crate) use quorate_circuit::report::normalize_id;
-use quorate_circuit::report::trim_id;
+use quorate_circuit::report::{fold_id_case, trim_id};
 use serde::{Deserialize, Serialize, Serializer};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::group_ids::{check_exported_id, check_group_ids};
@@ -91,8 +92,7 @@ impl CounterpartyList {
                 };
                 list.push_row(&row).map_err(|kind| kind.attach_line(line))
             })
-            .and_then(|()| list.check_new_rows(|index| index + 1))
-            .and_then(|()| list.finish_rows(|index| index + 1))
+            .and_then(|()| list.finish_new_rows(|index| index + 1))
             .map_err(|error| error.attach_file(LIST_NAME))
     }
 
@@ -109,7 +109,7 @@ impl CounterpartyList {
         for row in rows {
             list.push_row(&row?).ok()?;
         }
-        list.finish_rows(|index| index + 1).ok()
+        list.finish_rows(fold_id_case, |index| index + 1).ok()
     }
 
     /// Reads a CSV file or a workbook.
@@ -156,8 +156,7 @@ impl CounterpartyList {
             })
         })
         .and_then(|summary| {
-            list.check_new_rows(|index| lines[index])?;
-            let list = list.finish_rows(|index| lines[index])?;
+            let list = list.finish_new_rows(|index| lines[index])?;
             if has_sum_footer(&list, source, options)? {
                 return Err(list
                     .build_footer_error(list.len() - 1)
@@ -203,7 +202,7 @@ impl CounterpartyList {
         let mut group_indices = HashMap::new();
         let assign_group = self.iter_counterparties().map(|counterparty| {
             let id = counterparty.group_id.unwrap_or(counterparty.id);
-            *group_indices.entry(normalize_id(id)).or_insert_with(|| {
+            *group_indices.entry(fold_id_case(id)).or_insert_with(|| {
                 ids.push(id.to_owned());
                 ids.len() - 1
             })
@@ -288,11 +287,43 @@ impl CounterpartyList {
         FileErrorKind::ListFooter(truncate_cell(self.get_counterparty(index).id))
     }
 
-    fn finish_rows(self, get_line: impl Fn(usize) -> usize) -> Result<Self, LineError> {
+    fn finish_new_rows(self, get_line: impl Fn(usize) -> usize) -> Result<Self, LineError> {
+        self.check_new_rows(&get_line)?;
+        (self.finish_rows(normalize_id, &get_line)?).unify_group_ids(get_line)
+    }
+
+    /// Gives each group one Unicode form, that of its listed ID if it has one, because stored IDs ignore only letter case.
+    fn unify_group_ids(self, get_line: impl Fn(usize) -> usize) -> Result<Self, LineError> {
+        let is_ascii =
+            |row: Counterparty<&str>| row.id.is_ascii() && row.group_id.is_none_or(str::is_ascii);
+        if !self.has_groups() || self.iter_counterparties().all(is_ascii) {
+            return Ok(self);
+        }
+        let rows = self.iter_counterparties();
+        let mut spellings =
+            HashMap::from_iter(rows.clone().map(|row| (normalize_id(row.id), row.id)));
+        let mut list = Self::EMPTY;
+        for (index, mut row) in rows.enumerate() {
+            if let Some(id) = &mut row.group_id {
+                let spelling = *spellings.entry(normalize_id(id)).or_insert(id);
+                if fold_id_case(spelling) != fold_id_case(id) {
+                    *id = spelling;
+                }
+            }
+            (list.push_row(&row)).map_err(|kind| kind.attach_line(get_line(index)))?;
+        }
+        Ok(list)
+    }
+
+    fn finish_rows(
+        self,
+        fold_id: impl Fn(&str) -> Cow<'_, str> + Copy,
+        get_line: impl Fn(usize) -> usize,
+    ) -> Result<Self, LineError> {
         if self.cell_ends.is_empty() {
             return Err(FileErrorKind::EmptyList.into());
         }
-        match self.find_duplicate_id() {
+        match self.find_duplicate_id(fold_id) {
             Some((first_index, index)) => Err(FileErrorKind::DuplicateId {
                 id: self.get_counterparty(index).id.to_owned(),
                 first_line: get_line(first_index),
@@ -337,8 +368,11 @@ impl CounterpartyList {
     }
 
     /// Returns the indices of the first and the second occurrence of the first repeated ID.
-    fn find_duplicate_id(&self) -> Option<(usize, usize)> {
-        let ids = self.iter_counterparties().map(|row| normalize_id(row.id));
+    fn find_duplicate_id(
+        &self,
+        fold_id: impl Fn(&str) -> Cow<'_, str> + Copy,
+    ) -> Option<(usize, usize)> {
+        let ids = self.iter_counterparties().map(|row| fold_id(row.id));
         // Sorted hashes rule out duplicates without the cache miss per row that a table costs.
         let hasher = foldhash::quality::RandomState::default();
         let mut hashes: Vec<u64> = ids.clone().map(|id| hasher.hash_one(id)).collect();
@@ -354,6 +388,15 @@ impl CounterpartyList {
 impl Serialize for CounterpartyList {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.iter_counterparties())
+    }
+}
+
+/// Returns the form in which the IDs and categories of files are compared: upper case, in Unicode NFC.
+#[inline]
+pub(crate) fn normalize_id(id: &str) -> Cow<'_, str> {
+    match fold_id_case(id) {
+        id if id.is_ascii() => id,
+        id => Cow::Owned(id.nfc().collect()),
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 
-/// Returns the form in which IDs are compared.
+/// Returns the form in which the IDs of stored lists are compared. The rows of their groups depend on it, so it
+/// cannot change.
 #[inline]
-pub fn normalize_id(id: &str) -> Cow<'_, str> {
+pub fn fold_id_case(id: &str) -> Cow<'_, str> {
     let id = trim_id(id);
     // Bytes from 'a' up include the lower-case letters and everything outside ASCII.
     if id.bytes().fold(0, u8::max) >= b'a' {

@@ -234,9 +234,11 @@ impl Exposures {
         while amounts.len() < list.len() {
             let batch = Vec::from_iter(ids.by_ref().take(BATCH_SIZE));
             for net in table.find_entries(&batch) {
-                if let Some(index) = net.and_then(|net| table.get_entries().element_offset(net)) {
-                    is_known[index] = true;
-                }
+                // A stored list can have two Unicode forms of one ID. Only the first gets the amount.
+                let net = net.filter(|net| {
+                    (table.get_entries().element_offset(net))
+                        .is_some_and(|index| !std::mem::replace(&mut is_known[index], true))
+                });
                 // `finish_rows` checked the range.
                 amounts.push(net.map_or(0, |net| *net.hundredths as i64));
             }

@@ -233,3 +233,15 @@ fn an_error_cell_of_a_workbook_is_refused_only_in_a_row_that_the_filter_may_sele
         }
     });
 }
+
+#[test]
+fn the_unicode_form_of_a_value_splits_no_group_and_drops_no_row() {
+    let column = "city|Z\u{fc}rich|Zu\u{308}rich|ZU\u{308}RICH|Zurich";
+    for (definition, expected) in [
+        ("group_by = 'city'", "2 rows"),
+        ("where = { city = 'Z\u{fc}rich' }", "3 rows"),
+        ("where = { city = 'zu\u{308}rich' }", "3 rows"),
+    ] {
+        assert_eq!(count_rows(column, definition, json!({})), expected);
+    }
+}

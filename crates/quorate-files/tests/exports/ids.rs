@@ -195,3 +195,26 @@ fn a_quoted_cell_after_a_space_may_have_a_line_break() {
         ))
     });
 }
+
+#[test]
+fn the_unicode_form_of_an_id_does_not_matter_in_a_new_list() {
+    let cases = [
+        ("A,\u{e9}\nB,e\u{301}\nC,E", "[\u{e9}, E]"),
+        ("A,e\u{301}\n\u{c9},\nC,E", "[\u{c9}, E]"),
+        ("\u{e9},\ne\u{301},", "line 3"),
+    ];
+    assert_cases(&cases, |rows| {
+        read_groups(format!("counterparty_id,group_id\n{rows}\n"))
+    });
+}
+
+#[test]
+fn a_stored_list_with_two_unicode_forms_keeps_its_groups_and_doubles_no_amount() {
+    let rows = [("\u{e9}", "\u{fc}"), ("e\u{301}", "u\u{308}")]
+        .map(|(id, group_id)| Some(Counterparty::from((id, "", Some(group_id)))));
+    let list = CounterpartyList::from_stored_rows(rows.into_iter(), 0, 0).unwrap();
+    assert_eq!(list.get_groups().indices, [0, 1]);
+    let file = "counterparty_id,exposure\ne\u{301},1\n\u{c9},2\n";
+    let exposures = Exposures::parse_bytes("input", file.as_bytes()).unwrap();
+    assert_eq!(exposures.compute_listed_amounts(&list).unwrap().0, [300, 0]);
+}
