@@ -221,3 +221,20 @@ fn the_rule_keeps_the_filter_and_adds_one_round_and_few_bytes_to_the_main_job() 
     }
     Ok(())
 }
+
+#[test]
+fn parties_see_the_same_whether_all_rows_or_none_have_enough_holders() -> TestResult {
+    for variant in VARIANTS {
+        let [all, none] = [(BANK_COUNT, 9), (BANK_COUNT + 1, 0)].map(|(min_count, row_count)| {
+            let parameters = add_rule(ReportParameters::new(9001, 9), min_count);
+            let job = create_job(parameters, variant, BANK_COUNT, |rng, _| {
+                rng.random_range(1..1000)
+            })?;
+            assert_eq!(job.compute_expected_rows().len(), row_count);
+            let outcome = job.run_phase(Phase::Whole)?;
+            TestResult::Ok((outcome.revealed, outcome.views[0].len()))
+        });
+        assert!(all? == none?, "{variant:?}");
+    }
+    Ok(())
+}
