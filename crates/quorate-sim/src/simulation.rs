@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_client::Policy;
+use quorate_client::{JobId, JobStatus, Policy};
 use quorate_component::storage::BlobName;
 use quorate_protocol::host::Chain;
 use quorate_protocol::message::Message;
@@ -225,6 +225,20 @@ impl Simulation {
             self.run_for(POLL_INTERVAL);
         }
         Ok(())
+    }
+
+    /// Runs until the risk desk has the status of the job `id`, or fails after `timeout`.
+    pub fn fetch_status(&mut self, id: JobId, timeout: Duration) -> Result<JobStatus, RunError> {
+        let (workload, status) = (self.get_workload(), Arc::new(Mutex::new(None)));
+        let output = Arc::clone(&status);
+        self.clients.spawn_task(async move {
+            let client = workload.start_risk_desk();
+            let status = (client.get_status(&id, client.compute_deadline(timeout))).await;
+            *output.lock() = status.ok();
+        });
+        let activity = "the status arrives";
+        self.run_until(activity, timeout, |_| status.lock().is_some())?;
+        status.lock().take().ok_or(RunError::Timeout(activity))
     }
 
     /// Runs until a client has seen a committed layer of any job, or fails after `timeout`.

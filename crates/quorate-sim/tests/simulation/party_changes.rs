@@ -10,6 +10,7 @@ use quorate_sim::{
     ClusterConfig, FIRST_DEALT_SEED, FIRST_EPOCH_SEED, JobScript, Scenario, Simulation,
 };
 use quorate_types::ids::{BankSet, PartyId, PartySet};
+use quorate_types::time::Timestamp;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 
@@ -92,6 +93,40 @@ fn a_party_that_has_slept_through_three_changes_joins_the_last_epoch() -> TestRe
     })?;
     simulation.end_fault(fault);
     finish_run(simulation, 1)
+}
+
+/// Returns the `finished_at` of a job at its end, after every disk is replaced, and after a change of the parties.
+fn list_end_times() -> TestResult<[Timestamp; 3]> {
+    let simulation = &mut start_parties(4, 1)?;
+    let fetch_end_time = |simulation: &mut Simulation| -> TestResult<Timestamp> {
+        let id = "job".parse().expect("the ID is valid");
+        let status = simulation.fetch_status(id, TIMEOUT)?;
+        Ok(status.finished_at.expect("the job has ended"))
+    };
+    start_job(simulation, "job", Duration::ZERO);
+    simulation.run_for(10 * SECOND);
+    let original_time = fetch_end_time(simulation)?;
+    for party in 0..4 {
+        let fault = simulation.start_fault(FaultKind::LostVolume, select_parties([party]));
+        simulation.end_fault(fault);
+        simulation.run_for(5 * SECOND);
+    }
+    let repaired_time = fetch_end_time(simulation)?;
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    wait_for_retirement(simulation, 1, PartySet::default())?;
+    Ok([original_time, repaired_time, fetch_end_time(simulation)?])
+}
+
+#[test]
+#[should_panic(expected = "the change has moved finished_at")]
+fn a_change_keeps_the_end_time_of_a_job_that_its_parties_have_recovered() {
+    let [original_time, repaired_time, changed_time] = list_end_times().unwrap();
+    assert!(repaired_time - original_time < SECOND);
+    let error = changed_time - original_time;
+    assert!(
+        error < SECOND,
+        "the change has moved finished_at by {error:?}"
+    );
 }
 
 /// Injects a fault at each step of a change that removes party 0, and of one that adds it again.
