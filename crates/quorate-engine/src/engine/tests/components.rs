@@ -24,7 +24,9 @@ use crate::engine::progress::{Position, Progress};
 use crate::engine::resources::{JobContext, Resources};
 use crate::engine::snapshot::{CertifiedSnapshot, Snapshot};
 use crate::engine::task::{Output, SnapshotSource};
-use crate::engine::{Assignment, Attempt, Body, DealtSource, PieceKind, RandomnessSource};
+use crate::engine::{
+    Assignment, Attempt, Body, DealtSource, EngineEvent, PieceKind, RandomnessSource,
+};
 
 const POSITION: Position = Position {
     attempt: Attempt(0),
@@ -134,6 +136,50 @@ fn job_with_a_committed_result_is_not_idle_during_a_write() {
         assert!(!job.is_idle(context));
         job.handle_written(context, write.unwrap(), &Err(WriteError::DiskFull));
         assert!(job.is_idle(context));
+    });
+}
+
+/// A party that has no reports of the other holders starts an epoch, and then returns to its stored result.
+#[test]
+fn result_that_becomes_committed_during_a_recomputation_is_reported_once() {
+    run_test(Mode::Dealt, |job, context| {
+        let (plan, mut result) = (job.state.assignment.plan, build_snapshot(job, false));
+        Arc::make_mut(&mut result.snapshot).position.is_result = true;
+        let count_commit_events = |job: &mut Job, context: &mut JobContext| {
+            job.advance_state(context);
+            while let Some(action) = context.outbox.poll_action() {
+                if let Action::WriteBlob { id, .. } | Action::WriteRecords { id, .. } = action {
+                    job.handle_written(context, id, &Ok(()));
+                }
+            }
+            (context.engine.events.drain(..))
+                .filter(|event| matches!(event, EngineEvent::Committed { .. }))
+                .count()
+        };
+        let source = SnapshotSource::OwnExecution;
+        job.apply_transition(context, Transition::Adopt(source, result.clone().into()));
+        assert_eq!(count_commit_events(job, context), 0);
+
+        job.apply_transition(context, Transition::Restart(Attempt(1)));
+        let progress = Progress {
+            certified: Some(result.snapshot.position),
+            stored: Some(result.snapshot.position),
+            is_result_committed: true,
+            ..Progress::default()
+        };
+        for peer in context.peers.iter() {
+            job.handle_progress(context, peer, progress);
+        }
+        assert_eq!(count_commit_events(job, context), 0);
+
+        assert!(job.state.commit.is_reading());
+        for content in [(0, Some(&result)), (1, None)] {
+            (job.state.commit).finish_read(context, plan, content, true);
+        }
+        job.notify_mode(context, ModeEvent::PeerSnapshotsChanged);
+        let event_counts = [(); 2].map(|()| count_commit_events(job, context));
+        assert!(job.state.commit.is_result_committed());
+        assert_eq!(event_counts, [1, 0]);
     });
 }
 

@@ -36,6 +36,8 @@ pub struct Commit {
     write: Option<(WriteId, Position, Timestamp)>,
     next_write_at: Timestamp,
     summary_write: Option<SummaryWrite>,
+    /// The result whose summary is written or being written, and whose commit is reported.
+    summarized_result: Option<Position>,
     is_reading: bool,
     /// For each slot, how often its current read has failed. The party repeats it.
     failed_read_counts: [u32; 2],
@@ -65,6 +67,7 @@ impl Commit {
             write: None,
             next_write_at: Timestamp::default(),
             summary_write: None,
+            summarized_result: None,
             is_reading: false,
             failed_read_counts: [0; 2],
             read_errors: [false; 2],

@@ -26,6 +26,7 @@ impl Commit {
     pub(crate) fn restore_summary(&mut self, summary: &Summary) {
         (self.stored, self.committed) = (Some(summary.position), Some(summary.position));
         self.finished_at = Some(summary.finished_at);
+        self.summarized_result = self.stored;
     }
 
     /// Returns whether the first read of the disk after a start is in progress.
@@ -116,7 +117,7 @@ impl Commit {
             "the stored result is missing, corrupted or unreadable"
         );
         if !self.has_unreadable_snapshot() {
-            self.finished_at = None;
+            (self.finished_at, self.summarized_result) = (None, None);
             (context.outbox).write_records(vec![(get_summary_key(plan), None)]);
         }
         true

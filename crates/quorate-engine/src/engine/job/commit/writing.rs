@@ -89,7 +89,8 @@ impl Commit {
     ) {
         let (now, plan) = (context.now, job.channel.plan);
         let is_due = |write: &mut _| matches!(*write, SummaryWrite::Failed(time) if now >= time);
-        if self.summary_write.take_if(is_due).is_some() {
+        // A result can become committed while it is recomputed or unreadable, and counts as such only afterwards.
+        if self.summary_write.take_if(is_due).is_some() || self.summarized_result != self.stored {
             self.write_summary(context, job, members);
         }
         let Some(certified) = self.cache.clone() else {
@@ -205,6 +206,7 @@ impl Commit {
             let key = get_summary_key(job.channel.plan);
             let id = (context.outbox).write_records(vec![(key, Some(record.into()))]);
             self.summary_write = Some(SummaryWrite::Pending(id));
+            self.summarized_result = Some(position);
             context.push_event(EngineEvent::Committed {
                 plan: job.channel.plan,
             });
