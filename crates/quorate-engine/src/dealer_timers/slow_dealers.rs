@@ -39,9 +39,11 @@ impl SlowDealerBackoff {
 }
 
 /// Runs while this party lacks claimed dealings, and a quorum could deal without their dealers.
+/// It pauses during a freeze of this party.
 #[derive(Default)]
 pub(crate) struct SlowDealerTimer {
     started_at: Option<Timestamp>,
+    polled_at: Timestamp,
     is_expired: bool,
 }
 
@@ -58,6 +60,10 @@ impl SlowDealerTimer {
         let missing_dealers = missing_dealers.without_party(context.party);
         let is_replaceable = !missing_dealers.is_empty()
             && (context.get_responsive_parties() - missing_dealers).len() >= quorum_size;
+        let polled_at = std::mem::replace(&mut self.polled_at, context.now);
+        if context.peer_view.resumed_at > polled_at {
+            self.started_at = (self.started_at).map(|time| time + (context.now - polled_at));
+        }
         self.started_at = is_replaceable.then(|| self.started_at.unwrap_or(context.now));
         self.is_expired = (self.started_at).is_some_and(|time| context.now - time >= timeout);
         self.is_expired
@@ -90,6 +96,21 @@ mod tests {
             )
         });
         assert_eq!(results, [false, false, false, true, false]);
+    }
+
+    #[test]
+    fn timer_pauses_during_a_freeze_of_this_party() {
+        let (timeout, dealers) = (Duration::from_secs(2), PartySet::from_iter([PartyId(3)]));
+        let context = &mut Context::with_responsive_peers(Timestamp(0), PartyId(0), 4, ());
+        let mut timer = SlowDealerTimer::default();
+        let results = [false, false, true, false].map(|was_frozen| {
+            context.now = context.now + timeout / 2;
+            if was_frozen {
+                context.peer_view.resumed_at = context.now;
+            }
+            timer.poll_expiry(context, dealers, 3, timeout)
+        });
+        assert_eq!(results, [false, false, false, true]);
     }
 
     #[test]

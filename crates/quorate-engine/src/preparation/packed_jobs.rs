@@ -122,7 +122,8 @@ impl Preparations {
             && members.len() < packing.get_quorum_size();
         let is_lagging = lacks_members
             || generation.is_some_and(|generation| generation.could_claim_unpacked(&self.holdings));
-        (job.fallback_timer).record_lag(context.now, is_lagging, is_due, packing.party_count);
+        let times = (context.now, context.peer_view.resumed_at);
+        (job.fallback_timer).record_lag(times, is_lagging, is_due, packing.party_count);
         Some(packed)
     }
 
@@ -159,7 +160,8 @@ impl Preparations {
         let is_lagging = holders.len() < quorum_size
             || matches!(demand.packed_progress, PackedProgress::Lagging);
         let is_due = demand.position.priority.is_due();
-        (job.fallback_timer).record_lag(context.now, is_lagging, is_due, context.peers.len() + 1);
+        let times = (context.now, context.peer_view.resumed_at);
+        (job.fallback_timer).record_lag(times, is_lagging, is_due, context.peers.len() + 1);
         job.fallback_timer.is_expired()
     }
 }

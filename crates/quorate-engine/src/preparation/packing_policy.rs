@@ -49,10 +49,11 @@ pub(super) struct FallbackTimer {
 }
 
 impl FallbackTimer {
-    /// Records whether the generation has lagged since the last call.
+    /// Records whether the generation has lagged since the last call. An interval in which a freeze of this party
+    /// has ended, at `resumed_at`, does not count.
     pub(super) fn record_lag(
         &mut self,
-        now: Timestamp,
+        (now, resumed_at): (Timestamp, Timestamp),
         is_lagging: bool,
         is_due: bool,
         party_count: usize,
@@ -60,6 +61,7 @@ impl FallbackTimer {
         let timeout = scale_timeout(*SLOW_DEALER_TIMEOUTS.start(), party_count);
         let (polled_at, remaining) = self.remaining.unwrap_or((now, timeout));
         let remaining = match (is_lagging || self.is_expired(), is_due) {
+            _ if resumed_at > polled_at => remaining,
             (false, _) => (remaining + (now - polled_at)).min(timeout * MAX_TIMEOUT_FACTOR),
             (true, true) => remaining.saturating_sub(now - polled_at),
             (true, false) => remaining.saturating_sub((now - polled_at) / OPEN_JOB_TIMEOUT_FACTOR),
@@ -111,16 +113,30 @@ mod tests {
         let mut timer = FallbackTimer::default();
         let expiry_s = (0..).find(|&time_s| {
             timer.record_lag(
-                Timestamp(time_s * 1_000_000),
+                (Timestamp(time_s * 1_000_000), Timestamp(0)),
                 time_s > progress_s,
                 is_due,
                 31,
             );
             timer.is_expired()
         });
-        timer.record_lag(Timestamp(u64::MAX), false, is_due, 31);
+        timer.record_lag((Timestamp(u64::MAX), Timestamp(0)), false, is_due, 31);
         assert!(timer.is_expired());
         expiry_s.unwrap() - progress_s
+    }
+
+    #[test]
+    fn a_freeze_of_this_party_is_no_lag() {
+        let mut timer = FallbackTimer::default();
+        let results = [(0, 0), (60, 60), (62, 60)].map(|times_s: (u64, u64)| {
+            let times = (
+                Timestamp(times_s.0 * 1_000_000),
+                Timestamp(times_s.1 * 1_000_000),
+            );
+            timer.record_lag(times, true, true, 31);
+            timer.is_expired()
+        });
+        assert_eq!(results, [false, false, true]);
     }
 
     #[test]
