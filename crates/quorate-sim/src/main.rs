@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser, Subcommand};
+use quorate_engine::engine::EngineConfig;
 use quorate_sim::checker::measure_job_times;
 use quorate_sim::history::{DealingFault, EventKind, History, SubmitOutcome};
 use quorate_sim::{ActionDigest, Scenario};
@@ -109,10 +110,23 @@ fn main() -> ExitCode {
 fn run_seed(seed: u64) -> Totals {
     match catch_unwind(|| Scenario::from_seed(seed).run_simulation()) {
         Ok(Ok(history)) => return count_events(&history),
+        Ok(Err(error)) if catch_unwind(|| is_delayed_by_budget(seed)).unwrap_or(false) => {
+            println!("seed {seed} (small memory budget): {error}")
+        }
         Ok(Err(error)) => println!("seed {seed}: {error}"),
         Err(_) => println!("seed {seed}: panic"),
     }
     Totals::from([(FAILED_SEEDS, 1)])
+}
+
+/// Returns whether `seed` has a small memory budget, fails only by jobs that end late, and passes with the default budget.
+fn is_delayed_by_budget(seed: u64) -> bool {
+    let scenario = Scenario::from_seed(seed);
+    let mut control = scenario.clone();
+    control.config.engine.memory_budget_bytes = EngineConfig::default().memory_budget_bytes;
+    scenario.config.engine.memory_budget_bytes < control.config.engine.memory_budget_bytes
+        && (scenario.run_simulation_except(&mut |violation| violation.is_late_resumption())).is_ok()
+        && control.run_simulation().is_ok()
 }
 
 /// Returns the digest of the actions of `seed`, and whether the seed passes.

@@ -65,6 +65,14 @@ pub struct Violation {
     pub description: String,
 }
 
+impl Violation {
+    /// Returns whether a job has ended, but later than P4 allows.
+    pub fn is_late_resumption(&self) -> bool {
+        self.property == Property::Resumption
+            && self.description.contains("was due and had a quorum")
+    }
+}
+
 /// Runs all checkers. An empty result means that every promise was kept.
 pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> {
     let jobs = job_record::collect_jobs(history);

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quorate_sim::checker::Property;
 use quorate_sim::{ClusterConfig, FIRST_DEALT_SEED, RunError, Scenario, Simulation};
 use quorate_types::ids::{PartyId, PartySet};
 
@@ -22,8 +21,7 @@ pub fn select_parties(indices: impl IntoIterator<Item = u8>) -> PartySet {
 pub fn expect_only_a_late_job(scenario: Scenario) {
     let mut late_jobs = BTreeSet::new();
     let outcome = scenario.run_simulation_except(&mut |violation| {
-        let is_late_job = violation.property == Property::Resumption
-            && violation.description.contains("was due and had a quorum");
+        let is_late_job = violation.is_late_resumption();
         late_jobs.extend(is_late_job.then(|| violation.description.clone()));
         is_late_job
     });
