@@ -308,10 +308,9 @@ impl Engine {
         })
     }
 
-    /// Reports that this party has nothing of `plans`. Peers at which a job has ended answer with
+    /// Reports to `peers` that this party has nothing of `plans`. Those at which a job has ended answer with
     /// their progress, and the others announce theirs periodically.
-    pub fn query_plans(&self, context: &mut Context, plans: &[PlanDigest]) {
-        let peers = context.peers;
+    pub fn query_plans(&self, context: &mut Context, peers: PartySet, plans: &[PlanDigest]) {
         self.send_progress(context, peers, plans);
     }
 

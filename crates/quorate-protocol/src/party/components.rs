@@ -287,6 +287,7 @@ impl Components {
         resources.inputs.handle_peer_returned(context, peer);
         resources.results.handle_peer_returned(context, peer);
         resources.preparations.handle_peer_returned(context, peer);
+        (self.runs).handle_peer_returned(context, &resources.engine, peer);
         self.process_events(context);
     }
 

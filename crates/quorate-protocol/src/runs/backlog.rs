@@ -144,6 +144,11 @@ impl Backlog {
         plans
     }
 
+    /// Returns the plans whose queries are pending.
+    pub(super) fn list_queried_plans(&self) -> Vec<PlanDigest> {
+        Vec::from_iter((self.window.keys().copied()).filter(|&plan| self.is_deferred(plan)))
+    }
+
     fn start_fetch(&mut self, now: Timestamp, plan: PlanDigest) -> Option<JobId> {
         (self.enter_window(plan, State::Fetching, now + BACKLOG_FETCH_TIMEOUT)).cloned()
     }

@@ -25,7 +25,7 @@ use quorate_component::storage::{StoredState, WriteId};
 use quorate_engine::decided_plan::{DecidedPlan, HashedPlan};
 use quorate_engine::engine::{Engine, RunStatus};
 use quorate_math::SharingParameters;
-use quorate_types::ids::{BankId, PartyId, PlanDigest};
+use quorate_types::ids::{BankId, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use self::backlog::Backlog;
@@ -280,7 +280,19 @@ impl Runs {
         directory.mark_changed(self.backlog.expire_jobs(context.now));
         let may_fill_window = directory.is_synced() && directory.has_quorum(context);
         let plans = self.backlog.take_queries(context.now, may_fill_window);
-        engine.query_plans(context, &plans);
+        let peers = context.peers;
+        engine.query_plans(context, peers, &plans);
+    }
+
+    /// Repeats the backlog's queries, which also tell `peer` that this party has no result.
+    pub(crate) fn handle_peer_returned(
+        &self,
+        context: &mut Context,
+        engine: &Engine,
+        peer: PartyId,
+    ) {
+        let plans = self.backlog.list_queried_plans();
+        engine.query_plans(context, PartySet::from_iter([peer]), &plans);
     }
 
     pub(crate) fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {

@@ -316,3 +316,33 @@ fn a_suspected_party_joins_the_committee_if_the_only_quorum_needs_it() -> TestRe
     );
     Ok(())
 }
+
+#[test]
+fn parties_that_restart_one_by_one_resume_an_old_job_without_a_timeout() -> TestResult {
+    let runs_job = |simulation: &Simulation, party| {
+        (simulation.get_statistics(party)).is_some_and(|party| party.engine.running_job_count > 0)
+    };
+    let mut simulation = start_cluster(build_config(), 4)?;
+    simulation.start_job(build_job("job"));
+    simulation.run_until("the job starts", TIMEOUT, |simulation| {
+        (select_parties(0..11).iter()).all(|party| runs_job(simulation, party))
+    })?;
+    // The job starts with a tentative plan, and the parties must store the decided one.
+    simulation.run_for(Duration::from_millis(300));
+    let kills = Vec::from_iter((1..11).map(|index| {
+        simulation.start_fault(FaultKind::Kill, PartySet::from_iter([PartyId(index)]))
+    }));
+    // After this time, a restarted party queries its peers before it runs the job.
+    simulation.run_for(Duration::from_secs(15));
+    for kill in kills.into_iter().take(6) {
+        simulation.run_for(Duration::from_millis(150));
+        simulation.end_fault(kill);
+    }
+    let restarted_at = simulation.get_time();
+    simulation.run_until("the quorum runs the job", TIMEOUT, |simulation| {
+        (select_parties(0..7).iter()).all(|party| runs_job(simulation, party))
+    })?;
+    let delay = simulation.get_time() - restarted_at;
+    assert!(delay < Duration::from_secs(1), "delay: {delay:?}");
+    expect_results(&mut simulation)
+}
