@@ -100,6 +100,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [CPU time and memory of a party](cpu.md)
 - [CPU time outside compute tasks](wake-ups.md)
 - [The CPU time of a burst's wait](burst-profile.md)
+- [Resuming after a total restart](total-restart.md)
 - [Allocator settings](allocator.md)
 - [One job order and one memory budget](memory-budget.md)
 - [Time and memory of 100 parties on one machine](hundred-parties.md)

@@ -139,6 +139,22 @@ These are about 1% of the CPU time in the wait, so the link-time optimization mu
 On Zen 5 with `avx2-vaes`, the input masks take 25 ms for 422 MB of keystream. That is about two thirds of the rate of the AES units, which the weights' six further
 instructions per vector share. Multiplying 16-bit limbs of two keys at once would leave four, for about 1% of the wait's CPU time.
 
+## The two memory peaks
+
+`quorate-bench hourly --rounds 1 --seed 7 --lead-time 25s` with development builds of `6b6df34d`, once per row, at a load average above 130.
+The longest waits were 13 to 28 s, so the jobs overlapped less than on an idle machine. The figures are the largest resident size of any party, sampled each second.
+
+| variant | until the last preparation, MB | until the last result, MB |
+| --- | --- | --- |
+| default | 705 | 737 |
+| Preparations cache no masks. | 564 | 727 |
+| `engine.memory_budget_bytes` of 750 MB | 586 | 621 |
+| both | 497 | 630 |
+
+There are two peaks of about the same height, and the heap keeps the pages of the first for the second. The mask caches are 90 to 140 MB of the first.
+Removing them leaves the second, which comes after the plans are decided. Only the budget lowered that one, presumably because fewer due stages run at once.
+Its cost in the wait is unknown, and the peak stays above 600 MB. Neither was kept.
+
 ## Not built
 
 | change | most that it could save |
@@ -147,7 +163,7 @@ instructions per vector share. Multiplying 16-bit limbs of two keys at once woul
 | one client process for all jobs of a bank | part of the clients' 32 ms in the kernel; the benchmark prescribes a process per job |
 | fewer frames and wake-ups | part of 39 ms |
 | sharing stages between jobs of one shape, and keeping the parsed reveals between stages | about 6 of 16 ms; the other stages depend on the dealers or on revealed values |
-| no mask cache in a preparation whose masks the budget will refuse | 19 MB per running preparation |
+| no mask cache in a preparation whose masks the budget will refuse | 19 MB per running preparation, but [hardly any of the peak](#the-two-memory-peaks) |
 | input masks whose seeds are known before the submission, which needs a rule that each covers one input | 19 ms with `avx512`, and 45 ms with `avx2-vaes` |
 | one file for a bundle's header and its amounts | 11 of a job's 25 files, and part of the disk's 0.65 s |
 | explicit shares of an input on a fast link, as with dealt randomness | the input masks, and a fifth of the uploads; a party would need both forms of an input |
