@@ -136,6 +136,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Cutting a party into components](components.md)
 - [Splitting the protocol into crates](crates.md)
 - [Dependency review](dependency-review.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [The simulator](simulator.md)
 - [The tests on two cores](test-tiers.md)
 - [Checking the promises on real processes](promise-check.md)

@@ -19,7 +19,7 @@ Its event loop stalled for up to 1.5 s, so its clients dialed all parties, which
 | A share that was 0.4 s late was repaired at 34 times its size. | Repair waits while uploads arrive. | |
 
 The changes were measured together, one run each, so no time can be given to one alone. One job fell from 367 to 243 MB received,
-which only the first row can explain. On the machine that was sampled, all 30 submissions were saved in 35 s. [Scaling](../docs/scaling.md#100-separate-machines) has the waits.
+which only the first row can explain. On the machine that was sampled, all 30 submissions were saved in 35 s. [That table](earlier-figures.md#100-separate-machines) has the waits.
 
 In the run with the power loss most banks needed 28 to 40 s, but nine needed 50 to 110 s. Jobs were due by then, and probably took their parties' CPU time.
 
@@ -63,7 +63,7 @@ failed: 7.04 s under tenfold load against 5.85 s. The cause was [a delay of vote
 
 ## Power loss at 33 of 100 machines
 
-Four runs of `7390c15`; [Scaling](../docs/scaling.md#100-separate-machines) has their waits. Most banks had saved their inputs after 27 to 50 s,
+Four runs of `7390c15`; [That table](earlier-figures.md#100-separate-machines) has their waits. Most banks had saved their inputs after 27 to 50 s,
 but the slowest of a run needed 77 to 136 s.
 
 - **One run had no result.** Its parties had been killed and set up again on machines that had run two loads, and its logs were not kept. The
