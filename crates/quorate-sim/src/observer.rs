@@ -10,6 +10,7 @@ use quorate_api::transfer::BundleData;
 use quorate_component::storage::{BlobName, DiskCondition};
 use quorate_engine::engine::{self, Body, PieceKind, PoolBody, list_snapshot_names};
 use quorate_evaluation::dealing::SegmentId;
+use quorate_evaluation::evaluation::TAG_BYTES;
 use quorate_math::{Field, ShareIndex, reconstruct_vector};
 use quorate_protocol::host::Role;
 use quorate_protocol::message::Message;
@@ -140,7 +141,11 @@ impl Simulation {
         };
         self.observe_consumed_segment(sender, *plan);
         let preparation = self.observe_used_preparation(sender, *plan, *attempt);
-        if let (0, PieceKind::Shares, Some(&prefix)) = (header.layer, kind, payload.first_chunk()) {
+        if let (0, PieceKind::Shares, Some(&(mut prefix))) =
+            (header.layer, kind, payload.first_chunk::<16>())
+        {
+            // The tag that follows the value is a public function of it, which differs between attempts.
+            (prefix.iter_mut().skip(payload.len() - TAG_BYTES)).for_each(|byte| *byte = 0);
             let sharing = (header.field, header.size_bytes / payload.len());
             self.observe_first_layer((*plan, *attempt, preparation), sharing, role, prefix);
         }
