@@ -172,3 +172,10 @@ fn a_seed_replays_the_same_history() {
 fn every_dealt_job_that_needs_events_is_scheduled() {
     run_seed(FIRST_DEALT_SEED + 7388);
 }
+
+/// The first layer has 8 bytes, so its tag, which differs between attempts, is within the compared prefix.
+#[test]
+#[ignore = "second tier"]
+fn the_tag_of_a_short_first_layer_is_not_compared_between_attempts() {
+    run_seed(FIRST_DEALT_SEED + 6433);
+}
