@@ -1,5 +1,6 @@
 //! Random scenarios. `quorate-sim run` covers many more seeds.
 
+use quorate_engine::engine::EngineConfig;
 use quorate_sim::history::{DealingFault, EventKind};
 use quorate_sim::{
     FIRST_CHUNKED_SEED, FIRST_DEALT_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario,
@@ -178,4 +179,34 @@ fn every_dealt_job_that_needs_events_is_scheduled() {
 #[ignore = "second tier"]
 fn the_tag_of_a_short_first_layer_is_not_compared_between_attempts() {
     run_seed(FIRST_DEALT_SEED + 6433);
+}
+
+/// The quorum needs a party that recovers many small masks. The seed's `catch_up_window_bytes` of 16 KiB
+/// admits one request at a time.
+const SERIAL_MASKS_SEED: u64 = FIRST_DEALT_SEED + 5343;
+
+#[test]
+#[should_panic(expected = "Resumption: job job-0 was due and had a quorum")]
+#[ignore = "second tier"]
+fn masks_are_recovered_within_the_time_to_resume_under_a_small_window() {
+    run_seed(SERIAL_MASKS_SEED);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn masks_are_recovered_within_the_time_to_resume_under_the_default_window() {
+    let mut scenario = Scenario::from_seed(SERIAL_MASKS_SEED);
+    scenario.config.engine.catch_up_window_bytes = EngineConfig::default().catch_up_window_bytes;
+    scenario
+        .run_simulation()
+        .expect("the run keeps every promise");
+}
+
+/// A known issue: the claim includes a dealer with a slow link, whose correction a restarted party has lost.
+/// Another party is down, so the quorum needs that correction or the dealer's own share.
+#[test]
+#[should_panic(expected = "Timeliness: job job-0 was due")]
+#[ignore = "second tier"]
+fn a_short_job_whose_claim_has_a_slow_dealer_takes_at_most_three_times_its_no_fault_time() {
+    run_seed(FIRST_DEALT_SEED + 5323);
 }
