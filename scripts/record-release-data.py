@@ -63,10 +63,15 @@ class Recorder:
         )
 
     def generate_amounts(
-        self, job_id: str, carried_from: str | None = None, is_grouped: bool = False
+        self,
+        job_id: str,
+        carried_from: str | None = None,
+        is_grouped: bool = False,
+        bank_count: int = len(BANKS),
     ) -> None:
         """Draws the amounts in hundredths. The last bank keeps those of `carried_from`."""
         amounts = [[self.random.randint(-(10**9), 10**10) for _ in range(ROW_COUNT)] for _ in BANKS]
+        del amounts[bank_count:]
         if carried_from:
             amounts[-1] = self.reports[carried_from]["amounts"][-1]
         totals = {f"C{index}": sum(book[index] for book in amounts) for index in range(ROW_COUNT)}
@@ -215,11 +220,55 @@ class Recorder:
             self.submit_inputs(algorithm, BANKS[:3])
             self.interrupt_report(algorithm, algorithm)
 
-    def interrupt_report(self, job_id: str, snapshot_name: str) -> None:
-        """Submits the last bank's input, and saves a snapshot after the job's first commit."""
+    def set_latency(self, latency_ms: int) -> None:
+        """Changes the links between all parties."""
         for party, peer in itertools.combinations(range(1, len(BANKS) + 1), 2):
             link = f"--party {party} --peer {peer}"
-            self.run_command(f"cluster link cluster {link} --latency-ms {SLOW_LATENCY_MS}")
+            self.run_command(f"cluster link cluster {link} --latency-ms {latency_ms}")
+
+    def count_state_files(self, name: str) -> int:
+        """Returns the number of parties that have the state file `name`."""
+        return sum((self.directory / "cluster" / bank / name).exists() for bank in BANKS)
+
+    def record_party_change(self) -> None:
+        """Saves the snapshots `decided`, `sealed` and `retired` of a new key for the last party."""
+        self.create_sets()
+        del self.reports["open-set"]
+        self.run_command("job cancel open-set", DESK)
+        self.finish_report("finished")
+        self.create_report("three-inputs")
+        self.generate_amounts("three-inputs", bank_count=3)
+        self.submit_inputs("three-inputs", BANKS[:3])
+
+        change = f"cluster change cluster --rekey {BANKS[-1]}"
+        self.set_latency(SLOW_LATENCY_MS)
+        with subprocess.Popen([self.executable, *change.split()], cwd=self.directory) as process:
+            while self.count_state_files("party.state.1") < len(BANKS) - 1:
+                time.sleep(0.01)
+            self.save_snapshot("decided")
+            process.kill()
+        self.run_command("cluster up cluster")
+        self.set_latency(SLOW_LATENCY_MS)
+        self.run_command(change)
+        self.save_snapshot("sealed")
+        if self.count_state_files("party.state") < len(BANKS):
+            raise SystemExit("the first epoch retired before the kill; run the script again")
+        self.run_command("cluster up cluster")
+        while self.count_state_files("party.state") > 0:
+            time.sleep(0.1)
+        self.finish_report("later")
+        self.save_snapshot("retired")
+
+    def finish_report(self, job_id: str) -> None:
+        """Runs a report with the inputs of all banks."""
+        self.create_report(job_id)
+        self.generate_amounts(job_id)
+        self.submit_inputs(job_id, BANKS)
+        self.run_command(f"job result {job_id} --wait", DESK)
+
+    def interrupt_report(self, job_id: str, snapshot_name: str) -> None:
+        """Submits the last bank's input, and saves a snapshot after the job's first commit."""
+        self.set_latency(SLOW_LATENCY_MS)
         self.submit_inputs(job_id, BANKS[3:])
         while (status := self.get_status(job_id))["committed_layer"] == 0:
             pass
@@ -238,6 +287,7 @@ def main() -> None:
     parser.add_argument("output", type=Path, help="the archive's path, without .tar.xz")
     parser.add_argument("--dealt", action="store_true", help="use dealt randomness")
     parser.add_argument("--creator", type=Path, help="the release's build of create_report.rs")
+    parser.add_argument("--change", action="store_true", help="record a change of the parties")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         recorder = Recorder(arguments.executable.resolve(), Path(directory))
@@ -249,6 +299,8 @@ def main() -> None:
             if arguments.creator:
                 algorithms = ["shuffle", "radix-select"] + ["filter-first"] * arguments.dealt
                 recorder.record_algorithms(arguments.creator.resolve(), algorithms)
+            elif arguments.change:
+                recorder.record_party_change()
             else:
                 recorder.record_ended_jobs()
                 recorder.run_command("cluster up cluster")

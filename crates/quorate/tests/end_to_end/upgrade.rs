@@ -5,13 +5,13 @@ use std::process::Command;
 
 use quorate::cluster::{LocalCluster, allocate_addresses};
 use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::command::{get_executable, wait_until};
 use crate::harness::{RISK_DESK, TestCluster};
 
-/// Unpacks the snapshot `ended` as `cluster`, on free ports and with a retention that has not expired.
-fn unpack_cluster(name: &str, working_directory: &Path) {
+/// Unpacks a snapshot as `cluster`, on free ports and with a retention that has not expired.
+fn unpack_cluster(name: &str, snapshot_name: &str, working_directory: &Path) {
     let archive = format!(
         "{}/../../fixtures/{name}.tar.xz",
         env!("CARGO_MANIFEST_DIR")
@@ -20,7 +20,7 @@ fn unpack_cluster(name: &str, working_directory: &Path) {
     tar.args(["-xJf", &archive]).current_dir(working_directory);
     assert!(tar.status().unwrap().success());
     let directory = working_directory.join("cluster");
-    std::fs::rename(working_directory.join("ended"), &directory).unwrap();
+    std::fs::rename(working_directory.join(snapshot_name), &directory).unwrap();
 
     let cluster = LocalCluster::open_cluster(&directory, get_executable()).unwrap();
     let roster_path = directory.join(ROSTER_FILE_NAME);
@@ -39,14 +39,15 @@ fn unpack_cluster(name: &str, working_directory: &Path) {
 }
 
 fn start_cluster(name: &str) -> TestCluster {
-    TestCluster::start_after_setup("", |directory| unpack_cluster(name, directory))
+    TestCluster::start_after_setup("", |directory| unpack_cluster(name, "ended", directory))
 }
 
 fn check_ended_jobs(name: &str) {
-    check_cluster(&start_cluster(name));
+    check_cluster(&start_cluster(name), name < "0.4.0");
 }
 
-fn check_cluster(cluster: &TestCluster) {
+/// The documents of releases before 0.4.0 name no roster, which `has_earlier_documents` says.
+fn check_cluster(cluster: &TestCluster, has_earlier_documents: bool) {
     let printed = std::fs::read(cluster.get_directory().join("finished.json")).unwrap();
     let expected: Value = serde_json::from_slice(&printed).unwrap();
     let arguments = "job result finished --wait --format json --certificate new.json";
@@ -70,7 +71,7 @@ fn check_cluster(cluster: &TestCluster) {
         let output = cluster.run_quorate(&arguments).expect_success().stdout;
         assert_eq!(
             output.matches("does not prove which roster").count(),
-            earlier_count,
+            earlier_count * usize::from(has_earlier_documents),
             "{output}"
         );
         assert_eq!(
@@ -138,5 +139,56 @@ fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs_after_a_change_of_the_part
             .join("bank-02/identity.key.next")
             .exists()
     });
-    check_cluster(&cluster);
+    check_cluster(&cluster, true);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn ended_jobs_of_0_4_0_keep_their_outcomes_and_proofs() {
+    check_ended_jobs("0.4.0-prss");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn ended_jobs_of_0_4_0_keep_their_outcomes_and_proofs_with_dealt_randomness() {
+    check_ended_jobs("0.4.0-dealt");
+}
+
+/// Checks that the change in each snapshot completes, and that every report then has its rows.
+fn check_party_change(name: &str) {
+    for snapshot_name in ["decided", "sealed", "retired"] {
+        let cluster = TestCluster::start_after_setup("", |directory| {
+            unpack_cluster(name, snapshot_name, directory);
+        });
+        let directory = cluster.get_directory();
+        wait_until("the old key and the old stores are erased", || {
+            !directory.join("bank-04/identity.key.next").exists()
+                && (cluster.get_parties().iter())
+                    .all(|party| !directory.join(format!("{party}/data/records.log")).exists())
+        });
+        let manifest = std::fs::read(directory.join("manifest.json")).unwrap();
+        let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+        for (id, expected) in manifest["reports"].as_object().unwrap() {
+            let selector = if id == "set" { "--report all" } else { "" };
+            let arguments = format!("job result {id} {selector} --wait --format json");
+            let report = cluster.run_as(RISK_DESK, &arguments).parse_json();
+            let rows = Value::from_iter(report["rows"].as_array().unwrap().iter().map(|row| {
+                let total = row["total_exposure"].as_str().unwrap().replace('.', "");
+                json!([row["counterparty_id"], total.parse::<i64>().unwrap()])
+            }));
+            assert_eq!(rows, expected["rows"], "{snapshot_name}: {id}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_change_of_the_parties_of_0_4_0_keeps_all_inputs_and_results() {
+    check_party_change("0.4.0-prss-change");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_change_of_the_parties_of_0_4_0_keeps_all_inputs_and_results_with_dealt_randomness() {
+    check_party_change("0.4.0-dealt-change");
 }

@@ -51,6 +51,8 @@ struct ExpectedReport {
 struct UpgradedCluster {
     cluster: Cluster,
     reports: BTreeMap<String, ExpectedReport>,
+    /// Whether the release recorded which inputs skipped IDs.
+    has_skip_flags: bool,
 }
 
 impl UpgradedCluster {
@@ -110,6 +112,7 @@ impl UpgradedCluster {
         Self {
             cluster: Cluster::start_world(world, roster, identities),
             reports: manifest.reports,
+            has_skip_flags: name >= "0.4.0",
         }
     }
 
@@ -248,8 +251,10 @@ async fn check_finished_reports(upgraded: &UpgradedCluster) {
     }
 }
 
-/// Checks that exactly the first `bank_count` inputs of the job `id` may have skipped IDs.
+/// Checks that exactly the first `bank_count` inputs of the job `id` may have skipped IDs, unless the
+/// release recorded that.
 async fn assert_unknown_skip_flags(upgraded: &UpgradedCluster, id: &str, bank_count: usize) {
+    let bank_count = bank_count * usize::from(!upgraded.has_skip_flags);
     let (cluster, job) = (&upgraded.cluster, upgraded.get_job(id).await);
     let report = (cluster.wait_for_result(&job).await.unwrap().to_report()).unwrap();
     let status = (cluster
@@ -564,4 +569,16 @@ mod from_0_3_0_dealt {
             upgraded.verify_report(id).await;
         }
     }
+}
+
+mod from_0_4_0_prss {
+    use super::*;
+
+    define_0_2_0_tests!("0.4.0-prss");
+}
+
+mod from_0_4_0_dealt {
+    use super::*;
+
+    define_0_2_0_tests!("0.4.0-dealt");
 }
