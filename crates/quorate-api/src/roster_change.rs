@@ -73,6 +73,8 @@ pub struct RosterView {
     pub last_positions: BTreeMap<MemberId, u32>,
     /// The latest version that the client's member has approved, or else the one that added it.
     pub approved_version: u32,
+    /// Whether the party knows that the epoch before its own, if any, has retired.
+    pub is_predecessor_retired: bool,
 }
 
 /// A pending proposal.

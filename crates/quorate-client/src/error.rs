@@ -66,6 +66,9 @@ pub enum ClientError {
     /// A change of the roster has not taken effect. It needs this many approvals by these members.
     #[error("the change is not in effect yet: it {0}")]
     PendingChange(String),
+    /// A roster command has ended for this cause after its request was sent, so it may have taken effect.
+    #[error("{0}. The command may have taken effect; check `quorate roster status`, or repeat it")]
+    UnconfirmedChange(String),
     /// The bank's consent does not let the parties of the epoch with this fingerprint hold its inputs.
     #[error(
         "this bank has not approved the current parties; review them with `quorate roster status`, and run `quorate roster approve {0}`"
@@ -118,6 +121,7 @@ impl ClientError {
             | Self::InvalidInput(_) => 2,
             Self::Unfinished(_)
             | Self::PendingChange(..)
+            | Self::UnconfirmedChange(_)
             | Self::LocalTimeout(_)
             | Self::Timeout { .. } => 3,
             _ => 1,

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 
 use quorate_api::request::{Request, RequestBody, Response, ResponseBody};
 use quorate_transport::membership::{ConfigError, Membership, read_toml_file};
-use quorate_transport::{ClientEndpoint, ClientEvent, Dialing, KEY_REFUSAL_REASON};
+use quorate_transport::{
+    ClientEndpoint, ClientEvent, Dialing, KEY_REFUSAL_REASON, WRONG_PARTY_REASON,
+};
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, PartySet};
@@ -26,6 +28,7 @@ use crate::host::config_files::{ClientConfig, ConfigFiles};
 use crate::host::disk_cache::find_cache_directory;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
 use crate::roster::fetcher::ChainFetcher;
+use crate::roster::own_chain::{find_own_chain, load_own_chain};
 
 /// How long [`NetworkClient::close`] waits for uploads. Parties fetch the rest from each other.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -37,13 +40,15 @@ pub type NetworkClient = Client<NetworkEnvironment>;
 
 pub(crate) fn connect_client(path: &Path, dialing: Dialing) -> Result<NetworkClient, ClientError> {
     let config: ClientConfig = read_toml_file(path)?;
-    let membership = config
-        .membership
-        .load_membership(path.parent().unwrap_or(path))?;
-    let files = ConfigFiles::new(path, &config, &membership.roster, membership.member)?;
+    let loaded = (config.membership).load_files(path.parent().unwrap_or(path))?;
+    let membership = loaded.build_membership(&load_own_chain(&loaded))?;
+    let files = ConfigFiles::new(path, &config, &loaded, membership.member)?;
     let mut policy = files.generalize_policy(config.policy);
     policy.recipients = (config.consent).select_recipients(&membership.roster, policy.recipients);
     let environment = NetworkEnvironment::start_dialing(&membership, dialing, files.into())?;
+    if *membership.roster != loaded.roster_file.roster {
+        environment.store_chain(&membership.roster);
+    }
     let mut client =
         NetworkClient::new(environment, membership.roster, membership.identity, policy)?;
     tokio::spawn(client.start_following());
@@ -127,11 +132,24 @@ async fn route_events(
     channels: Arc<ChannelTable>,
     fetcher: Arc<ChainFetcher>,
 ) {
+    let mut misaddressed_parties = PartySet::default();
     while let Some(event) = events.recv().await {
         match event {
             ClientEvent::Connected(party) => {
                 channels.connected_parties.lock().insert(party);
                 channels.deliver_event(None, ChannelEvent::Connected(party))
+            }
+            // Another party listens at the address. The expected one has refused nothing, and relays may reach it.
+            ClientEvent::Refused { party, reason } if reason == WRONG_PARTY_REASON => {
+                if !misaddressed_parties.contains(party) {
+                    misaddressed_parties.insert(party);
+                    let party = fetcher.get_party_name(party);
+                    tracing::warn!(
+                        party,
+                        reason,
+                        "another party listens at the party's address"
+                    );
+                }
             }
             ClientEvent::Refused { party, reason } => {
                 let channels = channels.clone();
@@ -204,6 +222,21 @@ impl Environment for NetworkEnvironment {
         connect()
             .inspect_err(|error: &ClientError| tracing::debug!(%error, "cannot reconnect"))
             .ok()
+    }
+
+    async fn reload_keys(&self, chain: &Roster) -> Result<Roster, ClientError> {
+        let guard = self.files.reload_lock.clone().lock_owned().await;
+        if self.files.load_membership(chain).is_ok() {
+            return Ok(chain.clone());
+        }
+        let files = self.files.clone();
+        // The lock outlasts a caller that times out.
+        let (loaded, _guard) = self.run_blocking(move || (files.load_files(), guard)).await;
+        Ok((find_own_chain(&loaded?, chain).await).unwrap_or_else(|| chain.clone()))
+    }
+
+    fn read_addresses(&self, chain: &Roster) -> Result<BTreeMap<String, String>, ConfigError> {
+        self.files.read_addresses(chain)
     }
 
     fn check_parties(&self, roster: &Roster) -> Result<(), ClientError> {

@@ -154,7 +154,9 @@ impl From<ClientError> for ApiError {
             ClientError::Unfinished(_) => ErrorCode::Unfinished,
             ClientError::Timeout { .. }
             | ClientError::LocalTimeout(_)
+            | ClientError::UnconfirmedChange(_)
             | ClientError::PendingChange(..) => ErrorCode::Timeout,
+            ClientError::Config(ref cause) if cause.is_transient => ErrorCode::Unavailable,
             ClientError::ConnectionRefused(_) => ErrorCode::ClusterRefused,
             _ if error.get_exit_status() == 2 => ErrorCode::InvalidInput,
             _ => ErrorCode::Internal,

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use quorate_component::storage::{DiskCondition, StoredState};
 use quorate_protocol::host::{Chain, Host, LinkFrame, LinkId, Role};
-use quorate_transport::membership::{
-    MemberFiles, RosterFile, promote_next_identity, read_identity_files,
+use quorate_transport::membership::MemberFiles;
+use quorate_transport::{
+    ChainReader, ChainServer, DownloadLimiter, Listener, PartyEndpoint, fetch_chain,
 };
-use quorate_transport::{ChainServer, Listener, PartyEndpoint, fetch_chain};
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
 
@@ -20,6 +21,7 @@ use crate::epoch::EpochIo;
 use crate::event::{Event, EventSender};
 use crate::handover_link::LinkEndpoint;
 use crate::listener::bind_listener;
+use crate::member_files::{admit_own_client, erase_replaced_key, reload_identities};
 use crate::storage::{Storage, StorageConfig};
 
 /// The epochs that a chain has, and how many of them have retired.
@@ -35,7 +37,9 @@ pub(crate) struct Layout {
     links: BTreeMap<LinkId, LinkEndpoint>,
     /// Present from the first role on.
     listener: Option<Listener>,
-    chain_server: Option<ChainServer>,
+    /// With the chain that it serves.
+    chain_server: Option<(ChainServer, Chain)>,
+    download_limiter: Arc<DownloadLimiter>,
     stored_state: Option<ChainState>,
     erased_state: Option<ChainState>,
     erasure: Option<JoinHandle<Result<ChainState, NodeError>>>,
@@ -62,6 +66,7 @@ impl Layout {
             links: BTreeMap::new(),
             listener: None,
             chain_server: None,
+            download_limiter: Arc::default(),
             stored_state: None,
             erased_state: None,
             erasure: None,
@@ -70,10 +75,7 @@ impl Layout {
 
     /// Opens, closes and erases what `host` requires. Until it returns true, the caller repeats the call.
     pub(crate) fn apply_host(&mut self, host: &mut Host, clock: &Clock) -> Result<bool, NodeError> {
-        if let Some(Ok(identities)) = self.files.identity_path.as_deref().map(read_identity_files) {
-            self.files.identities.clone_from(&identities);
-            host.set_identities(identities);
-        }
+        let key_outcome = reload_identities(&mut self.files, host);
         for role in Vec::from_iter(host.iter_roles().cloned()) {
             if !self.epochs.contains_key(&role.roster.get_epoch()) {
                 let stored = role
@@ -85,7 +87,8 @@ impl Layout {
         }
         let link_outcome = self.update_links(host);
         self.publish_chain(host.get_chain().clone())?;
-        link_outcome.and(self.erase_retired_epochs(host.get_chain()))
+        let has_ended = link_outcome.and(self.erase_retired_epochs(host.get_chain()))?;
+        Ok(key_outcome.map(|()| has_ended)?)
     }
 
     pub(crate) fn send_frame(&self, link: LinkId, receivers: PartySet, frame: &LinkFrame) {
@@ -103,10 +106,13 @@ impl Layout {
         let config = self
             .files
             .build_transport(&roster, identity.unwrap_or(&identities[0]));
-        let sender = self.sender.clone();
+        let (sender, limiter) = (self.sender.clone(), self.download_limiter.clone());
         tokio::spawn(async move {
-            let answer = fetch_chain(config, party, &roster).await.ok();
-            if let Some(update) = answer.and_then(|data| postcard::from_bytes(&data).ok()) {
+            let answer = fetch_chain(config, party, &roster, ChainReader::Party, &limiter).await;
+            if let Some(update) = answer
+                .ok()
+                .and_then(|data| postcard::from_bytes(&data).ok())
+            {
                 sender.send_event(Event::Chain(update));
             }
         });
@@ -202,32 +208,30 @@ impl Layout {
         outcome
     }
 
+    /// Serves `chain`, unless it is served already: replacing the server ends its transfers.
     fn publish_chain(&mut self, chain: Chain) -> Result<(), NodeError> {
-        if let Some(listener) = &self.listener {
-            let (key, served_chain) = (
-                self.files.identities[0].get_signing_key().clone(),
-                chain.clone(),
-            );
-            self.chain_server = Some(ChainServer::start_serving(
+        if let Some(listener) = &self.listener
+            && (self.chain_server.as_ref()).is_none_or(|(_, served)| *served != chain)
+        {
+            admit_own_client(&self.files, &chain);
+            let key = self.files.identities[0].get_signing_key().clone();
+            let (party_chain, client_chain) =
+                (chain.clone(), Chain::new(chain.get_effective_roster()));
+            let server = ChainServer::start_serving(
                 listener,
                 key,
                 (chain.get_roster(), chain.list_candidates()),
-                move |keys, known_version| {
-                    encode_value(&served_chain.restrict_to(keys).build_update(known_version))
+                move |keys, reader, known_version| {
+                    let chain = match reader {
+                        ChainReader::Party => &party_chain,
+                        ChainReader::Client => &client_chain,
+                    };
+                    encode_value(&chain.restrict_to(keys).build_update(known_version))
                 },
-            )?);
+            )?;
+            self.chain_server = Some((server, chain));
         }
         Ok(())
-    }
-
-    /// Stores `roster` in the roster file of a party that has joined with a new key, so that its client can approve it.
-    fn admit_own_client(&self, roster: &Roster) {
-        let keys = self.files.identities[0].get_public_keys();
-        if self.files.roster_file.roster.find_by_keys(&keys).is_none()
-            && let Err(error) = RosterFile::store_chain(&self.files.roster_path, roster)
-        {
-            tracing::warn!(%error, "cannot update the roster file: replace it with the output of `quorate roster export`");
-        }
     }
 
     /// Stores `chain`, and then erases the stores and the key of its retired epochs. Returns whether that has ended.
@@ -239,7 +243,6 @@ impl Layout {
         if chain.get_roster().get_epoch_version() > 0 && self.stored_state != Some(state) {
             self.storage.store_chain(chain)?;
             self.stored_state = Some(state);
-            self.admit_own_client(chain.get_roster());
         }
         if let Some(Ok(outcome)) = self
             .erasure
@@ -277,20 +280,5 @@ fn erase_files(
     chain
         .iter_retired_epochs()
         .try_for_each(|roster| config.erase_epoch(&roster))?;
-    let old_keys = files.identities[0].get_public_keys();
-    if chain
-        .iter_live_epochs()
-        .all(|roster| roster.find_by_keys(&old_keys).is_none())
-    {
-        // The service may lack the permission. That must not keep a removed party from exiting.
-        if let Err(error) = RosterFile::store_chain(&files.roster_path, chain.get_roster())
-            .and_then(|()| {
-                (files.identity_path.iter())
-                    .try_for_each(|path| promote_next_identity(path, chain.get_roster()))
-            })
-        {
-            tracing::warn!(%error, "cannot erase the replaced key: rename the next key file to replace it");
-        }
-    }
-    Ok(())
+    Ok(erase_replaced_key(files, chain)?)
 }

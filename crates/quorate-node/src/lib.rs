@@ -13,6 +13,7 @@ mod event_loop;
 mod handover_link;
 mod layout;
 mod listener;
+mod member_files;
 mod metrics;
 mod monitoring;
 mod pool;

@@ -6,20 +6,60 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
+use parking_lot::Mutex;
 use quorate_types::identity::PublicKeys;
 use quorate_types::ids::{Digest, MemberId, PartyId};
 use quorate_types::roster::Roster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::Instant;
 use tokio_util::sync::DropGuard;
 
 use crate::config::TransportConfig;
-use crate::connector::{Connector, SocketFactory, apply_handshake_timeout, run_handshakes};
+use crate::connector::{
+    Connector, HANDSHAKE_TIMEOUT, SocketFactory, apply_handshake_timeout, run_handshakes,
+};
 use crate::error::ConnectionError;
 use crate::listener::{AcceptedConnection, Listener, Service};
 use crate::tls::ConnectionKind;
 
 /// Enough for 2,000 changes of 100 parties.
 const MAX_ANSWER_BYTES: u64 = 32 << 20;
+/// The timeout applies to each chunk, which the dialer acknowledges. A server sends an answer of several chunks
+/// only once the dialer has acknowledged its size.
+const CHUNK_BYTES: usize = 8 << 10;
+
+/// What the dialer of [`fetch_chain`] uses the chain for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChainReader {
+    /// It takes part in a change of the parties from the approval on.
+    Party,
+    /// It stays with the old parties until their seal.
+    Client,
+}
+
+/// Keeps the concurrent fetches of one dialer from dividing a slow link between copies of a large answer.
+#[derive(Default)]
+pub struct DownloadLimiter {
+    /// The start of the latest download, until that ends.
+    started_at: Mutex<Option<Instant>>,
+}
+
+impl DownloadLimiter {
+    /// A slow download delays the next one by at most [`HANDSHAKE_TIMEOUT`].
+    fn start_download(&self) -> Option<DownloadPermit<'_>> {
+        let mut started_at = self.started_at.lock();
+        (started_at.is_none_or(|time| time.elapsed() >= HANDSHAKE_TIMEOUT))
+            .then(|| DownloadPermit(self, *started_at.insert(Instant::now())))
+    }
+}
+
+struct DownloadPermit<'a>(&'a DownloadLimiter, Instant);
+
+impl Drop for DownloadPermit<'_> {
+    fn drop(&mut self) {
+        self.0.started_at.lock().take_if(|time| *time == self.1);
+    }
+}
 
 fn derive_fingerprint(roster: &Roster) -> Digest {
     Digest::from_value("quorate v4 chain service", &roster.get_first_fingerprint())
@@ -33,16 +73,18 @@ pub struct ChainServer {
 
 struct ServerState {
     connector: Connector,
-    build_answer: Box<dyn Fn(MemberId, u32) -> Vec<u8> + Send + Sync>,
+    build_answer: Box<BuildAnswer>,
 }
 
+type BuildAnswer = dyn Fn(MemberId, ChainReader, u32) -> Vec<u8> + Send + Sync;
+
 impl ChainServer {
-    /// Admits every key of any version of `roster` or of `candidates`. `build_answer` gets the dialer's keys and version.
+    /// Admits every key of any version of `roster` or of `candidates`. `build_answer` gets the dialer's keys, kind and version.
     pub fn start_serving(
         listener: &Listener,
         signing_key: SigningKey,
         (roster, candidates): (&Roster, &[Roster]),
-        build_answer: impl Fn(&PublicKeys, u32) -> Vec<u8> + Send + Sync + 'static,
+        build_answer: impl Fn(&PublicKeys, ChainReader, u32) -> Vec<u8> + Send + Sync + 'static,
     ) -> Result<Self, crate::TransportError> {
         let changes = (roster.iter_links(0).map(|link| &link.change))
             .chain(candidates.iter().filter_map(Roster::get_change));
@@ -73,8 +115,8 @@ impl ChainServer {
             links_file: None,
         };
         let (connector, shutdown) = Connector::new(config, listener.get_sockets())?;
-        let build_answer = Box::new(move |index: MemberId, version| {
-            build_answer(&keys[usize::from(index.0)], version)
+        let build_answer = Box::new(move |index: MemberId, reader, version| {
+            build_answer(&keys[usize::from(index.0)], reader, version)
         });
         let state = Arc::new(ServerState {
             connector,
@@ -101,20 +143,41 @@ impl Service for ServerState {
     ) {
         let state = self.clone();
         self.connector.spawn_task(async move {
-            let exchange = apply_handshake_timeout(async {
-                let known_version = stream.read_u32_le().await?;
-                let answer = (state.build_answer)(member, known_version);
-                stream.write_u64_le(answer.len() as u64).await?;
-                stream.write_all(&answer).await?;
-                stream.flush().await?;
-                // Closing first could discard the answer.
-                Ok(stream.read(&mut [0]).await?)
-            });
+            let exchange = async {
+                let known_version = run_step(stream.read_u32_le()).await?;
+                let reader = match run_step(stream.read_u8()).await? {
+                    0 => ChainReader::Party,
+                    _ => ChainReader::Client,
+                };
+                let answer = (state.build_answer)(member, reader, known_version);
+                run_step(stream.write_u64_le(answer.len() as u64)).await?;
+                if answer.len() > CHUNK_BYTES {
+                    run_step(stream.flush()).await?;
+                    run_step(stream.read_u8()).await?;
+                }
+                let (mut input, mut output) = tokio::io::split(stream);
+                let send_answer = async {
+                    output.write_all(&answer).await?;
+                    Ok(output.flush().await?)
+                };
+                // Closing before the last acknowledgement could discard the answer.
+                let receive_acknowledgements = async {
+                    for _ in answer.chunks(CHUNK_BYTES) {
+                        run_step(input.read_u8()).await?;
+                    }
+                    Ok::<_, ConnectionError>(())
+                };
+                tokio::try_join!(send_answer, receive_acknowledgements)
+            };
             if let Err(error) = exchange.await {
                 tracing::trace!(%error, "a request for the chain has ended");
             }
         });
     }
+}
+
+async fn run_step<T>(step: impl Future<Output = std::io::Result<T>>) -> Result<T, ConnectionError> {
+    apply_handshake_timeout(async { Ok(step.await?) }).await
 }
 
 /// Why [`fetch_chain`] has no answer.
@@ -124,6 +187,8 @@ pub enum FetchError {
     Refused,
     /// The connection failed or timed out, which proves nothing about the key.
     Unanswered,
+    /// The answer is large, and another fetch with the same [`DownloadLimiter`] is downloading one.
+    Deferred,
 }
 
 /// Returns the answer of the [`ChainServer`] at the address of `party` in `config` to a member that knows `roster`.
@@ -131,6 +196,8 @@ pub async fn fetch_chain(
     config: TransportConfig,
     party: PartyId,
     roster: &Roster,
+    reader: ChainReader,
+    limiter: &DownloadLimiter,
 ) -> Result<Bytes, FetchError> {
     // A key that is not in the roster yet gets the emulated links of an unused ID.
     let unused_member = || {
@@ -150,19 +217,21 @@ pub async fn fetch_chain(
         ..config
     };
     let (connector, _shutdown) = Connector::new(config, sockets).or(Err(FetchError::Unanswered))?;
-    (request_answer(&connector, party, roster.get_version()).await)
+    (request_answer(&connector, party, (reader, roster.get_version()), limiter).await)
         .inspect_err(|error| tracing::debug!(%party, %error, "cannot fetch the chain"))
         .map_err(|error| match error.get_refusal_reason() {
             Some(_) => FetchError::Refused,
             None => FetchError::Unanswered,
-        })
+        })?
+        .ok_or(FetchError::Deferred)
 }
 
 async fn request_answer(
     connector: &Connector,
     party: PartyId,
-    known_version: u32,
-) -> Result<Bytes, ConnectionError> {
+    (reader, known_version): (ChainReader, u32),
+    limiter: &DownloadLimiter,
+) -> Result<Option<Bytes>, ConnectionError> {
     let addresses = connector.resolve_party(party).await?;
     let config = connector
         .identity
@@ -170,15 +239,36 @@ async fn request_answer(
     let member = connector.get_party_member(party);
     let socket = connector.sockets.connect_socket(member, &addresses);
     let (mut stream, _) = run_handshakes(socket, config.map_err(std::io::Error::other)?).await?;
-    apply_handshake_timeout(async {
+    let size_bytes = run_step(async {
         stream.write_u32_le(known_version).await?;
+        stream.write_u8(reader as u8).await?;
         stream.flush().await?;
-        let (size_bytes, mut answer) = (stream.read_u64_le().await?, Vec::new());
-        stream
-            .take(size_bytes.min(MAX_ANSWER_BYTES))
-            .read_to_end(&mut answer)
-            .await?;
-        Ok(answer.into())
+        stream.read_u64_le().await
     })
-    .await
+    .await?;
+    if size_bytes > MAX_ANSWER_BYTES {
+        return Err(ConnectionError::Violation("the chain exceeds its limit"));
+    }
+    let (size_bytes, mut answer) = (size_bytes as usize, Vec::new());
+    let mut _permit = None;
+    if size_bytes > CHUNK_BYTES {
+        _permit = limiter.start_download();
+        if _permit.is_none() {
+            return Ok(None);
+        }
+        run_step(send_acknowledgement(&mut stream)).await?;
+    }
+    while answer.len() < size_bytes {
+        let offset = answer.len();
+        answer.resize(size_bytes.min(offset + CHUNK_BYTES), 0);
+        run_step(stream.read_exact(&mut answer[offset..])).await?;
+        // After a failure, the next read fails unless its chunk has arrived.
+        let _ = run_step(send_acknowledgement(&mut stream)).await;
+    }
+    Ok(Some(answer.into()))
+}
+
+async fn send_acknowledgement(stream: &mut (impl AsyncWriteExt + Unpin)) -> std::io::Result<()> {
+    stream.write_u8(0).await?;
+    stream.flush().await
 }

@@ -30,6 +30,8 @@ pub enum TransportError {
 
 /// The reason of a refusal by an end whose roster lacks the dialer's key.
 pub const KEY_REFUSAL_REASON: &str = "the remote end does not accept this identity key";
+/// The reason of a refusal by a dialer that has reached another party than the expected one.
+pub const WRONG_PARTY_REASON: &str = "the key of the remote end does not match the roster";
 
 /// The cause of the end of a connection or of a connection attempt.
 #[derive(Debug, thiserror::Error)]
@@ -90,9 +92,7 @@ impl ConnectionError {
                 "the two ends have different roster fingerprints or wire versions"
             }
             rustls::Error::AlertReceived(AccessDenied) => KEY_REFUSAL_REASON,
-            rustls::Error::InvalidCertificate(_) => {
-                "the key of the remote end does not match the roster"
-            }
+            rustls::Error::InvalidCertificate(_) => WRONG_PARTY_REASON,
             _ => return None,
         };
         Some(reason.to_owned())

@@ -27,13 +27,13 @@ mod tcp_statistics;
 mod ticker;
 mod tls;
 
-pub use chain::{ChainServer, FetchError, fetch_chain};
+pub use chain::{ChainReader, ChainServer, DownloadLimiter, FetchError, fetch_chain};
 pub use channel::Traffic;
 pub use client::{ClientEndpoint, ClientEvent, Dialing};
 pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};
 pub use descriptors::compute_descriptor_share;
 pub use emulation::{LinkChange, LinkSelection, Links, LinksError, PathConditions};
-pub use error::{KEY_REFUSAL_REASON, TransportError};
+pub use error::{KEY_REFUSAL_REASON, TransportError, WRONG_PARTY_REASON};
 pub use inbound::InboundFrame;
 pub use listener::Listener;
 pub use party::{FENCE_REASON, PartyEndpoint, PartyEvent, PeerStatus};

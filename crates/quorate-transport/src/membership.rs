@@ -2,6 +2,7 @@
 
 mod identity_command;
 mod key_files;
+mod key_rotation;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -20,8 +21,11 @@ use serde::{Deserialize, Serialize};
 
 use self::key_files::create_file;
 pub use self::key_files::{
-    create_identity_file, create_private_file, get_next_identity_path, promote_next_identity,
-    read_identity_file, read_identity_files, read_private_file,
+    create_identity_file, create_private_file, read_identity_file, read_private_file,
+};
+pub use self::key_rotation::{
+    check_identity_replaceable, discard_next_identity, get_next_identity_path,
+    prepare_next_identity, promote_next_identity, read_identity_files, read_next_identity,
 };
 use crate::TransportConfig;
 
@@ -92,6 +96,8 @@ pub struct ConfigError {
     pub path: PathBuf,
     /// What is wrong with it.
     pub cause: String,
+    /// Whether a repetition can succeed with the same files, as after an outage of the secrets store.
+    pub is_transient: bool,
 }
 
 impl ConfigError {
@@ -100,6 +106,7 @@ impl ConfigError {
         Self {
             path: path.to_owned(),
             cause: cause.to_string(),
+            is_transient: false,
         }
     }
 
@@ -121,17 +128,25 @@ impl MembershipConfig {
 
     /// Like [`Self::load_membership`], but the key need not be in the roster.
     pub fn load_files(&self, base_directory: &Path) -> Result<MemberFiles, ConfigError> {
-        let identity_path = (self.identity_file.as_ref()).map(|path| base_directory.join(path));
-        let roster_path = base_directory.join(&self.roster_file);
-        let identities = match (&identity_path, &self.identity_command) {
-            (Some(path), None) => read_identity_files(path)?,
-            (None, Some(command)) => identity_command::fetch_identities(command, base_directory)
-                .map_err(|cause| ConfigError::for_identity(None, cause))?,
+        let identities = match (&self.identity_file, &self.identity_command) {
+            (Some(path), None) => read_identity_files(&base_directory.join(path))?,
+            (None, Some(command)) => identity_command::fetch_identities(command, base_directory)?,
             _ => {
                 let cause = "expected exactly one of identity_file and identity_command";
                 return Err(ConfigError::new(Path::new("[membership]"), cause));
             }
         };
+        self.load_roster_file(base_directory, identities)
+    }
+
+    /// Like [`Self::load_files`], with `identities` that have been read before.
+    pub fn load_roster_file(
+        &self,
+        base_directory: &Path,
+        identities: Vec<Arc<Identity>>,
+    ) -> Result<MemberFiles, ConfigError> {
+        let identity_path = (self.identity_file.as_ref()).map(|path| base_directory.join(path));
+        let roster_path = base_directory.join(&self.roster_file);
         let RosterFile { roster, addresses } = read_toml_file(&roster_path)?;
         let fingerprint = roster.get_fingerprint().to_string();
         if let Some(expected) = &self.roster_fingerprint

@@ -81,6 +81,14 @@ pub enum RosterError {
     /// Two members have the same ID, name or key.
     #[error("member {0} repeats the name or a key of an earlier member, or its ID")]
     Duplicate(String),
+    /// Two parties have one address.
+    #[error("the party of {0} has the address of the party of {1}")]
+    SharedAddress(String, String),
+    /// The new key of a member without a party comes with an address.
+    #[error(
+        "the member file of {0} has an address, but {0} runs no party; replace its key with a file without the address, and add a party in a later change"
+    )]
+    UnusedAddress(String),
     /// A list of [`Roles`] in a file has a name that no member has.
     #[error("`banks` or `parties` lists {0:?}, which is not a member")]
     UnknownName(String),
@@ -369,6 +377,17 @@ impl Roster {
     /// a foreign sealing key would give that organization's shares away.
     pub fn find_by_keys(&self, keys: &PublicKeys) -> Option<MemberId> {
         (self.iter_members()).find_map(|(id, member)| (member.keys == *keys).then_some(id))
+    }
+
+    /// Returns the party of the member with both `keys`.
+    pub fn find_party_by_keys(&self, keys: &PublicKeys) -> Option<PartyId> {
+        self.get_party(self.find_by_keys(keys)?)
+    }
+
+    /// Returns whether this version or an earlier one has a member with both `keys`.
+    pub fn has_admitted_keys(&self, keys: &PublicKeys) -> bool {
+        (self.history.entries.values().flat_map(|entry| &entry.keys))
+            .any(|entry| entry.version <= self.version && entry.member.keys == *keys)
     }
 
     /// Verifies a signature that `signer` made with [`Identity::sign_value`], in this epoch and with its current key.

@@ -121,7 +121,10 @@ impl<E: Environment> Client<E> {
             {
                 if self.successor.get().is_none() {
                     // A later call tries again, because the key file may arrive after the change.
-                    let connection = self.connect_to(&chain).ok_or(Refusal::NotMember)?;
+                    let connection = match self.connect_to(&chain) {
+                        Some(connection) => connection,
+                        None => Box::pin(self.connect_with_new_key(&chain)).await?,
+                    };
                     self.successor.get_or_init(|| connection);
                 }
                 return Ok(());
@@ -135,6 +138,19 @@ impl<E: Environment> Client<E> {
                 }
             }
         }
+    }
+
+    /// Meanwhile the operation runs on closed connections, and so ends at its deadline.
+    async fn connect_with_new_key(&self, chain: &Roster) -> Result<Connection<E>, ClientError> {
+        chain.get_member(self.member).ok_or(Refusal::NotMember)?;
+        let (version, later) = (
+            chain.get_version(),
+            self.environment.reload_keys(chain).await?,
+        );
+        self.adopt_links(version, &Vec::from_iter(later.iter_links(version).cloned()));
+        Ok(self
+            .connect_to(&self.get_chain())
+            .ok_or(Refusal::NotMember)?)
     }
 
     fn connect_to(&self, chain: &Roster) -> Option<Connection<E>> {

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use quorate_api::policy::Policy;
 use quorate_transport::membership::{
     ConfigError, MemberFiles, Membership, MembershipConfig, RosterFile, promote_next_identity,
     read_toml_file, update_file,
 };
+use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, MemberId};
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
@@ -35,19 +38,24 @@ pub(crate) struct ConfigFiles {
     pub identity_path: Option<PathBuf>,
     roster_path: PathBuf,
     membership: MembershipConfig,
+    /// The keys as they were last read. The `identity_command` runs again only if the roster has none of them.
+    identities: Mutex<Vec<Arc<Identity>>>,
+    /// Held while the keys are read again, so that concurrent requests run one `identity_command`.
+    pub reload_lock: Arc<tokio::sync::Mutex<()>>,
     member: MemberId,
     /// The [`Policy::min_bank_count`] that means all banks in every version that the roster file had.
     bank_count: usize,
 }
 
 impl ConfigFiles {
-    /// Names the files of `config`, which is at `path` and whose roster file has `roster`.
+    /// Names the files of `config`, which is at `path` and has loaded `files`.
     pub(crate) fn new(
         path: &Path,
         config: &ClientConfig,
-        roster: &Roster,
+        files: &MemberFiles,
         member: MemberId,
     ) -> Result<Self, ConfigError> {
+        let roster = &files.roster_file.roster;
         let config_path =
             std::path::absolute(path).map_err(|error| ConfigError::new(path, error))?;
         let versions = std::iter::successors(Some(roster.clone()), Roster::get_parent);
@@ -57,6 +65,8 @@ impl ConfigFiles {
             roster_path: config_path.with_file_name(&config.membership.roster_file),
             config_path,
             membership: config.membership.clone(),
+            identities: Mutex::new(files.identities.clone()),
+            reload_lock: Arc::default(),
             member,
             bank_count: versions
                 .map(|roster| roster.get_banks().len())
@@ -72,15 +82,41 @@ impl ConfigFiles {
         policy
     }
 
-    /// Reads the keys and the roster again.
+    /// Reads the keys and the roster again. An `identity_command` can block the caller.
     pub(crate) fn load_files(&self) -> Result<MemberFiles, ConfigError> {
-        let directory = self.config_path.parent().unwrap_or(&self.config_path);
-        self.membership.load_files(directory)
+        let files = self.membership.load_files(self.get_directory())?;
+        self.identities.lock().clone_from(&files.identities);
+        Ok(files)
     }
 
-    /// Reads the keys again, and returns the organization's membership in `chain`.
+    fn get_directory(&self) -> &Path {
+        self.config_path.parent().unwrap_or(&self.config_path)
+    }
+
+    /// Returns the keys as they were last read.
+    pub(crate) fn list_identities(&self) -> Vec<Arc<Identity>> {
+        self.identities.lock().clone()
+    }
+
+    /// Returns the addresses that all members have for the parties of `chain`.
+    pub(crate) fn read_addresses(
+        &self,
+        chain: &Roster,
+    ) -> Result<BTreeMap<String, String>, ConfigError> {
+        let mut file: RosterFile = read_toml_file(&self.roster_path)?;
+        file.advance_to(chain);
+        Ok(file.addresses)
+    }
+
+    /// Returns the organization's membership in `chain`. It reads the files again, and runs no `identity_command`.
     pub(crate) fn load_membership(&self, chain: &Roster) -> Result<Membership, ConfigError> {
-        let membership = self.load_files()?.build_membership(chain)?;
+        let files = match self.identity_path.as_ref().map(|_| self.load_files()) {
+            Some(Ok(files)) => files,
+            _ => {
+                (self.membership).load_roster_file(self.get_directory(), self.list_identities())?
+            }
+        };
+        let membership = files.build_membership(chain)?;
         match membership.member == self.member {
             true => Ok(membership),
             false => Err(ConfigError::for_identity(
@@ -164,22 +200,17 @@ impl ConfigFiles {
         })
     }
 
-    /// Stores a later `chain`, and ends the key rotation of a member without a party if it is in effect.
+    /// Stores a later `chain`, and ends a key rotation that is in effect, unless a party may still need the old key.
     pub(crate) fn store_chain(&self, chain: &Roster) -> Result<(), ConfigError> {
         // The stored roster tells which minimum means all banks, so the policy goes first.
         if chain.get_banks().len() > self.bank_count {
             self.update_policy(None, &BTreeMap::new())?;
         }
-        RosterFile::store_chain(&self.roster_path, chain)?;
-        match chain
-            .iter_epochs()
-            .any(|epoch| epoch.get_party(self.member).is_some())
-        {
-            true => Ok(()),
-            false => {
-                (self.identity_path.iter()).try_for_each(|path| promote_next_identity(path, chain))
-            }
-        }
+        let outcome = RosterFile::store_chain(&self.roster_path, chain);
+        let live_epochs = Vec::from_iter(chain.iter_epochs().take(2));
+        (self.identity_path.iter())
+            .try_for_each(|path| promote_next_identity(path, &live_epochs))
+            .and(outcome)
     }
 }
 

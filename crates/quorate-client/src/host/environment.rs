@@ -46,6 +46,20 @@ pub trait Environment: Sized + Send + Sync {
         None
     }
 
+    /// Reads the organization's keys again, after [`Self::reconnect`] has found none for `chain`.
+    /// Returns a verified later chain if only that has one of them, and otherwise `chain`.
+    fn reload_keys(
+        &self,
+        chain: &Roster,
+    ) -> impl Future<Output = Result<Roster, ClientError>> + Send {
+        std::future::ready(Ok(chain.clone()))
+    }
+
+    /// Returns the `host:port` of each party of `chain` by name, as far as it is known.
+    fn read_addresses(&self, _chain: &Roster) -> Result<BTreeMap<String, String>, ConfigError> {
+        Ok(BTreeMap::new())
+    }
+
     /// Fails unless the stored consent lets the parties of `roster` hold the bank's inputs.
     fn check_parties(&self, _roster: &Roster) -> Result<(), ClientError> {
         Ok(())

@@ -11,6 +11,7 @@ use quorate_types::ids::encode_value;
 use quorate_types::roster::{Roster, SignatureVersion};
 use serde::{Deserialize, Serialize};
 
+use super::unique_names::check_unique_names;
 use crate::client::{get_bank_name, get_bank_names, get_party_names};
 use crate::input::file_opening::FileOpening;
 use crate::state::status::format_time;
@@ -209,17 +210,29 @@ impl AuditDocument {
         if bytes.len() > MAX_AUDIT_DOCUMENT_BYTES {
             return Err(AuditError::TooLarge);
         }
-        Ok(serde_json::from_slice(bytes)?)
+        let document = serde_json::from_slice(bytes)?;
+        check_unique_names(bytes)?;
+        Ok(document)
     }
 
     /// Verifies that 2t+1 parties of a version of `roster` signed the proof, and that all fields match it.
     pub fn verify_proof(&self, roster: &Roster) -> Result<(), AuditError> {
         let roster = &find_roster_version(roster, &self.roster_fingerprint)?;
         let version = self.format.get_signature_version();
+        // These signatures cover no roster, and the releases that made them had only the first version.
+        if version == SignatureVersion::V1 && roster.get_version() > 0 {
+            return Err(AuditError::AlteredFields);
+        }
         let mut expected = match self.format {
             AuditFormat::InputReceipt | AuditFormat::InputReceiptV1 => {
                 let receipt: InputReceipt = postcard::from_bytes(&self.proof)?;
                 receipt.verify_version(roster, version)?;
+                // The signatures cover only the epoch, whose earlier versions lack some of the names.
+                if roster.get_version() < receipt.job.get_specification().roster_version
+                    || roster.get_bank_member(receipt.bank).is_none()
+                {
+                    return Err(AuditError::AlteredFields);
+                }
                 let commitment = self.opening.as_ref().map(FileOpening::compute_commitment);
                 if commitment.is_some() && commitment != receipt.record.file_commitment {
                     return Err(AuditError::WrongOpening);

@@ -1,7 +1,9 @@
 //! The operations that read, propose and approve changes of the roster.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::roster_change::{RosterApproval, RosterProposal, RosterRequest, RosterView};
@@ -11,7 +13,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use super::chain::read_views;
-use super::options::ProposalOptions;
+use super::options::{ProposalOptions, check_addresses};
 use super::status::{
     ChangeSummary, RosterStatus, find_last_position, iter_proposed_rosters,
     iter_unapproved_versions,
@@ -40,34 +42,41 @@ impl<E: Environment> Client<E> {
     }
 
     /// Proposes `change` in place of this member's pending proposal, and returns the roster that it leads to.
-    /// Repeating the call is a success, also after the change has taken effect.
+    /// Repeating the call is a success, also after the change has taken effect, unless a later one has undone it.
     pub async fn propose_roster_change(
         &self,
         change: &RosterChange,
         deadline: Timestamp,
     ) -> Result<Roster, ClientError> {
-        self.follow_epochs(|client| async move {
+        let has_sent = &AtomicBool::new(false);
+        self.run_roster_command(has_sent, |client| async move {
             loop {
                 let (chain, views) = client.read_quorum_views(deadline).await?;
                 let proposed = match chain.apply_change(change.clone()) {
                     Ok(roster) => roster,
                     Err(error) => {
+                        let is_in_effect = is_change_in_effect(&chain, change);
                         let mut versions = std::iter::successors(Some(chain), Roster::get_parent);
                         return (versions.find(|roster| roster.get_change() == Some(change)))
+                            .filter(|_| is_in_effect)
                             .ok_or(error.into());
                     }
                 };
-                let is_pending =
-                    iter_proposed_rosters(&chain, &views).any(|(roster, proposers)| {
-                        roster == proposed && proposers.contains(&client.member)
-                    });
+                let own = iter_proposed_rosters(&chain, &views)
+                    .find(|(_, proposers)| proposers.contains(&client.member));
+                let is_pending = own.as_ref().is_some_and(|(roster, _)| *roster == proposed);
                 // A quorum must know the proposal before it can be approved, so a pending one is repeated.
                 let position = find_last_position(&chain, &views, client.member)
                     .map_or(0, |last| last.saturating_add(u32::from(!is_pending)));
+                has_sent.store(true, Ordering::Relaxed);
                 if client
                     .send_proposal(&chain, position, Some(change), deadline)
                     .await?
                 {
+                    if let Some((replaced, _)) = own.filter(|_| !is_pending) {
+                        let fingerprint = replaced.get_fingerprint();
+                        tracing::warn!(%fingerprint, "the proposal replaces this member's pending one");
+                    }
                     return Ok(proposed);
                 }
             }
@@ -84,17 +93,19 @@ impl<E: Environment> Client<E> {
         let (chain, _) = self
             .follow_epochs(|client| async move { client.read_quorum_views(deadline).await })
             .await?;
-        self.propose_roster_change(&options.build_change(&chain)?, deadline)
-            .await
+        let change = options.build_change(&chain)?;
+        check_addresses(&chain, &change, self.environment.read_addresses(&chain)?)?;
+        self.propose_roster_change(&change, deadline).await
     }
 
     /// Withdraws this member's pending proposal, if it has one. It fails if that has taken effect meanwhile.
     pub async fn withdraw_roster_change(&self, deadline: Timestamp) -> Result<(), ClientError> {
-        self.follow_epochs(|client| async move {
-            let mut withdrawn = None;
+        // A change of the parties starts the operation again.
+        let (has_sent, withdrawn) = (&AtomicBool::new(false), &Mutex::new(None));
+        self.run_roster_command(has_sent, |client| async move {
             loop {
                 let (chain, views) = client.read_quorum_views(deadline).await?;
-                if withdrawn
+                if (*withdrawn.lock())
                     .and_then(|fingerprint| chain.find_version(fingerprint))
                     .is_some()
                 {
@@ -110,7 +121,8 @@ impl<E: Environment> Client<E> {
                 else {
                     return Ok(());
                 };
-                withdrawn = Some(roster.get_fingerprint());
+                *withdrawn.lock() = Some(roster.get_fingerprint());
+                has_sent.store(true, Ordering::Relaxed);
                 client
                     .send_proposal(&chain, last.saturating_add(1), None, deadline)
                     .await?;
@@ -126,7 +138,8 @@ impl<E: Environment> Client<E> {
         fingerprint: Digest,
         deadline: Timestamp,
     ) -> Result<Vec<ChangeSummary>, ClientError> {
-        self.follow_epochs(|client| async move {
+        let has_sent = &AtomicBool::new(false);
+        self.run_roster_command(has_sent, |client| async move {
             let (chain, views) = client
                 .read_with_clock(client.read_quorum_views(deadline), deadline)
                 .await?;
@@ -150,6 +163,7 @@ impl<E: Environment> Client<E> {
                 client.member,
                 approval,
             ));
+            has_sent.store(true, Ordering::Relaxed);
             client
                 .send_roster_request("approving the change", request, deadline)
                 .await?;
@@ -219,8 +233,27 @@ impl<E: Environment> Client<E> {
         .await
     }
 
+    /// Like [`Self::follow_epochs`]. Once the `operation` `has_sent` its request, a refused key proves nothing
+    /// about its outcome, since the change itself may have ended that key.
+    async fn run_roster_command<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        has_sent: &AtomicBool,
+        operation: impl FnMut(Self) -> F,
+    ) -> Result<T, ClientError> {
+        match self.follow_epochs(operation).await {
+            Err(
+                error @ (ClientError::ConnectionRefused(_)
+                | ClientError::Refused(Refusal::NotMember)
+                | ClientError::Config(_)),
+            ) if has_sent.load(Ordering::Relaxed) => {
+                Err(ClientError::UnconfirmedChange(error.to_string()))
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Returns the chain of a quorum, and its views.
-    async fn read_quorum_views(
+    pub(super) async fn read_quorum_views(
         &self,
         deadline: Timestamp,
     ) -> Result<(Roster, Vec<RosterView>), ClientError> {
@@ -269,6 +302,20 @@ impl<E: Environment> Client<E> {
         }
         Ok(true)
     }
+}
+
+/// Returns whether the last version of `chain` still has everything that `change` has introduced.
+fn is_change_in_effect(chain: &Roster, change: &RosterChange) -> bool {
+    let has_party =
+        |name: &String| (chain.find_by_name(name)).is_some_and(|id| chain.get_party(id).is_some());
+    let mut keys = (change.added_banks.values())
+        .chain(change.added_clients.values())
+        .chain(change.replaced_keys.values());
+    let current_keys = Vec::from_iter(chain.iter_members().map(|(_, member)| member.keys));
+    keys.all(|keys| current_keys.contains(keys))
+        && change.added_parties.keys().all(has_party)
+        && !change.removed_parties.iter().any(has_party)
+        && (change.threshold).is_none_or(|threshold| threshold == chain.get_parameters().threshold)
 }
 
 /// Returns the version of `chain` or the pending one that has `fingerprint`.

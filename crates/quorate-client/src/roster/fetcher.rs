@@ -1,14 +1,48 @@
 //! Finds out why a party refuses a connection: the parties or the client's key may have changed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_transport::membership::Membership;
-use quorate_transport::{FetchError, TransportConfig, fetch_chain};
+use quorate_transport::{ChainReader, DownloadLimiter, FetchError, TransportConfig, fetch_chain};
 use quorate_types::identity::PublicKeys;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::roster::{Roster, RosterLink};
 use tokio::sync::watch;
+
+/// How long a fetch pauses while another one downloads the chain. Each attempt costs a handshake.
+const DEFERRAL_DELAY: Duration = Duration::from_secs(5);
+
+/// Returns the answer of `party` to a client that knows `roster`, once `limiter` admits its download.
+pub(super) async fn fetch_answer(
+    transport: TransportConfig,
+    party: PartyId,
+    roster: &Roster,
+    limiter: &DownloadLimiter,
+) -> Result<Bytes, FetchError> {
+    loop {
+        match fetch_chain(
+            transport.clone(),
+            party,
+            roster,
+            ChainReader::Client,
+            limiter,
+        )
+        .await
+        {
+            Err(FetchError::Deferred) => tokio::time::sleep(DEFERRAL_DELAY).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Returns the unverified links of `answer`, if they start at `roster`.
+pub(super) fn decode_links(roster: &Roster, answer: &[u8]) -> Option<Vec<RosterLink>> {
+    let (version, links) = postcard::from_bytes::<(u32, Vec<RosterLink>)>(answer).ok()?;
+    (version == roster.get_version()).then_some(links)
+}
 
 /// Asks the parties of one set of connections for their chain.
 pub(crate) struct ChainFetcher {
@@ -17,6 +51,7 @@ pub(crate) struct ChainFetcher {
     own_keys: PublicKeys,
     transport: TransportConfig,
     chain: watch::Sender<Roster>,
+    limiter: DownloadLimiter,
     pending_parties: Mutex<PartySet>,
     /// The parties that have answered with `roster` or a later version.
     current_parties: Mutex<PartySet>,
@@ -29,9 +64,14 @@ impl ChainFetcher {
             own_keys: membership.identity.get_public_keys(),
             transport: membership.transport.clone(),
             chain: watch::Sender::new(Roster::clone(&membership.roster)),
+            limiter: DownloadLimiter::default(),
             pending_parties: Mutex::default(),
             current_parties: Mutex::default(),
         }
+    }
+
+    pub(crate) fn get_party_name(&self, party: PartyId) -> String {
+        quorate_api::names::get_party_name(&self.roster, party)
     }
 
     /// Returns a verified chain beyond `known_version`.
@@ -68,7 +108,13 @@ impl ChainFetcher {
     async fn confirm_refusal(&self, party: PartyId, is_key_refused: bool) -> bool {
         // A party can catch up between its refusal and its answer, so only its next refusal counts.
         let was_current = self.current_parties.lock().contains(party);
-        let is_confirmed = match fetch_chain(self.transport.clone(), party, &self.roster).await {
+        let mut receiver = self.chain.subscribe();
+        let answer = tokio::select! {
+            answer = fetch_answer(self.transport.clone(), party, &self.roster, &self.limiter) => answer,
+            // Another party has supplied the chain.
+            _ = receiver.changed() => return false,
+        };
+        let is_confirmed = match answer {
             Ok(answer) => {
                 self.adopt_answer(party, &answer);
                 // A party refuses a replaced key from the decision on, before the link has its signatures.
@@ -80,13 +126,10 @@ impl ChainFetcher {
     }
 
     fn adopt_answer(&self, party: PartyId, answer: &[u8]) {
-        let Ok((version, links)) = postcard::from_bytes::<(u32, Vec<RosterLink>)>(answer) else {
-            return;
-        };
-        if version == self.roster.get_version() {
+        if let Some(links) = decode_links(&self.roster, answer) {
             self.current_parties.lock().insert(party);
             self.chain.send_if_modified(|chain| {
-                version as usize + links.len() > chain.get_version() as usize
+                self.roster.get_version() as usize + links.len() > chain.get_version() as usize
                     && self
                         .roster
                         .extend_chain(links)
@@ -155,7 +198,7 @@ mod tests {
             &listener,
             identities[0].get_signing_key().clone(),
             (&roster, &[]),
-            |_, version| postcard::to_stdvec(&(version, Vec::<RosterLink>::new())).unwrap(),
+            |_, _, version| postcard::to_stdvec(&(version, Vec::<RosterLink>::new())).unwrap(),
         );
         assert!(stranger.confirm_refusal(PARTY, true).await);
         assert!(!member.confirm_refusal(PARTY, false).await);

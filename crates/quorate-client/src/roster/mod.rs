@@ -5,5 +5,6 @@ pub(crate) mod changes;
 pub(crate) mod consent;
 pub(crate) mod fetcher;
 pub(crate) mod options;
+pub(crate) mod own_chain;
 mod rotation;
 pub(crate) mod status;

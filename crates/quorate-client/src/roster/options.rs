@@ -1,5 +1,6 @@
 //! The options of a proposal, as the command line, HTTP and Python take them.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use quorate_transport::membership::MemberFile;
@@ -17,7 +18,7 @@ pub struct ProposalOptions {
     #[serde(deserialize_with = "parse_member_files")]
     #[schema(value_type = Vec<String>)]
     pub add: Vec<MemberFile>,
-    /// The text of each member file that has the new key of an existing member.
+    /// The text of each member file that has the new key of an existing member, and the address of its party.
     #[serde(deserialize_with = "parse_member_files")]
     #[schema(value_type = Vec<String>)]
     pub rekey: Vec<MemberFile>,
@@ -47,7 +48,20 @@ impl ProposalOptions {
         {
             return Err(RosterError::Duplicate(file.member.name.clone()));
         }
-        for MemberFile { member, .. } in &self.rekey {
+        for MemberFile {
+            address, member, ..
+        } in &self.rekey
+        {
+            if let Some(address) = address
+                && !self.remove_party.contains(&member.name)
+            {
+                if (roster.find_by_name(&member.name))
+                    .is_some_and(|id| roster.get_party(id).is_none())
+                {
+                    return Err(RosterError::UnusedAddress(member.name.clone()));
+                }
+                (change.added_parties).insert(member.name.clone(), address.clone());
+            }
             change
                 .replaced_keys
                 .insert(member.name.clone(), member.keys);
@@ -76,6 +90,28 @@ impl ProposalOptions {
         }
         Ok(change)
     }
+}
+
+/// Fails if `change` gives a party the address of another one that stays. `addresses` are those of `roster`.
+pub(super) fn check_addresses(
+    roster: &Roster,
+    change: &RosterChange,
+    mut addresses: BTreeMap<String, String>,
+) -> Result<(), RosterError> {
+    addresses.retain(|name, _| {
+        (roster.find_by_name(name)).is_some_and(|id| roster.get_party(id).is_some())
+            && !change.removed_parties.contains(name)
+            && !change.removed_members.contains(name)
+    });
+    addresses.extend(change.added_parties.clone());
+    for (name, address) in &change.added_parties {
+        if let Some((other, _)) = (addresses.iter())
+            .find(|(other, known)| *other != name && known.eq_ignore_ascii_case(address))
+        {
+            return Err(RosterError::SharedAddress(name.clone(), other.clone()));
+        }
+    }
+    Ok(())
 }
 
 fn parse_member_files<'de, D: Deserializer<'de>>(

@@ -266,11 +266,14 @@ impl ChangeSummary {
                 .iter()
                 .map(|name| format!("remove the party of {name}")),
         );
-        changes.extend(
-            (change.added_parties.iter()).map(|(name, address)| {
-                format!("add a party of {name} at {}", address.escape_debug())
-            }),
-        );
+        changes.extend((change.added_parties.iter()).map(|(name, address)| {
+            let member = parent.find_by_name(name);
+            let action = match member.and_then(|id| parent.get_party(id)) {
+                Some(_) => "run the party",
+                None => "add a party",
+            };
+            format!("{action} of {name} at {}", address.escape_debug())
+        }));
         let (old, new) = (parent.get_parameters(), roster.get_parameters());
         if old.threshold != new.threshold {
             changes.push(format!(

@@ -21,13 +21,15 @@ pub struct ChainUpdate {
 
 /// The certified roster, and which of its epochs are live. A change of the parties is decided only after the
 /// retirement of the previous epoch, so at most two are.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Chain {
     roster: Roster,
     /// The certificate of the retirement of the epoch before that of `roster`.
     retirement: Option<Signatures>,
     /// The approved rosters that would start the next epoch.
     candidates: Vec<Roster>,
+    /// Whether a party of this process has seen the seal of the epoch before that of `roster`.
+    has_seen_seal: bool,
 }
 
 impl Chain {
@@ -37,12 +39,30 @@ impl Chain {
             roster,
             retirement: None,
             candidates: Vec::new(),
+            has_seen_seal: false,
         }
     }
 
     /// Returns the last certified version.
     pub fn get_roster(&self) -> &Roster {
         &self.roster
+    }
+
+    /// Returns the last certified version whose epoch has begun. Clients and roster files get no later one,
+    /// because the old parties run all jobs until their seal.
+    pub fn get_effective_roster(&self) -> Roster {
+        let has_begun = self.has_seen_seal
+            || self.retirement.is_some()
+            || self.roster.get_version() > self.roster.get_epoch_version();
+        match self.roster.get_parent().filter(|_| !has_begun) {
+            Some(parent) => parent.get_certified_ancestor(),
+            None => self.roster.clone(),
+        }
+    }
+
+    /// Records that the epoch before the last one is sealed, and returns whether that is new.
+    pub(super) fn record_seal(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_seen_seal, true)
     }
 
     /// Yields the last version of each epoch that has not retired, the later one first.
@@ -145,6 +165,7 @@ impl Chain {
         if has_changed {
             self.retirement
                 .take_if(|_| roster.get_epoch() != self.roster.get_epoch());
+            self.has_seen_seal &= roster.get_epoch() == self.roster.get_epoch();
             self.roster = roster.clone();
         }
         let statement = EpochRetired(self.roster.get_epoch());
@@ -170,6 +191,32 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+
+    #[test]
+    fn a_change_of_the_parties_is_effective_only_after_its_own_seal() {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (first, identities) =
+            Roster::generate_local(SharingParameters::new(5, 2).unwrap(), random);
+        let mut chain = Chain::new(first);
+        for name in ["bank-05", "bank-04"] {
+            let parent = chain.roster.clone();
+            let change = RosterChange {
+                removed_parties: [name.to_owned()].into(),
+                ..RosterChange::default()
+            };
+            let roster = parent.apply_change(change).unwrap();
+            let signatures = parent.get_parties().iter().map(|party| {
+                let identity = &identities[party.to_index()];
+                parent.sign_successor(identity, party, roster.get_fingerprint())
+            });
+            let signatures = signatures.collect();
+            let roster = roster.with_signatures(signatures).unwrap();
+            assert!(chain.advance_to(&roster, None, None));
+            assert_eq!(chain.get_effective_roster(), parent);
+            assert!(chain.record_seal());
+            assert_eq!(chain.get_effective_roster(), roster);
+        }
+    }
 
     #[test]
     fn a_replaced_key_gets_only_the_versions_that_prove_its_replacement_and_retirement() {

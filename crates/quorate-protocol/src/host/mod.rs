@@ -136,9 +136,15 @@ impl Host {
             .filter_map(|hosted| hosted.party.as_mut())
     }
 
-    /// Replaces the keys of the organization, which may have generated new ones.
-    pub fn set_identities(&mut self, identities: Vec<Arc<Identity>>) {
+    /// Replaces the keys of the organization, which may have generated new ones. The key of a role stays
+    /// until its epoch retires, so a missing key never counts as a removal.
+    pub fn set_identities(&mut self, mut identities: Vec<Arc<Identity>>) {
         let get_keys = |identity: &Arc<Identity>| identity.get_public_keys();
+        for Role { identity, .. } in self.iter_roles() {
+            if !(identities.iter()).any(|other| get_keys(other) == get_keys(identity)) {
+                identities.push(identity.clone());
+            }
+        }
         if !identities
             .iter()
             .map(get_keys)
@@ -211,6 +217,8 @@ impl Host {
             let (retirement, members) = (party.take_retirement(), party.get_members());
             let candidates = party.is_in_contact().then(|| members.list_successors());
             has_changed |= (self.chain).advance_to(&members.get_chain(), retirement, candidates);
+            has_changed |=
+                party.has_seen_start(self.chain.get_roster()) && self.chain.record_seal();
             is_in_contact |=
                 hosted.epoch == self.chain.get_roster().get_epoch() && party.is_in_contact();
         }

@@ -2,6 +2,7 @@
 
 use quorate_api::statement::Signatures;
 use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 use super::Party;
@@ -96,6 +97,18 @@ impl Party {
     /// Stops waiting for the previous epoch, whose retirement the caller has verified.
     pub(crate) fn retire_predecessor(&mut self) {
         self.components.set_target(None);
+    }
+
+    /// Returns whether this party's state proves the seal that starts the epoch of `roster`.
+    pub(crate) fn has_seen_start(&self, roster: &Roster) -> bool {
+        let directory = &self.components.resources.directory;
+        match self.get_roster().get_epoch() == roster.get_epoch() {
+            true => directory.is_synced(),
+            false => {
+                self.get_roster().get_version() + 1 == roster.get_epoch_version()
+                    && directory.get_registers().is_sealed()
+            }
+        }
     }
 
     /// Returns whether the party has synced, and hears a quorum of its epoch.

@@ -193,7 +193,10 @@ impl Service {
                 return requester.send_response(context, ResponseBody::Refused(Refusal::NotMember));
             }
             RequestBody::Roster(request) => {
-                let outcome = resources.directory.serve_roster_request(member, request);
+                let mut outcome = resources.directory.serve_roster_request(member, request);
+                if let Ok(ResponseBody::Roster(view)) = &mut outcome {
+                    view.is_predecessor_retired = !self.host.has_predecessor;
+                }
                 send_outcome(context, requester, outcome.map(Some));
                 return;
             }

@@ -1,13 +1,12 @@
 //! Files with secrets, and the format of an identity key.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::fs::{self, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::Path;
 
 use quorate_types::identity::Identity;
-use quorate_types::roster::Roster;
+use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 use super::ConfigError;
@@ -53,60 +52,63 @@ pub(super) fn parse_identity(text: &str) -> Result<Identity, String> {
     Ok(Identity::from_secret_bytes(&secret))
 }
 
-/// Returns where the key that replaces the one at `identity_path` is kept during a rotation.
-pub fn get_next_identity_path(identity_path: &Path) -> PathBuf {
-    let mut path = identity_path.as_os_str().to_owned();
-    path.push(".next");
-    path.into()
-}
-
-/// Reads the key file at `path`, and then that of a rotation, if one is in progress.
-pub fn read_identity_files(path: &Path) -> Result<Vec<Arc<Identity>>, ConfigError> {
-    // In this order, a concurrent `promote_next_identity` cannot hide the new key.
-    let next_path = get_next_identity_path(path);
-    let next = match read_identity_file(&next_path) {
-        Err(_) if !next_path.exists() => None,
-        outcome => Some(outcome?),
-    };
-    Ok([read_identity_file(path)?]
-        .into_iter()
-        .chain(next)
-        .map(Arc::new)
-        .collect())
-}
-
-/// Ends a rotation that is in effect in `roster`: the new key replaces the one at `path`.
-pub fn promote_next_identity(path: &Path, roster: &Roster) -> Result<(), ConfigError> {
-    let next_path = get_next_identity_path(path);
-    match read_identity_file(&next_path) {
-        Ok(next) if roster.find_by_keys(&next.get_public_keys()).is_some() => {
-            fs::rename(&next_path, path).map_err(|error| ConfigError::new(path, error))
-        }
-        _ => Ok(()),
-    }
+pub(super) fn encode_identity(identity: &Identity) -> Zeroizing<String> {
+    let digits = Zeroizing::new(hex::encode(identity.to_secret_bytes()));
+    Zeroizing::new([IDENTITY_PREFIX, &digits, "\n"].concat())
 }
 
 /// Writes a new key file that is private to its owner. An existing file is never overwritten.
 pub fn create_identity_file(path: &Path, identity: &Identity) -> Result<(), ConfigError> {
-    let digits = Zeroizing::new(hex::encode(identity.to_secret_bytes()));
-    create_private_file(path, &[IDENTITY_PREFIX, &digits, "\n"])
+    create_private_file(path, &[&encode_identity(identity)])
 }
 
+/// The file appears only with its whole content.
 pub(super) fn create_file(path: &Path, mode: u32, pieces: &[&str]) -> Result<(), ConfigError> {
     let write_durably = || {
-        let mut file = OpenOptions::new()
-            .write(true)
-            .create_new(true)
-            .mode(mode)
-            .open(path)?;
-        pieces
-            .iter()
-            .try_for_each(|piece| file.write_all(piece.as_bytes()))?;
-        file.sync_all()?;
-        let path = std::path::absolute(path)?;
-        fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
+        let file = write_temporary_file(path, mode, pieces)?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        sync_parent(path)
     };
     write_durably().map_err(|error| ConfigError::new(path, error))
+}
+
+/// Atomically and durably writes `text` to `path`, with the owner and the mode of the file at `template_path`.
+pub(super) fn write_private_file_like(
+    path: &Path,
+    text: &str,
+    template_path: &Path,
+) -> io::Result<()> {
+    let template = fs::metadata(template_path)?;
+    let file = write_temporary_file(path, 0o600, &[text])?;
+    if file.as_file().metadata()?.uid() != template.uid() {
+        fchown(&file, Some(template.uid()), None)?;
+    }
+    // An owner may be no member of its file's group, which matters only if that group has access.
+    if let Err(error) = fchown(&file, None, Some(template.gid()))
+        && template.mode() & 0o070 != 0
+    {
+        return Err(error);
+    }
+    file.as_file().set_permissions(template.permissions())?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    sync_parent(path)
+}
+
+/// Returns a file beside `path` that is deleted unless it is persisted.
+fn write_temporary_file(path: &Path, mode: u32, pieces: &[&str]) -> io::Result<NamedTempFile> {
+    let path = std::path::absolute(path)?;
+    let file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(path.parent().unwrap_or(&path))?;
+    (pieces.iter()).try_for_each(|piece| file.as_file().write_all(piece.as_bytes()))?;
+    Ok(file)
+}
+
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
 #[cfg(test)]

@@ -25,7 +25,8 @@ pub struct RosterChange {
     pub added_banks: BTreeMap<String, PublicKeys>,
     /// The other new members.
     pub added_clients: BTreeMap<String, PublicKeys>,
-    /// The new or existing banks that start to run a party, with its `host:port`.
+    /// The new or existing banks that start to run a party, with its `host:port`. For a party whose key the change
+    /// replaces, it is the address of the new key.
     pub added_parties: BTreeMap<String, String>,
     /// The new keys of existing members.
     pub replaced_keys: BTreeMap<String, PublicKeys>,
@@ -77,6 +78,11 @@ impl Roster {
             }
         }
         for name in change.added_parties.keys() {
+            if change.replaced_keys.contains_key(name)
+                && (history.names.get(name)).is_some_and(|id| parties.contains(id))
+            {
+                continue;
+            }
             let can_run_party = |id: &MemberId| {
                 (history.entries[id].bank).is_some_and(|bank| banks.contains(bank))
                     && !parent.epoch.parties.contains_key(id)

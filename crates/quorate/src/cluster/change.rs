@@ -80,7 +80,7 @@ impl LocalCluster {
             Ok(client.propose_from_options(&options, deadline).await?)
         };
         let proposed = proposal.await.inspect_err(|error| {
-            if !matches!(error, ClusterError::Client(ClientError::Timeout { .. })) {
+            if !matches!(error, ClusterError::Client(error) if error.get_exit_status() == 3) {
                 new_paths.iter().for_each(remove_unused_file);
             }
         })?;
@@ -138,11 +138,11 @@ impl LocalCluster {
             .await
         {
             // The other approvals have put the change into effect.
-            Err(ClientError::ConnectionRefused(_) | ClientError::Refused(Refusal::NotMember))
-                if !keeps_key =>
-            {
-                Ok(())
-            }
+            Err(
+                ClientError::ConnectionRefused(_)
+                | ClientError::Refused(Refusal::NotMember)
+                | ClientError::UnconfirmedChange(_),
+            ) if !keeps_key => Ok(()),
             outcome => outcome.map(drop),
         }
     }
@@ -251,15 +251,14 @@ impl LocalCluster {
             .map(drop)
     }
 
-    /// Stores the roster, configures its new members, and ends the key replacements of those without a party.
+    /// Stores the roster, configures its new members, and ends the key replacements whose old keys no party needs.
     fn update_member_files(&self) -> Result<(), ClusterError> {
         RosterFile::store_chain(&self.directory.join(ROSTER_FILE_NAME), &self.roster)?;
+        let live_epochs = Vec::from_iter(self.roster.iter_epochs().take(2));
         for (id, _) in self.roster.iter_members() {
             let directory = self.get_member_directory(id);
             let identity_path = directory.join(IDENTITY_FILE_NAME);
-            if self.roster.get_party(id).is_none() {
-                promote_next_identity(&identity_path, &self.roster)?;
-            }
+            promote_next_identity(&identity_path, &live_epochs)?;
             if identity_path.exists() && !directory.join(CLIENT_CONFIG_FILE_NAME).exists() {
                 create_client_config(&directory, &self.roster, &self.options)?;
             }

@@ -68,6 +68,6 @@ pub fn get_exit_status(error: &anyhow::Error) -> u8 {
             error.downcast_ref(),
             Some(TokenError::File(_) | TokenError::InvalidName(_) | TokenError::ReservedName)
         )
-        || matches!(error.downcast_ref(), Some(NodeError::Config(_)));
+        || matches!(error.downcast_ref(), Some(NodeError::Config(error)) if !error.is_transient);
     if is_bad_usage { BAD_USAGE } else { FAILURE }
 }

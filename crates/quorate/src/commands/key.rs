@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use quorate_client::{ChangeSummary, NetworkClient};
 use quorate_transport::membership::{
     ConfigError, IDENTITY_FILE_NAME, MemberFile, create_identity_file, create_toml_file,
-    parse_address, read_identity_file,
+    get_next_identity_path, parse_address, read_identity_file,
 };
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
@@ -64,6 +64,11 @@ impl KeyCommand {
         };
         let identity_path = directory.join(IDENTITY_FILE_NAME);
         let is_new = !identity_path.exists();
+        let next_path = get_next_identity_path(&identity_path);
+        if is_new && next_path.exists() {
+            let cause = "this key of an earlier rotation would replace the new one; move it away, or rename it to identity.key";
+            return Err(ConfigError::new(&next_path, cause).into());
+        }
         let identity = if is_new {
             Identity::generate_keys(&mut Entropy::System)
         } else {

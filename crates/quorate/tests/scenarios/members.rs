@@ -3,6 +3,7 @@
 mod agreement;
 mod export;
 mod groups;
+mod outcomes;
 mod programs;
 mod series;
 

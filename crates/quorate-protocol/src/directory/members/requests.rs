@@ -132,6 +132,8 @@ impl Members {
             approved_version: self
                 .get_approved_version(registers, member)
                 .min(chain.get_version()),
+            // The service, which knows it, sets it.
+            is_predecessor_retired: false,
         }
     }
 }
