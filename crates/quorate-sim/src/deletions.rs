@@ -4,12 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_api::plan::{Closing, Plan};
-use quorate_api::request::RequestBody;
 use quorate_component::storage::BlobName;
 use quorate_engine::engine::list_snapshot_names;
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::PartyId;
 
-use crate::channel::find_machines;
 use crate::history::{EventKind, FaultKind};
 use crate::process::{CLOCK_STEP, Machine};
 use crate::simulation::Simulation;
@@ -29,22 +27,10 @@ struct Deletion {
 #[derive(Default)]
 pub(crate) struct Deletions {
     deletions: Vec<Deletion>,
-    /// The programs, lists and tables. No run outlasts their pins.
-    uploaded_content: BTreeSet<BlobName>,
-    released_plans: BTreeMap<String, Plan>,
-    retired_epoch_count: usize,
+    pub released_plans: BTreeMap<String, Plan>,
 }
 
 impl Deletions {
-    pub(crate) fn record_request(&mut self, request: &RequestBody) {
-        if let RequestBody::StoreContent(blobs) = request {
-            let names = blobs
-                .iter()
-                .map(|data| BlobName::Content(Digest::from_bytes(data)));
-            self.uploaded_content.extend(names);
-        }
-    }
-
     pub(crate) fn record_release(&mut self, plan: &Plan) {
         (self.released_plans).insert(plan.job.get_id().to_string(), plan.clone());
     }
@@ -90,62 +76,16 @@ impl Simulation {
         });
     }
 
-    /// Checks that the new parties hold the released results, if `party` is the first to erase an epoch.
-    pub(crate) fn observe_retirement(&mut self, party: PartyId) {
-        let chain = &self.machines[party.to_index()].chain;
-        let retired_count = chain.iter_retired_epochs().count();
-        let observed = &mut self.observer.deletions;
-        let Some(roster) = chain
-            .iter_live_epochs()
-            .last()
-            .filter(|_| retired_count > observed.retired_epoch_count)
-        else {
-            return;
-        };
-        observed.retired_epoch_count = retired_count;
-        let (store, observed) = (roster.get_epoch_version(), &self.observer.deletions);
-        let damaging_faults = self
-            .faults
-            .iter()
-            .filter(|fault| FaultKind::DAMAGING.contains(&fault.kind));
-        let damaged = PartySet::from_iter(damaging_faults.flat_map(|fault| fault.parties.iter()));
-        for (job, plan) in &observed.released_plans {
-            if self.may_expire_jobs()
-                || plan
-                    .closing
-                    .find_roster(&roster)
-                    .is_none_or(|own| own.get_version() >= store)
-            {
-                continue;
-            }
-            for report in
-                (self.oracle.0.get(job)).map_or(vec![None], |script| script.list_reports())
-            {
-                let name = BlobName::Result(plan.compute_digest().derive_report(report));
-                let is_holder = |id: &PartyId| {
-                    let image = self.machines[id.to_index()].disk.image.get_store(store);
-                    damaged.contains(*id)
-                        || image.is_some_and(|image| image.blobs.contains_key(&name))
-                };
-                let holders = find_machines(&roster, roster.get_parties())
-                    .iter()
-                    .filter(is_holder);
-                if holders.count() < roster.get_parameters().get_quorum_size() {
-                    let data = format!("the epoch with a result of job {job}");
-                    self.clients
-                        .record_event(EventKind::NeededDataDeleted { party, data });
-                }
-            }
-        }
-    }
-
     /// Records an event for each deleted blob and key epoch that a retained job needs.
     pub(crate) fn report_needed_deletions(&self) {
+        self.report_early_erasures();
+        self.report_deleted_key_epochs();
         let observed = &self.observer.deletions;
+        let uploaded_content = &self.observer.needed_data.uploaded_content;
         let report_deletion =
             |party, data| (self.clients).record_event(EventKind::NeededDataDeleted { party, data });
         for Deletion { party, name, .. } in &observed.deletions {
-            if observed.uploaded_content.contains(name) {
+            if matches!(name, BlobName::Content(digest) if uploaded_content.contains_key(digest)) {
                 report_deletion(*party, format!("the uploaded content {name:?}"));
             }
         }
@@ -174,25 +114,40 @@ impl Simulation {
                     report_deletion(deletion.party, format!("an input of job {job}"));
                 }
             }
+        }
+    }
+
+    /// Records an event for each running party that has deleted the key epoch of an unarchived job of its roster epoch.
+    pub(crate) fn report_deleted_key_epochs(&self) {
+        for (job, plan) in &self.observer.deletions.released_plans {
             // An archived result consists of shares, and needs no keys.
             let is_archived = (self.machines.iter().flat_map(Machine::iter_parties))
                 .any(|process| process.is_job_archived(&plan.job.get_id()));
-            for (party, machine) in self.roster.get_parties().iter().zip(&self.machines) {
-                if let (Closing::Run { key_epoch, .. }, Some(process)) =
-                    (plan.closing, machine.get_party())
-                    && process.get_roster().get_epoch_version() == 0
-                    && process.is_key_epoch_deleted(key_epoch)
-                    && !is_archived
-                    && !self.may_expire_jobs()
-                {
-                    report_deletion(party, format!("the key epoch of job {job}"));
+            let Closing::Run { key_epoch, .. } = plan.closing else {
+                continue;
+            };
+            for (party, machine) in self.list_machines().iter().zip(&self.machines) {
+                let has_deleted_keys = machine.iter_parties().any(|process| {
+                    let roster = process.get_roster();
+                    (plan.closing.find_roster(roster))
+                        .is_some_and(|own| own.get_epoch() == roster.get_epoch())
+                        && process.is_key_epoch_deleted(key_epoch)
+                });
+                if has_deleted_keys && !is_archived && !self.may_expire_jobs() {
+                    let data = format!("the key epoch of job {job}");
+                    (self.clients).record_event(EventKind::NeededDataDeleted { party, data });
                 }
             }
         }
     }
 
+    /// Returns the plan of the job `id`, if a party has released a share of its result.
+    pub fn get_released_plan(&self, id: &str) -> Option<&Plan> {
+        self.observer.deletions.released_plans.get(id)
+    }
+
     /// Returns whether a job may have expired, by the simulated time or by t+1 fast clocks.
-    fn may_expire_jobs(&self) -> bool {
+    pub(crate) fn may_expire_jobs(&self) -> bool {
         let has_fast_quorum = self.faults.iter().any(|fault| {
             fault.kind == FaultKind::FastClock
                 && fault.parties.len() > self.config.parameters.threshold

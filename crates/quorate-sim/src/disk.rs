@@ -96,6 +96,8 @@ pub struct Disk {
     pub full_count: u32,
     /// The number of active faults that make reads and writes of blobs fail.
     pub error_count: u32,
+    /// The blobs whose reads take longer, where `None` selects all, and by how much.
+    pub read_delay: (Option<Vec<BlobName>>, Duration),
     party: PartyId,
     planted_bug: Option<PlantedBug>,
     random: ChaCha8Rng,
@@ -111,6 +113,7 @@ impl Disk {
             slow_count: 0,
             full_count: 0,
             error_count: 0,
+            read_delay: (None, Duration::ZERO),
             party,
             planted_bug,
             random,
@@ -154,7 +157,11 @@ impl Disk {
         } else {
             MAX_LATENCY
         };
-        let own_time = queue.get_time() + self.random.random_range(Duration::ZERO..max_latency);
+        let (delayed_blobs, delay) = &self.read_delay;
+        let is_delayed = matches!(&operation, DiskOperation::ReadBlob(name)
+            if delayed_blobs.as_ref().is_none_or(|names| names.contains(name)));
+        let start_time = queue.get_time() + *delay * u32::from(is_delayed);
+        let own_time = start_time + self.random.random_range(Duration::ZERO..max_latency);
         let time = (self.pending.values())
             .filter(|(_, other, earlier)| {
                 *other == store && earlier.get_ordering_key() == operation.get_ordering_key()

@@ -165,6 +165,10 @@ impl Simulation {
 
     fn damage_disk(&mut self, kind: FaultKind, party: PartyId) {
         let machine = &mut self.machines[party.to_index()];
+        if FaultKind::DAMAGING.contains(&kind) {
+            let image = machine.disk.image.clone();
+            (self.observer.needed_data.undamaged_images).push((party, image));
+        }
         let mark_damaged = DiskImage::mark_damaged;
         if matches!(kind, FaultKind::RestoredDisk | FaultKind::RestoredMachine) {
             machine.restored_incarnation = Some(machine.incarnation + 1);

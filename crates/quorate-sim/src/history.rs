@@ -127,6 +127,13 @@ pub enum EventKind {
         /// The digest of the plan.
         plan: PlanDigest,
     },
+    /// One party reported that a job, or one of its reports, has failed.
+    FailureReported {
+        /// The job ID, without a report index.
+        job: String,
+        /// The reported cause.
+        reason: String,
+    },
     /// A client accepted a result.
     ResultReceived {
         /// The job ID.

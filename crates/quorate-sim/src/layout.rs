@@ -44,12 +44,13 @@ impl Simulation {
         if chain.get_roster().get_epoch_version() == 0 {
             return;
         }
+        machine.chain = chain.clone();
+        self.observe_retirement(id);
+        let machine = &mut self.machines[id.to_index()];
         for roster in chain.iter_retired_epochs() {
             machine.roles.remove(&roster.get_epoch());
             machine.disk.erase_store(roster.get_epoch_version());
         }
-        machine.chain = chain;
-        self.observe_retirement(id);
     }
 
     pub(crate) fn send_on_channel(

@@ -22,6 +22,7 @@ mod layout;
 mod link;
 pub mod list_variant;
 pub mod members;
+mod needed_data;
 mod network;
 mod observer;
 pub mod oracle;
@@ -35,11 +36,13 @@ mod scenario;
 mod schedule;
 mod script;
 mod simulation;
+mod stored_blobs;
 mod workload;
 
 pub use action_digest::ActionDigest;
 pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
+pub use needed_data::JobContent;
 pub use rollback::Rollback;
 pub use scenario::{
     FIRST_CHUNKED_SEED, FIRST_DEALT_SEED, FIRST_EPOCH_SEED, FIRST_MANY_BANKS_SEED,

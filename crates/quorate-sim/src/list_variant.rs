@@ -7,6 +7,14 @@ use quorate_types::ids::BankId;
 use serde::{Deserialize, Serialize};
 
 const NAME_PREFIX: &str = "variant-";
+const LONG_NAME_BYTES: usize = 2000;
+/// With long names, the amendments of a list of this many rows have a manifest and chunks.
+pub const MIN_CHUNKED_ROW_COUNT: usize = 140;
+
+/// Returns the name of each counterparty of a first list.
+pub(crate) fn build_name(is_long: bool) -> String {
+    "n".repeat(LONG_NAME_BYTES * usize::from(is_long))
+}
 
 /// Variant 0 is the first list. Each other one has another order, and lacks one counterparty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,9 +67,12 @@ impl ListVariant {
             format!("{NAME_PREFIX}{}", self.0),
         );
         let mut text = format!("{}\n", lines[0]);
-        for row in self.list_rows(lines.len() - 1) {
+        for (index, row) in self.list_rows(lines.len() - 1).into_iter().enumerate() {
             let mut cells = Vec::from_iter(lines[row + 1].split(','));
-            cells[1] = &name;
+            // Only unchanged rows are reused from a chunk.
+            if index == 0 || cells[1].len() < LONG_NAME_BYTES {
+                cells[1] = &name;
+            }
             text += &(cells.join(",") + "\n");
         }
         text

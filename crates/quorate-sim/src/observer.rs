@@ -24,6 +24,7 @@ use crate::config::PlantedBug;
 use crate::deletions::Deletions;
 use crate::event::START_TIMESTAMP;
 use crate::history::{DealingFault, Event, EventKind};
+use crate::needed_data::NeededData;
 use crate::planted::CleartextSearcher;
 use crate::simulation::Simulation;
 
@@ -38,6 +39,7 @@ pub struct Observer {
     pub has_lost_decisions: bool,
     pub searcher: Option<CleartextSearcher>,
     pub(crate) deletions: Deletions,
+    pub(crate) needed_data: NeededData,
     masked_values: BTreeSet<(String, [u8; 16])>,
     /// The transcripts under which a party has sent its own shares.
     share_transcripts: BTreeSet<Digest>,
@@ -55,6 +57,7 @@ pub struct Observer {
     /// Per job, its saved inputs; once it has ended, the inputs of its plan and its result.
     required_blobs: BTreeMap<String, BTreeSet<BlobName>>,
     reported_plans: BTreeSet<PlanDigest>,
+    reported_failures: BTreeSet<String>,
     ended_jobs: BTreeSet<String>,
 }
 
@@ -196,7 +199,10 @@ impl Simulation {
         parties: PartySet,
         request: &RequestBody,
     ) {
-        self.observer.deletions.record_request(request);
+        if let RequestBody::StoreContent(blobs) = request {
+            let blobs = (blobs.iter()).map(|data| (Digest::from_bytes(data), data.clone()));
+            self.observer.needed_data.uploaded_content.extend(blobs);
+        }
         let RequestBody::Transfer(range) = request else {
             return;
         };
@@ -249,6 +255,9 @@ impl Simulation {
                 else {
                     return;
                 };
+                (self.observer.needed_data.input_epochs)
+                    .entry(record.bundle.header.digest)
+                    .or_insert(roster.get_epoch_version());
                 let names = || {
                     record
                         .bundle
@@ -321,6 +330,14 @@ impl Simulation {
                     "job {} closed before its deadline",
                     view.id
                 );
+                if let Some(failure) = &view.failure
+                    && (self.observer.reported_failures).insert(view.id.to_string())
+                {
+                    self.clients.record_event(EventKind::FailureReported {
+                        job: view.id.with_report(None).to_string(),
+                        reason: failure.to_string(),
+                    });
+                }
                 if let Some(plan) = view
                     .plan
                     .filter(|&plan| self.observer.reported_plans.insert(plan))

@@ -22,6 +22,8 @@ pub struct JobScript {
     pub program: Option<RandomProgram>,
     /// If set, the job is a set of this many reports.
     pub report_count: Option<usize>,
+    /// Whether the counterparties of a report that is in no set have names of 2 kB.
+    pub has_long_names: bool,
     /// The algorithm, unless it is the shuffle and the client finds another cheaper.
     pub algorithm: TopKAlgorithm,
     /// The time until the risk desk creates the job.
@@ -109,6 +111,7 @@ impl JobScript {
             shape,
             program: None,
             report_count: None,
+            has_long_names: false,
             algorithm: TopKAlgorithm::Shuffle,
             delay: Duration::ZERO,
             deadline: Duration::from_secs(60),

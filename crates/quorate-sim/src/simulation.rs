@@ -351,6 +351,7 @@ impl Simulation {
             identities: self.identities.clone(),
             policy: Policy::new_for_local_cluster(),
             forgeries: Arc::clone(&self.forgeries),
+            specifications: Arc::clone(&self.observer.needed_data.specifications),
         }
     }
 

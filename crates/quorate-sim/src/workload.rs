@@ -23,7 +23,8 @@ use crate::altered_client::{Forgeries, alter_client};
 use crate::client_runtime::{ClientRuntime, SimulatedEnvironment};
 use crate::event::START_TIMESTAMP;
 use crate::history::{EventKind, Submission, SubmitOutcome, list_plan_events};
-use crate::list_variant::ListVariant;
+use crate::list_variant::{ListVariant, build_name};
+use crate::needed_data::Specifications;
 use crate::oracle::{ReportShape, compute_report_digest, generate_amounts};
 use crate::random_program::{RandomProgram, compute_outputs_digest};
 use crate::report_set::fetch_reports;
@@ -44,6 +45,7 @@ pub(crate) struct Workload {
     pub identities: Vec<Arc<Identity>>,
     pub policy: Policy,
     pub forgeries: Arc<Mutex<Forgeries>>,
+    pub specifications: Specifications,
 }
 
 impl Workload {
@@ -77,6 +79,9 @@ impl Workload {
             }
         };
         let occurrence = parse_id(&script.id).get_occurrence();
+        if occurrence.is_none() {
+            self.record_specification(&job);
+        }
         let job = occurrence
             .and_then(|number| job.with_occurrence(number))
             .unwrap_or(job);
@@ -122,7 +127,8 @@ impl Workload {
 
     async fn amend_series(self, script: JobScript) {
         let id = parse_id(&script.id).with_occurrence(None);
-        let rows = (0..script.shape.counterparty_count).map(|index| format!("C{index},\n"));
+        let name = build_name(script.has_long_names);
+        let rows = (0..script.shape.counterparty_count).map(|index| format!("C{index},{name}\n"));
         let first_list = match script.get_set() {
             Some(set) => set.format_list(),
             None => "counterparty_id,name\n".to_owned() + &String::from_iter(rows),
@@ -187,7 +193,13 @@ impl Workload {
         self.fetch_result(name).await;
     }
 
+    fn record_specification(&self, job: &Job) {
+        let (id, specification) = (job.instance.get_id(), job.instance.get_specification());
+        (self.specifications.lock()).insert(id.to_string(), specification.clone());
+    }
+
     fn record_list(&self, job: &Job) -> ListVariant {
+        self.record_specification(job);
         let (list, job) = (
             ListVariant::from_job(job),
             job.get_id().with_report(None).to_string(),
@@ -451,7 +463,7 @@ fn build_parameters(script: &JobScript, is_dealt: bool) -> JobParameters {
     } = script.shape;
     let build_counterparty = |index| Counterparty {
         id: format!("C{index}"),
-        name: String::new(),
+        name: build_name(script.has_long_names),
         group_id: None,
     };
     let list = CounterpartyList::new((0..counterparty_count).map(build_counterparty).collect());

@@ -51,7 +51,7 @@ pub enum Property {
     Privacy,
     /// One mask covers one value.
     UniqueMask,
-    /// No party deletes what a retained job needs.
+    /// No party deletes what a retained job needs, or fails a job that has a result.
     Retention,
 }
 
@@ -98,7 +98,7 @@ pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> 
         (Property::Resumption, resumption::check_jobs(history, &jobs)),
         (Property::Privacy, privacy::check_events(history)),
         (Property::UniqueMask, unique_mask::check_events(history)),
-        (Property::Retention, retention::check_events(history)),
+        (Property::Retention, retention::check_events(history, &jobs)),
     ]
     .into_iter()
     .flat_map(|(property, descriptions)| {
