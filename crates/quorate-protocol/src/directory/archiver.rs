@@ -102,14 +102,11 @@ impl Archiver {
 mod tests {
     use quorate_agreement::register::testing::Cluster;
     use quorate_api::plan::Closing;
-    use quorate_circuit::Program;
-    use quorate_circuit::report::ReportParameters;
     use quorate_types::ids::{MemberId, encode_value};
     use quorate_types::signed::Signed;
 
     use super::*;
     use crate::action::{Action, Outbox};
-    use crate::directory::DecodedProgram;
     use crate::directory::fixture::*;
     use crate::message::Message;
 
@@ -150,13 +147,7 @@ mod tests {
             );
             delete_group(&mut directory.registers, group.into(), tombstone.into());
         }
-        let program = std::sync::Arc::new(Program::Report(ReportParameters::new(16, 2)));
-        let decoded = (
-            program.clone(),
-            std::sync::Arc::new(move || program.clone()) as _,
-        );
-        let jobs = vec![(id.clone(), directory.jobs[&id].digest)];
-        directory.install_program(DecodedProgram(jobs, Ok(decoded)), usize::MAX);
+        install_report_program(directory);
         // The job ends after any restatement window.
         let ended_at = context.now + Duration::from_secs(365 * 24 * 3600);
         directory.record_outcome(ended_at, &id, None);

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_agreement::register::{Registers, RemovalKind};
+use quorate_agreement::register::testing::Cluster;
+use quorate_agreement::register::{RegisterKey, Registers, RemovalKind};
 use quorate_api::job_id::JobId;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::plan::{Closing, SlotValue};
+use quorate_circuit::Program;
+use quorate_circuit::report::ReportParameters;
 use quorate_component::storage::StoredState;
 use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{Engine, EngineConfig};
@@ -20,7 +23,7 @@ use rand::SeedableRng;
 use serde::Serialize;
 
 use super::tests::build_plan;
-use super::{Directory, Job, JobRegister, JobRegisters, KeyEpochs};
+use super::{DecodedProgram, Directory, Job, JobRegister, JobRegisters, KeyEpochs};
 use crate::action::Outbox;
 use crate::context::Context;
 use crate::inputs::{InputSums, MaskedInputs};
@@ -142,4 +145,22 @@ pub(crate) fn decide_plan(context: &mut Context, resources: &mut Resources, clos
         decide_register(context, resources, register, &SlotValue::Closed);
     }
     assert!((resources.directory).advance_job(context, &mut resources.content, &get_job_id()));
+}
+
+/// Gives the job the program of a report.
+pub(crate) fn install_report_program(directory: &mut Directory) {
+    let program = Arc::new(Program::Report(ReportParameters::new(16, 2)));
+    let decoded = (program.clone(), Arc::new(move || program.clone()) as _);
+    let jobs = vec![(get_job_id(), directory.jobs[&get_job_id()].digest)];
+    directory.install_program(DecodedProgram(jobs, Ok(decoded)), usize::MAX);
+}
+
+/// Replaces the registers by those of a synced party that has decided `value` for `key`.
+pub(crate) fn decide_with_peers(directory: &mut Directory, key: RegisterKey, value: Bytes) {
+    let mut cluster = Cluster::start_cluster(3, 1);
+    cluster.call_parties(0..3, |registers| {
+        registers.propose_value(key.clone(), value.clone()).unwrap()
+    });
+    cluster.run_for(1000);
+    directory.registers = cluster.nodes[0].registers.take().unwrap();
 }

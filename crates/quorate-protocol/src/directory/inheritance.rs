@@ -31,9 +31,12 @@ impl Signable for InheritedFailure {
 /// The value of [`JobRegister::InheritedOutcome`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum InheritedOutcome {
+    /// The job has a result, or is a set of which a report has one.
     Finished,
     /// With the signatures of t+1 previous parties on [`InheritedFailure`].
     Failed(JobFailure, Signatures),
+    /// The job is no set, and has a result. That can move even if the program is lost.
+    OwnResult,
 }
 
 /// Returns whether the next epoch continues the register `key`: an approval, or one that a plan depends on.
@@ -108,19 +111,22 @@ impl Directory {
         &self,
         id: &JobId,
         plan: PlanDigest,
-    ) -> Option<Result<(), JobFailure>> {
+    ) -> Option<InheritedOutcome> {
         let key = id.to_register_key(JobRegister::InheritedOutcome);
-        let Ok(InheritedOutcome::Failed(failure, signatures)) =
-            postcard::from_bytes(self.registers.get_decision(&key)?)
-        else {
-            return Some(Ok(()));
+        let outcome = postcard::from_bytes(self.registers.get_decision(&key)?)
+            .unwrap_or(InheritedOutcome::Finished);
+        let InheritedOutcome::Failed(_, signatures) = &outcome else {
+            return Some(outcome);
         };
         let (predecessor, statement) = (self.roster.iter_epochs().nth(1)?, InheritedFailure(plan));
         let signers = PartySet::from_iter(signatures.0.iter().filter_map(|(party, signature)| {
             (verify_statement(&predecessor, *party, &statement, signature).ok()).map(|()| *party)
         }));
         let is_proven = signers.len() > predecessor.get_parameters().threshold;
-        Some(if is_proven { Err(failure) } else { Ok(()) })
+        Some(match is_proven {
+            true => outcome,
+            false => InheritedOutcome::Finished,
+        })
     }
 
     /// Returns the jobs that are decided to run in this epoch, but lack another decision of their plan.

@@ -49,8 +49,12 @@ struct ProgramState {
     was_deferred: bool,
     /// Whether the due job has reached the part of the job order that gets its programs.
     is_admitted: bool,
-    /// Whether the job has finished by its stored result, without the program. It runs again with that.
+    /// Whether the job has finished by its stored result, without the program or a list. It runs again with that.
     is_outcome_provisional: bool,
+    /// Whether this party's validation has rejected the program.
+    is_rejected: bool,
+    /// Whether the plan itself has a result, which that of a set never has.
+    has_own_result: bool,
 }
 
 pub(crate) struct Job {
@@ -335,7 +339,24 @@ impl Job {
     pub(crate) fn is_program_known(&self) -> bool {
         self.program.is_some()
             || self.program_state.was_deferred
+            || self.program_state.has_own_result
             || matches!(self.failure, Some(JobFailure::Execution(_)))
+    }
+
+    /// Returns whether the job is known to be no set.
+    pub(crate) fn is_single(&self) -> bool {
+        match self.program {
+            Some(_) => self.get_report_set().is_none(),
+            None => {
+                self.report.is_some()
+                    || self.program_state.was_deferred
+                    || self.program_state.has_own_result
+            }
+        }
+    }
+
+    pub(crate) fn is_program_rejected(&self) -> bool {
+        self.program_state.is_rejected
     }
 
     pub(super) fn get_program_need(&self, roster: &Roster) -> ProgramNeed {
@@ -584,20 +605,39 @@ impl Job {
 
     pub(super) fn set_program(&mut self, program: Arc<Program>, prepared: Option<PreparedProgram>) {
         self.program = Some((program, prepared));
-        if std::mem::take(&mut self.program_state.is_outcome_provisional)
-            && let JobPhase::Ended(plan, _) = &self.phase
-        {
+        self.revoke_provisional_outcome();
+    }
+
+    pub(super) fn revoke_provisional_outcome(&mut self) {
+        if self.program_state.is_outcome_provisional {
+            self.revoke_outcome();
+        }
+    }
+
+    /// Reverts [`Self::record_outcome`], and the failure of [`Self::reject_program`].
+    pub(super) fn revoke_outcome(&mut self) {
+        (self.failure, self.program_state.is_outcome_provisional) = (None, false);
+        if let JobPhase::Ended(plan, _) = &self.phase {
             self.phase = JobPhase::Running(plan.clone());
         }
     }
 
-    /// Returns whether the job has finished without its program, so that the engine does not have it.
+    pub(super) fn mark_outcome_provisional(&mut self) {
+        self.program_state.is_outcome_provisional = true;
+    }
+
+    pub(super) fn record_own_result(&mut self) {
+        self.program_state.has_own_result = true;
+    }
+
+    /// Returns whether the job has finished without its program or a list, so that the engine does not have it.
     pub(crate) fn is_outcome_provisional(&self) -> bool {
         self.program_state.is_outcome_provisional
     }
 
     pub(super) fn reject_program(&mut self, cause: String) {
         self.failure = Some(JobFailure::Execution(cause));
+        self.program_state.is_rejected = true;
     }
 
     /// Records the outcome of the decided plan. A repeated call keeps the time of the first.

@@ -64,8 +64,7 @@ impl ListChanges {
         match &self.0[index].state {
             ComparisonState::Ready(Some(change)) => Ok(Some(change)),
             ComparisonState::Ready(None) => Err(JobFailure::Execution(
-                "a carried input cannot be mapped: a counterparty list is malformed or lost"
-                    .to_owned(),
+                "a carried input cannot be mapped: a counterparty list is malformed".to_owned(),
             )),
             _ => Ok(None),
         }
@@ -149,18 +148,15 @@ impl ListChanges {
         entry.jobs.clone()
     }
 
-    /// Fails the comparisons that wait for a list that no party holds, and returns their jobs.
-    pub(super) fn detect_lost_lists(&mut self, content: &Content) -> Vec<JobId> {
-        let mut jobs = Vec::new();
-        for entry in &mut self.0 {
-            if let ComparisonState::Loading(blobs) = &entry.state
-                && blobs.keys().any(|&digest| content.is_lost(digest))
-            {
-                entry.state = ComparisonState::Ready(None);
-                jobs.extend(entry.jobs.iter().cloned());
-            }
-        }
-        jobs
+    /// Yields the blobs that the comparisons of the job `id` have yet to load.
+    pub(super) fn iter_awaited_blobs(&self, id: JobId) -> impl Iterator<Item = Digest> {
+        (self.0.iter())
+            .filter_map(move |entry| match &entry.state {
+                ComparisonState::Loading(blobs) if entry.jobs.contains(&id) => Some(blobs),
+                _ => None,
+            })
+            .flatten()
+            .filter_map(|(&digest, data)| data.is_none().then_some(digest))
     }
 
     pub(crate) fn remove_job(&mut self, id: &JobId) {

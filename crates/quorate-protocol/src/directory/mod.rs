@@ -31,6 +31,7 @@ mod queries;
 mod removal_rules;
 mod retained_blobs;
 mod retention;
+mod revised_outcomes;
 mod roster_changes;
 mod slots;
 #[cfg(test)]
@@ -427,14 +428,21 @@ impl Directory {
     }
 
     pub(crate) fn install_list_change(&mut self, lists: ComparedLists) {
-        self.changed_jobs
-            .extend(self.list_changes.install_change(lists));
+        for id in self.list_changes.install_change(lists) {
+            if let Some(job) = self.jobs.get_mut(&id) {
+                job.revoke_provisional_outcome();
+            }
+            self.changed_jobs.insert(id);
+        }
     }
 
-    /// Lets the jobs and requests end that wait for a list or an archive record that no party holds.
+    /// Yields the blobs of the lists that the job `id` waits for, to map its carried inputs.
+    pub(crate) fn iter_awaited_lists(&self, id: JobId) -> impl Iterator<Item = Digest> {
+        self.list_changes.iter_awaited_blobs(id)
+    }
+
+    /// Lets the requests end that wait for an archive record that no party holds.
     pub(crate) fn detect_lost_blobs(&mut self, content: &Content) {
-        self.changed_jobs
-            .extend(self.list_changes.detect_lost_lists(content));
         let lost =
             (self.loads.iter_awaited_records()).filter(|(record, _)| content.is_lost(**record));
         self.changed_jobs.extend(lost.map(|(_, id)| id.clone()));

@@ -58,14 +58,20 @@ pub enum Answer {
     Range(Digest, u64, Bytes),
     /// The blob is lost, or is no public blob of the old epoch.
     Denial(Digest),
-    Outcomes(Vec<(JobId, Option<SignedFailure>)>),
+    Outcomes(Vec<(JobId, OldOutcome)>),
     /// The fields of the query, and the job's progress.
     Layers(JobId, Timestamp, RunProgress),
     Dealer(DealerAnswer),
 }
 
-/// With a signature on [`crate::directory::InheritedFailure`].
-pub(crate) type SignedFailure = (JobFailure, Signature);
+/// One old party's support for the [`crate::directory::InheritedOutcome`] of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OldOutcome {
+    Finished,
+    /// With a signature on [`crate::directory::InheritedFailure`].
+    Failed(JobFailure, Signature),
+    OwnResult,
+}
 
 /// How far a new party is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -149,6 +149,11 @@ impl Results {
         self.files.has_unchecked_files()
     }
 
+    /// Returns whether `plan` has a file that the party has not read yet, or cannot read now.
+    pub(crate) fn has_unchecked_file(&self, plan: PlanDigest) -> bool {
+        self.files.is_unchecked(plan)
+    }
+
     /// Makes the party settle the result of `plan`.
     pub(crate) fn require_result(&mut self, plan: PlanDigest, requirement: Requirement) {
         let is_stored = self.files.is_confirmed(plan);

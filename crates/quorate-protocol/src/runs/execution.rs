@@ -75,14 +75,28 @@ impl Runs {
             return None;
         }
         let decided_failure = find_decided_failure(resources, resources.directory.get_job(id)?);
-        let (directory, engine) = (&mut resources.directory, &mut resources.engine);
+        // Only the engine derives this party's shares from its snapshot.
+        let needs_derivation = resources.engine.has_committed_result(plan.digest)
+            && resources.results.get_record(plan.digest).is_none();
+        let directory = &mut resources.directory;
         let job = directory.get_job(id)?;
         let key_epoch = match job.get_failure().cloned().or(decided_failure) {
             Some(failure) => Err(failure),
-            None => plan.value.check_runnable(directory.get_roster()),
+            None => (plan.value.check_runnable(directory.get_roster())).or_else(|failure| {
+                (plan.value.closing.get_key_epoch())
+                    .filter(|_| needs_derivation)
+                    .ok_or(failure)
+            }),
         };
         let input_maps = (key_epoch.clone())
             .and_then(|_| directory.admit_inputs(context, &mut resources.content, id, &plan.value));
+        // The failure may have been decided before this party began to wait for the lists.
+        let input_maps = match input_maps {
+            Ok(None) => find_decided_failure(resources, resources.directory.get_job(id)?)
+                .map_or(Ok(None), Err),
+            input_maps => input_maps,
+        };
+        let (directory, engine) = (&resources.directory, &mut resources.engine);
         let job = directory.get_job(id)?;
         let find_source = |maps| {
             if let Some(report) = job.get_program().as_deref().and_then(Program::get_report) {
@@ -117,6 +131,9 @@ impl Runs {
                 self.end_job(context, resources, plan.digest);
             }
             Err(failure) if plan.decision.is_some() => {
+                if self.keep_committed_result(context, resources, id) {
+                    return Some(());
+                }
                 tracing::info!(job = %id, %failure, "the job failed");
                 (resources.directory).record_outcome(context.now, id, Some(failure));
                 if !self.started_plans.contains_key(id) {
@@ -139,6 +156,7 @@ impl Runs {
             self.jobs_by_plan.remove(&plan.digest);
             self.recomputed_plans.remove(&plan.digest);
             self.inherited_results.remove(&plan.digest);
+            self.unrunnable_results.remove(&plan.digest);
             resources.cancel_input_requests(plan.digest);
             self.result_check.remove_plan(plan.digest);
             match resources

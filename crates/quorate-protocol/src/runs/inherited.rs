@@ -1,14 +1,15 @@
 //! The jobs that run in another roster epoch.
 
 use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
 use quorate_api::request::{JobState, JobView, StoredProgress};
 use quorate_types::ids::PartySet;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::lost_programs::find_decided_failure;
 use super::{Resources, Runs};
 use crate::context::Context;
+use crate::directory::InheritedOutcome;
 
 /// The fields of an old party's [`JobView`] that no later status may fall behind.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -93,7 +94,7 @@ impl Runs {
     }
 
     /// Returns whether the engine must not get the job `id`, because the previous epoch has its plan or the next
-    /// one will. Applies the outcome of an inherited plan.
+    /// one will. Applies the outcome of an inherited plan, which nothing else ends.
     pub(super) fn advance_foreign_job(
         &mut self,
         context: &mut Context,
@@ -115,17 +116,30 @@ impl Runs {
         if job.has_ended() {
             return true;
         }
-        let own_failure =
-            (job.get_failure().cloned()).or_else(|| find_decided_failure(resources, job));
-        match own_failure
-            .map(Err)
-            .or_else(|| directory.find_inherited_outcome(id, plan))
-        {
-            Some(Err(failure)) => {
-                (resources.directory).record_outcome(context.now, id, Some(failure))
+        let is_undecodable =
+            job.is_program_rejected() || resources.content.is_lost(job.get_program_blob().digest);
+        let (is_single, is_set) = (
+            job.is_single() || resources.has_result(plan),
+            job.get_report_set().is_some(),
+        );
+        let outcome = directory.find_inherited_outcome(id, plan);
+        let directory = &mut resources.directory;
+        // A rejection of the program under this epoch's parameters says nothing about the previous epoch's run.
+        directory.revoke_failure(context, id);
+        match outcome {
+            // Release 0.4.0 has decided such a failure also for a set with results, which only the program names.
+            Some(InheritedOutcome::Failed(JobFailure::Execution(_), _))
+                if !(is_single || is_set || is_undecodable) => {}
+            Some(InheritedOutcome::Failed(failure, _)) => {
+                directory.record_outcome(context.now, id, Some(failure))
             }
-            // A set ends with its reports.
-            Some(Ok(())) if job.is_program_known() && job.get_report_set().is_none() => {
+            // A set ends with its reports. A peer can claim any outcome, so the program takes precedence.
+            Some(outcome)
+                if !is_set
+                    && (is_single
+                        || (is_undecodable && matches!(outcome, InheritedOutcome::OwnResult))) =>
+            {
+                directory.record_own_result(id);
                 self.inherited_results.insert(plan);
             }
             _ => {}

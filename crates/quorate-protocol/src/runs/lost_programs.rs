@@ -1,13 +1,12 @@
-//! Ends the jobs whose program no party holds, and which the engine thus never gets.
+//! Ends the jobs whose program or compared lists no party holds, and which the engine thus never gets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
-use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_engine::engine::Outcome;
 use quorate_types::delivery::Delivery;
-use quorate_types::ids::PartyId;
+use quorate_types::ids::{Digest, PartyId};
 use quorate_types::time::Timestamp;
 
 use super::Resources;
@@ -15,12 +14,24 @@ use crate::context::Context;
 use crate::directory::{Announcement, Announcements, Job, MAX_ANNOUNCED_ITEM_COUNT};
 
 const FAILURE_CAUSE: &str = "the program of the job is lost: no party still holds it";
+const LOST_LIST_CAUSE: &str = "a carried input cannot be mapped: a counterparty list is lost";
 
-/// Returns the decided failure of a job that lacks its program, or that of the set of a report.
+/// Yields the blobs that `job` waits for before the engine can get it.
+fn iter_awaited_blobs<'a>(
+    resources: &'a Resources,
+    job: &Job,
+) -> impl Iterator<Item = Digest> + 'a {
+    let program = (job.get_program().is_none()).then(|| job.get_program_blob().digest);
+    (program.into_iter()).chain(resources.directory.iter_awaited_lists(job.get_id()))
+}
+
+/// Returns the decided failure of a job that lacks its program or a list, or that of the set of a report.
 /// It overrides a committed result only if the program is lost.
 pub(super) fn find_decided_failure(resources: &Resources, job: &Job) -> Option<JobFailure> {
     let directory = &resources.directory;
-    let own_id = job.get_program().is_none().then(|| job.get_id());
+    let own_id = iter_awaited_blobs(resources, job)
+        .next()
+        .map(|_| job.get_id());
     let set_id = (job.get_report().is_some() || job.get_report_set().is_some())
         .then(|| job.instance.get_id());
     own_id
@@ -30,41 +41,39 @@ pub(super) fn find_decided_failure(resources: &Resources, job: &Job) -> Option<J
             Outcome::Failed(cause) => {
                 let job = directory.get_job(&id)?;
                 (resources.content.is_lost(job.get_program_blob().digest)
-                    || !has_any_result(resources, job))
+                    || !resources.has_any_result(job))
                 .then_some(JobFailure::Execution(cause))
             }
             Outcome::Finished => None,
         })
 }
 
-/// Returns whether this party has the committed result of `job`, or of a report that it may have.
-fn has_any_result(resources: &Resources, job: &Job) -> bool {
-    let mut reports = (0..MAX_REPORT_COUNT as u8).map(Some).chain([None]);
-    job.get_plan().is_some_and(|plan| {
-        reports.any(|index| resources.has_result(plan.digest.derive_report(index)))
-    })
-}
-
-/// Ends those of the unended jobs `ids` that had finished before their program became unavailable.
+/// Ends those of the unended jobs `ids` that had finished before their program or a list became unavailable.
 pub(super) fn end_stored_jobs<'a>(
     now: Timestamp,
     resources: &mut Resources,
     ids: impl Iterator<Item = &'a JobId>,
 ) {
     for id in ids {
-        let directory = &resources.directory;
-        // Only the program tells how many reports a set has, so its stored results prove nothing.
-        let has_finished = |job: &Job| {
-            job.get_program().is_none()
-                && job.get_failure().is_none()
-                && (resources.content).is_unavailable(job.get_program_blob().digest)
-                && (job.get_plan()).is_some_and(|plan| {
-                    resources.has_result(plan.digest)
-                        || (directory.has_recorded_success(id) && has_any_result(resources, job))
-                })
+        let (directory, content) = (&resources.directory, &resources.content);
+        let is_blocked = |job: &&Job| {
+            iter_awaited_blobs(resources, job).any(|digest| content.is_unavailable(digest))
         };
-        if directory.get_job(id).is_some_and(has_finished) {
-            resources.directory.record_outcome(now, id, None);
+        let Some(job) = directory.get_job(id).filter(is_blocked) else {
+            continue;
+        };
+        // Until the retirement, an inherited job ends only with the results that have to move.
+        let is_moving = content.has_predecessor() && directory.find_inherited_plan(job).is_some();
+        // Only the program tells how many reports a set has, so its stored results prove nothing.
+        let has_finished = job.get_failure().is_none()
+            && (job.get_plan()).is_some_and(|plan| {
+                resources.has_result(plan.digest)
+                    || (directory.has_recorded_success(id) && resources.has_any_result(job))
+            });
+        if has_finished && !is_moving {
+            resources.directory.record_provisional_success(now, id);
+        }
+        if has_finished || is_moving {
             resources.directory.mark_changed([id.clone()]);
         }
     }
@@ -79,7 +88,7 @@ impl LostPrograms {
         self.0.record_items(now, peer, ids);
     }
 
-    /// Announces those of the unended jobs `ids` whose program is lost, and proposes the failure of
+    /// Announces those of the unended jobs `ids` whose program or list is lost, and proposes the failure of
     /// those that 2t peers have announced too. A job with a stored result is left to [`end_stored_jobs`].
     pub(super) fn propose_failures<'a>(
         &self,
@@ -87,31 +96,37 @@ impl LostPrograms {
         resources: &mut Resources,
         ids: impl Iterator<Item = &'a JobId>,
     ) {
-        let is_lost = |job: &Job| {
-            job.get_program().is_none()
-                && resources.content.is_lost(job.get_program_blob().digest)
-                && job.get_plan().is_some()
-                && !has_any_result(resources, job)
+        let (directory, content) = (&resources.directory, &resources.content);
+        let find_cause = |id: &JobId| {
+            let job = directory.get_job(id)?;
+            let blob = iter_awaited_blobs(resources, job).find(|&blob| content.is_lost(blob))?;
+            let may_fail = job.get_plan().is_some()
+                && directory.find_inherited_plan(job).is_none()
+                && !resources.has_any_result(job);
+            let cause = match blob == job.get_program_blob().digest {
+                true => FAILURE_CAUSE,
+                false => LOST_LIST_CAUSE,
+            };
+            may_fail.then(|| (id.clone(), cause))
         };
-        let lost = ids.filter(|id| resources.directory.get_job(id).is_some_and(is_lost));
-        let lost = BTreeSet::from_iter(lost.take(MAX_ANNOUNCED_ITEM_COUNT).cloned());
+        let lost = BTreeMap::from_iter(ids.filter_map(find_cause).take(MAX_ANNOUNCED_ITEM_COUNT));
         let quorum_size = resources
             .directory
             .get_roster()
             .get_parameters()
             .get_quorum_size();
         let now = context.now;
-        for id in lost
+        for (id, cause) in lost
             .iter()
-            .filter(|id| self.0.count_supporters(now, id) + 1 >= quorum_size)
+            .filter(|(id, _)| self.0.count_supporters(now, id) + 1 >= quorum_size)
         {
             let (directory, outcomes) = (&mut resources.directory, &mut resources.outcomes);
-            let failure = Outcome::Failed(FAILURE_CAUSE.to_owned());
+            let failure = Outcome::Failed((*cause).to_owned());
             let decision = outcomes.propose_outcome(context, directory, id, failure);
             directory.mark_changed(decision.map(|_| id.clone()));
         }
         if !lost.is_empty() {
-            let message = Announcement::LostPrograms(lost).into();
+            let message = Announcement::LostPrograms(lost.into_keys().collect()).into();
             (context.outbox).send_message(context.responsive_peers, message, Delivery::Control);
         }
     }

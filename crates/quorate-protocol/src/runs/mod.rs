@@ -2,6 +2,7 @@
 
 mod archive;
 mod backlog;
+mod committed_results;
 mod execution;
 mod inherited;
 mod inputs;
@@ -67,6 +68,8 @@ pub(crate) struct Runs {
     register_lag: RegisterLag,
     /// The plans of the unarchived jobs that have finished in an earlier roster epoch.
     inherited_results: BTreeSet<PlanDigest>,
+    /// The plans of the unarchived jobs that have a result, although this party's evaluation fails them.
+    unrunnable_results: BTreeSet<PlanDigest>,
     pub(crate) inherited_progress: BTreeMap<JobId, inherited::InheritedProgress>,
     /// Whether the jobs without a plan continue in the next roster epoch.
     pub(crate) has_moved: bool,
@@ -90,6 +93,7 @@ impl Runs {
             result_check: ResultCheck::default(),
             register_lag: RegisterLag::default(),
             inherited_results: BTreeSet::new(),
+            unrunnable_results: BTreeSet::new(),
             inherited_progress: BTreeMap::new(),
             has_moved: false,
             other_epoch_bytes: 0,
@@ -208,6 +212,9 @@ impl Runs {
     /// Lets the engine work on the job unless it is deferred, and updates the active jobs.
     fn activate_job(&mut self, context: &mut Context, resources: &mut Resources, id: &JobId) {
         let is_foreign = self.advance_foreign_job(context, resources, id);
+        if !is_foreign {
+            self.review_failure(context, resources, id);
+        }
         let is_final = self.hand_over_job(context, resources, id);
         let Some(job) = resources.directory.get_job(id) else {
             return;

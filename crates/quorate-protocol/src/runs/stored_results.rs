@@ -1,7 +1,7 @@
 //! Tells the result store what this party must keep, supplies its shares, and deletes what they replace.
 //!
-//! The engine serves a result from its snapshot until the result is *final*: its job is archived, or another
-//! compiler version has made it. From then on only the store serves and repairs it.
+//! The engine serves a result from its snapshot until the result is *final*: its job is archived or cannot
+//! run here, or another compiler version has made it. From then on only the store serves and repairs it.
 
 use quorate_api::job_id::JobId;
 use quorate_component::peers::timeouts::FULL_ANNOUNCEMENT_INTERVAL;
@@ -23,6 +23,7 @@ impl Runs {
         };
         (resources.directory.get_archive().find_result_owner(plan)).is_some()
             || self.inherited_results.contains(&plan)
+            || self.unrunnable_results.contains(&plan)
             || (!self.recomputed_plans.contains(&plan)
                 && find_compiler_version()
                     .is_some_and(|version| version != resources.directory.get_compiler_version()))
@@ -276,6 +277,7 @@ impl Runs {
         let requirement = self.find_requirement(resources, plan)?;
         if requirement.is_final
             && !self.inherited_results.contains(&plan)
+            && !self.unrunnable_results.contains(&plan)
             && !resources.directory.get_archive().contains_job(&id)
         {
             tracing::info!(job = %id, "too few parties hold the result, so it is computed again");

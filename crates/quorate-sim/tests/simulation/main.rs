@@ -14,6 +14,7 @@ mod faulty_memory;
 mod filtered_programs;
 mod input_resharing;
 mod long_absences;
+mod lost_content;
 mod memory_budget;
 mod party_changes;
 mod planted_amounts;

@@ -4,6 +4,7 @@ mod archive_size;
 mod conflicts;
 mod lost_amendments;
 mod lost_content;
+mod lost_lists;
 pub mod lost_snapshots;
 mod old_results;
 mod returned_holders;

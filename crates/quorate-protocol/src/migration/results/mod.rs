@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{Participation, Plan};
+use quorate_api::plan::{JobFailure, Participation, Plan};
 use quorate_circuit::Program;
 use quorate_component::peers::timeouts::RESULT_HOLDER_TIMEOUT;
 use quorate_component::storage::{BlobName, ReadError, ReadResult};
@@ -156,8 +156,9 @@ fn load_job(
     };
     let (roster, plan) = (directory.get_roster(), decided.value.clone());
     let parameters = roster.get_parameters();
-    let keys = (plan
-        .check_runnable(roster)
+    // The plan has a snapshot, whether or not the rules of this release would run it.
+    let keys = ((plan.closing.get_key_epoch())
+        .ok_or(JobFailure::Cancelled)
         .and_then(|epoch| directory.find_keys(epoch)))
     .map_err(|failure| failure.to_string())?;
     Ok(

@@ -1,0 +1,106 @@
+//! Keeps a committed result when this party's evaluation of its plan fails.
+//!
+//! Every start evaluates the plans of the unarchived jobs again, perhaps under the stricter rules of a later
+//! release. The engine cannot run such a plan, so its result is final, and the result store serves and repairs it.
+
+use quorate_api::job_id::JobId;
+use quorate_circuit::report::MAX_REPORT_COUNT;
+use quorate_engine::engine::Outcome;
+
+use super::{Resources, Runs};
+use crate::context::Context;
+use crate::directory::Job;
+
+impl Resources {
+    /// Returns whether this party has the committed result of `job`, or of a report that it may have. A file that
+    /// it cannot read now counts too.
+    pub(super) fn has_any_result(&self, job: &Job) -> bool {
+        let reports = (0..MAX_REPORT_COUNT as u8).map(Some).chain([None]);
+        job.get_plan().is_some_and(|plan| {
+            (reports.map(|index| plan.digest.derive_report(index)))
+                .any(|plan| self.has_result(plan) || self.results.has_unchecked_file(plan))
+        })
+    }
+
+    /// Returns whether a register says that a party had the result of the job `id`.
+    fn has_decided_success(&self, id: &JobId) -> bool {
+        self.directory.has_recorded_success(id) || self.find_outcome(id) == Some(Outcome::Finished)
+    }
+
+    /// Returns whether the parties have agreed that `job` or its set has no result, or have archived it.
+    fn has_agreed_end(&self, job: &Job) -> bool {
+        let has_failed = |id: &JobId| matches!(self.find_outcome(id), Some(Outcome::Failed(_)));
+        let id = job.get_id();
+        job.is_cancelled()
+            || self.directory.get_archive().contains_job(&id)
+            || has_failed(&id)
+            || has_failed(&id.with_report(None))
+    }
+}
+
+impl Runs {
+    /// Returns whether the job `id` has a result, so that the failure of its evaluation is void.
+    pub(super) fn keep_committed_result(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) -> bool {
+        let job = (resources.directory.get_job(id)).filter(|job| !resources.has_agreed_end(job));
+        let Some((job, plan)) = job.and_then(|job| Some((job, job.get_plan()?.digest))) else {
+            return false;
+        };
+        let (is_held, is_decided) = (
+            resources.has_any_result(job),
+            resources.has_decided_success(id),
+        );
+        if !is_held && !is_decided {
+            return false;
+        }
+        // A set ends with its reports, and a job with an unknown program may be one.
+        let has_own_result = job.is_single()
+            || resources.has_result(plan)
+            || (job.is_program_rejected() && !is_held);
+        let directory = &mut resources.directory;
+        directory.revoke_failure(context, id);
+        if has_own_result && self.unrunnable_results.insert(plan) {
+            tracing::info!(job = %id, "the job cannot run again, and keeps its result");
+            directory.revoke_failure(context, &id.with_report(None));
+            directory.record_own_result(id);
+            directory.mark_changed([id.clone()]);
+            if !is_decided {
+                // The parties that lack the result would otherwise fail the job.
+                (resources.outcomes).propose_outcome(context, directory, id, Outcome::Finished);
+            }
+        }
+        true
+    }
+
+    /// Revokes the failure of the job `id` if a register has since shown that it has a result.
+    pub(super) fn review_failure(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) {
+        let directory = &resources.directory;
+        let has_failed = |job: &Job| job.has_ended() && job.get_failure().is_some();
+        let Some(job) = (directory.get_job(id)).filter(|job| {
+            has_failed(job)
+                && !self.started_plans.contains_key(id)
+                && resources.has_decided_success(id)
+        }) else {
+            return;
+        };
+        let failed_ids = match job.get_report_set() {
+            Some(_) => (directory.iter_reports(id))
+                .filter(|report| has_failed(report))
+                .map(Job::get_id)
+                .collect(),
+            None => vec![id.clone()],
+        };
+        for id in failed_ids {
+            self.keep_committed_result(context, resources, &id);
+        }
+    }
+}
