@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from decimal import Decimal
-from typing import Any, Literal, NamedTuple, TypeAlias, TypedDict
+from typing import Any, Literal, NamedTuple, NotRequired, TypeAlias, TypedDict
 
 import numpy.typing as npt
 
@@ -118,6 +118,7 @@ class StaleInput(TypedDict):
     bank: str
     saved_at: str
     age_seconds: int
+    missing_row_count: NotRequired[int]
 
 
 class JobStatus(TypedDict):

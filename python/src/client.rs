@@ -623,7 +623,7 @@ impl Client {
             "included_banks": result.included_banks,
             "absent_banks": result.absent_banks,
             "stale_banks": result.stale_banks,
-            "stale_inputs": result.stale_inputs,
+            "stale_inputs": result.list_stale_inputs(),
             "certificate": certificate,
         });
         if result.job.get_custom_program().is_none() {

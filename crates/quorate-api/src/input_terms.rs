@@ -2,6 +2,7 @@
 
 mod bounds;
 mod encoding;
+mod late;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bounds::{AmountBounds, GroupBounds, ReportBounds};
 use self::encoding::EncodedTerms;
+pub use self::late::{LateTerms, list_missed_times};
 use crate::limits::MAX_DURATION;
 use crate::list_change::{ChangedRows, InputRows, ListChange};
 use crate::names::get_member_name;
@@ -43,6 +45,19 @@ pub struct InputTerms {
     pub bounds: Option<AmountBounds>,
     /// The bank's policy at that time.
     pub policy: Policy,
+    /// What the bank had approved at that time. Releases up to 0.4.0 did not record it.
+    pub approvals: Option<RecipientApprovals>,
+    /// Present for a late input, unless a release up to 0.4.0 has saved it.
+    pub late: Option<LateTerms>,
+}
+
+/// Decides which recipients an approval of the bank adds to the policy of a saved input.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecipientApprovals {
+    /// The last version in effect that the bank had approved. The policy is final for the clients of that version.
+    pub approved_version: u32,
+    /// The further names in the bank's file. Each counts once the bank has approved a version that adds it.
+    pub unapproved_recipients: Vec<String>,
 }
 
 impl Signable for InputTerms {
@@ -65,6 +80,8 @@ impl InputTerms {
             max_rank: policy.find_max_rank(program),
             holder_rule: program.get_holder_rule(),
             bounds: None,
+            approvals: Some(RecipientApprovals::default()),
+            late: None,
             policy: Policy {
                 min_holder_count: 0,
                 floor: if is_floored {
@@ -76,6 +93,14 @@ impl InputTerms {
                 ..policy.clone()
             },
         }
+    }
+
+    /// Returns the policy with the recipients that await an approval.
+    pub fn to_listed_policy(&self) -> Policy {
+        let mut policy = self.policy.clone();
+        let names = (self.approvals.iter()).flat_map(|approvals| &approvals.unapproved_recipients);
+        policy.recipients.extend(names.cloned());
+        policy
     }
 }
 
@@ -96,6 +121,7 @@ impl InputRecord {
                 && (terms.header, terms.job) == (self.bundle.header.digest, job.compute_digest())
                 && terms.rows.map(|rows| rows.list) == specification.counterparties
                 && terms.policy.programs.iter().all(is_own_program)
+                && self.has_valid_late_terms(job)
                 && signed.verify_signature(roster).is_ok()
         })
     }
@@ -114,10 +140,18 @@ impl InputRecord {
             self.get_terms()?.rows?,
             InputRows::from_job(job.get_specification(), program)?,
         );
+        let follows_members = self.is_upgraded || self.get_terms()?.approvals.is_some();
         (old != new).then_some(ChangedRows {
             rows: [old, new],
-            matches_ids_only: is_earlier_tag(self.amounts_tag),
+            matches_ids_only: is_earlier_tag(self.amounts_tag) && !follows_members,
+            follows_members,
         })
+    }
+
+    /// Returns this input as a later occurrence carries it.
+    pub fn into_carried(mut self) -> Self {
+        self.is_upgraded = (self.get_terms()).is_some_and(|terms| terms.approvals.is_none());
+        self
     }
 
     /// Checks `job` against the rules in the terms that would also refuse a new input.
@@ -173,6 +207,9 @@ impl InputRecord {
             return Err(PolicyViolation::GroupTotals);
         }
         change.map_or(Ok(()), |change| policy.check_list_change(change))?;
+        if let Some(count @ 1..) = change.map(|change| change.inexact_count) {
+            return Err(PolicyViolation::InexactTotals(count));
+        }
         let Some((max_rank, (row_count, top_count))) = max_rank.zip(count_report_rows(program))
         else {
             return Ok(());
@@ -188,14 +225,8 @@ impl InputRecord {
     /// Returns whether an amendment of the maximum input age can carry this input into the successor of `job`.
     pub fn allows_higher_age(&self, job: &JobInstance) -> bool {
         let find_age = || {
-            let period_count = job
-                .occurrence?
-                .checked_add(1)?
-                .checked_sub(self.get_source_occurrence()?)?;
-            job.get_specification()
-                .series?
-                .period
-                .checked_mul(period_count)
+            let successor = job.occurrence?.checked_add(1)?;
+            Some(job.compute_input_age(self.get_source_occurrence()?, successor))
         };
         self.get_terms()
             .zip(find_age())
@@ -307,6 +338,7 @@ mod tests {
             approved_recipients: Vec::new(),
             missed_occurrence: None,
             file_commitment: None,
+            is_upgraded: false,
             terms: Some(Signed::new(roster, identity, MemberId(0), terms).into()),
         }
     }
@@ -350,7 +382,10 @@ mod tests {
         ]);
         let (roster, identities, job) = build_job(Some(ContentId::from_bytes(&list)));
         let report = Program::Report(ReportParameters::new(2, 1));
-        let terms = InputTerms::new(&job, &report, Digest::default(), &Policy::default());
+        let terms = InputTerms {
+            approvals: None,
+            ..InputTerms::new(&job, &report, Digest::default(), &Policy::default())
+        };
         let mut record = build_record(&roster, &identities[0], terms);
         let set = Program::ReportSet(ReportSet {
             counterparty_count: 3,
@@ -371,6 +406,16 @@ mod tests {
         assert_eq!(
             (earlier.regrouped_count, earlier.has_group_totals),
             (2, false)
+        );
+
+        let carried = record.clone().into_carried();
+        assert_eq!(
+            postcard::from_bytes(&encode_value(&carried)),
+            Ok(carried.clone())
+        );
+        assert_eq!(
+            *compare_lists(&carried).map,
+            RowMap::new([Some(0), Some(2)], 3)
         );
 
         record.amounts_tag.0[..TAG_PREFIX.len()].copy_from_slice(&TAG_PREFIX);
@@ -503,6 +548,8 @@ mod tests {
             max_rank: None,
             holder_rule: None,
             bounds: None,
+            approvals: None,
+            late: None,
             policy: Policy::default(),
         };
         let names = b"\x01\x09risk-desk";

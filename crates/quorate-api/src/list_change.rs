@@ -1,13 +1,17 @@
 //! How the rows of an input follow their IDs from one counterparty list to another.
 
+mod members;
+
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use quorate_circuit::Program;
-use quorate_circuit::report::{RowMap, fold_id_case};
+use quorate_circuit::report::{RowMap, fold_id_case, normalize_id};
 use serde::{Deserialize, Serialize};
 
+use self::members::{RowTargets, follow_members};
 use crate::content_id::ContentId;
 use crate::specification::Specification;
 use crate::stored_list::StoredList;
@@ -39,6 +43,9 @@ pub struct ChangedRows {
     /// Whether a group's total goes only to a row with the group's ID. That is the rule for the inputs of
     /// release 0.2.0, whose jobs derive their stored outcomes from the comparison again.
     pub matches_ids_only: bool,
+    /// Whether a group's total follows its members, and an ID its other Unicode form. The plans of releases up
+    /// to 0.4.0 matched a total by the ID of its group.
+    pub follows_members: bool,
 }
 
 /// The difference between the list of an input and the list of a job that uses it. It is public.
@@ -54,6 +61,9 @@ pub struct ListChange {
     pub removed_count: usize,
     /// The number of those that the job's list has in another group.
     pub regrouped_count: usize,
+    /// The number of the input's rows that `map` cannot carry exactly: the job's list has their members in several
+    /// groups, lacks some of them, or sums them with another row.
+    pub inexact_count: usize,
     /// Whether the job's list has a `group_id`.
     pub has_groups: bool,
     /// Whether the input has totals of several counterparties that have their own rows in the job.
@@ -96,7 +106,11 @@ impl NumberedLists {
     ///
     /// Only group IDs and the IDs of changed rows enter a hash table. A row that both lists take from
     /// the same chunk is numbered by its index in the old list.
-    fn new(lists: &[StoredList; 2], keeps_groups: [bool; 2]) -> Option<Self> {
+    fn new(
+        lists: &[StoredList; 2],
+        keeps_groups: [bool; 2],
+        matches_unicode_forms: bool,
+    ) -> Option<Self> {
         let (shared_rows, old_count) = (find_shared_rows(lists), lists[0].count_rows());
         let mut numbers = HashMap::default();
         let mut ids = (lists.each_ref()).map(|list| Vec::with_capacity(list.count_rows()));
@@ -131,7 +145,37 @@ impl NumberedLists {
             }
         }
         let number_count = old_count + numbers.len();
-        Some(Self { ids, number_count })
+        let mut numbered = Self { ids, number_count };
+        if matches_unicode_forms && numbers.keys().any(|id| !id.is_ascii()) {
+            numbered.match_unicode_forms(&numbers);
+        }
+        Some(numbered)
+    }
+
+    /// Gives an ID that only the new list has the number of its other Unicode form, if only the old list has that.
+    /// A stored list can have both forms as two counterparties, so equal spellings take precedence.
+    fn match_unicode_forms(&mut self, numbers: &HashMap<Cow<'_, str>, u32>) {
+        let mut is_listed = vec![[false; 2]; self.number_count];
+        for (side, ids) in self.ids.iter().enumerate() {
+            for &number in ids.iter().flatten() {
+                is_listed[number as usize][side] = true;
+            }
+        }
+        let [old_ids, new_ids] = [[true, false], [false, true]].map(|sides| {
+            let ids = (numbers.iter()).filter(|&(_, &number)| is_listed[number as usize] == sides);
+            BTreeMap::from_iter(ids.map(|(id, &number)| (number, normalize_id(id))))
+        });
+        let mut old_numbers =
+            HashMap::from_iter(old_ids.into_iter().map(|(number, id)| (id, number)));
+        let mut aliases = OptionalRows::new(self.number_count);
+        for (number, id) in new_ids {
+            if let Some(old_number) = old_numbers.remove(&id) {
+                aliases.set_row(number, old_number);
+            }
+        }
+        for number in self.ids[1].iter_mut().flatten() {
+            *number = aliases.get_row(*number).unwrap_or(*number);
+        }
     }
 }
 
@@ -167,13 +211,13 @@ struct IndexedList {
 impl IndexedList {
     /// Gives the members of a group that `is_summed` one row. Unless the list `sums_groups`, that is
     /// the row of the first member.
-    fn new(ids: Vec<[u32; 2]>, sums_groups: bool, is_summed: &[bool]) -> Self {
+    fn new(ids: &[[u32; 2]], sums_groups: bool, is_summed: &[bool]) -> Self {
         let mut list = Self {
             counterparties: OptionalRows::new(is_summed.len()),
             rows: [(); 2].map(|()| OptionalRows::new(is_summed.len())),
             row_count: 0,
         };
-        for [id, group_id] in ids {
+        for &[id, group_id] in ids {
             let (rows, key) = match is_summed[group_id as usize] {
                 true => (&mut list.rows[1], group_id),
                 false => (&mut list.rows[0], id),
@@ -200,7 +244,7 @@ impl ListChange {
         let NumberedLists {
             ids: [old_ids, new_ids],
             number_count,
-        } = NumberedLists::new(&lists, keeps_groups)?;
+        } = NumberedLists::new(&lists, keeps_groups, changed.follows_members)?;
         drop(lists);
         let mut is_summed = vec![!places_totals; number_count];
         if places_totals {
@@ -209,8 +253,9 @@ impl ListChange {
                 is_summed[group] = std::mem::replace(&mut has_member[group], true);
             }
         }
-        let old = IndexedList::new(old_ids, old_sums_groups, &is_summed);
-        let new = IndexedList::new(new_ids, new_sums_groups, &is_summed);
+        let old = IndexedList::new(&old_ids, old_sums_groups, &is_summed);
+        drop(old_ids);
+        let new = IndexedList::new(&new_ids, new_sums_groups, &is_summed);
         let mut targets = OptionalRows::new(old.row_count as usize);
         for (old_rows, new_rows) in old.rows.iter().zip(&new.rows) {
             for (key, row) in old_rows.iter_pairs() {
@@ -236,6 +281,14 @@ impl ListChange {
         for (id, row) in new.counterparties.iter_pairs() {
             is_mismatched[row as usize] |= old.counterparties.get_row(id).is_none();
         }
+        let mut inexact_count = 0;
+        if changed.follows_members && keeps_groups.contains(&true) {
+            RowTargets {
+                targets,
+                is_mismatched,
+                inexact_count,
+            } = follow_members([&old, &new], &new_ids, new_sums_groups);
+        }
         let targets = (0..old.row_count).map(|row| Some(targets.get_row(row)? as usize));
         Some(Self {
             map: Arc::new(RowMap::new(targets, new.row_count as usize)),
@@ -243,6 +296,7 @@ impl ListChange {
             old_count,
             removed_count,
             regrouped_count,
+            inexact_count,
             has_groups,
             has_group_totals: places_totals && is_summed.contains(&true),
         })
@@ -271,6 +325,7 @@ mod tests {
         let changed = ChangedRows {
             rows: [rows; 2],
             matches_ids_only: false,
+            follows_members: false,
         };
         let open_list = |data: Vec<u8>| {
             StoredList::new((ContentId::from_bytes(&data), data.into()), |_| None).unwrap()

@@ -64,6 +64,9 @@ pub struct InputRecord {
     pub missed_occurrence: Option<u32>,
     /// A hash of the bank's file and of a key that only the bank has. An input that no file has given has none.
     pub file_commitment: Option<Digest>,
+    /// Whether a release up to 0.4.0 has signed `terms`, and a later one has carried the input. It is then mapped
+    /// with [`crate::list_change::ChangedRows::follows_members`], while the plans of that release keep their results.
+    pub is_upgraded: bool,
 }
 
 impl InputRecord {

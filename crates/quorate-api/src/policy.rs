@@ -1,5 +1,7 @@
 //! A bank's own rules for the jobs that it submits to.
 
+mod comparison;
+
 use quorate_circuit::Program;
 use quorate_circuit::custom::ProgramList;
 use quorate_circuit::report::ReportSet;
@@ -185,6 +187,16 @@ pub enum PolicyViolation {
         "the input has only the totals of groups, and a report has `where` or lacks `group_by = \"group_id\"`"
     )]
     GroupTotals,
+    /// See [`ListChange::inexact_count`].
+    #[error(
+        "the input has only the totals of groups, and the list splits or merges {0} of them, or removes some of their members"
+    )]
+    InexactTotals(usize),
+    /// See [`crate::input_terms::RecipientApprovals`].
+    #[error(
+        "its recipient {0} was added by a change that this bank has not approved; run `quorate roster approve`"
+    )]
+    UnapprovedRecipient(String),
     /// The input predates both the amendment and signed policies.
     #[error("it is amended, and the input has no signed policy")]
     Unsigned,

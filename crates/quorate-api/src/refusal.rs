@@ -134,6 +134,11 @@ pub enum Refusal {
         "job {0} is closed, and the series' `max_input_age` is too short to carry an input for it to an open occurrence"
     )]
     ExpiredInput(JobId),
+    /// The bank's policy has become stricter, and the slot that holds these amounts takes no further input.
+    #[error(
+        "job {0} is closed, and its input with these amounts keeps the bank's earlier policy, which accepts more; save the current one with --carry-if-late, or submit to a later occurrence"
+    )]
+    EarlierPolicy(JobId),
 }
 
 impl Refusal {

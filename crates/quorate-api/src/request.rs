@@ -18,8 +18,10 @@ use serde::{Deserialize, Serialize};
 use crate::client_frame::{deserialize_blob, deserialize_blobs};
 use crate::job_filter::JobFilter;
 use crate::job_id::JobId;
+use crate::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
 use crate::mac::Mac;
 use crate::plan::{InputRecord, JobFailure, Participation, Plan};
+use crate::policy::Policy;
 use crate::refusal::Refusal;
 use crate::roster_change::{RosterRequest, RosterView};
 use crate::specification::{Definition, JobInstance};
@@ -145,6 +147,8 @@ pub enum RequestBody {
     Roster(Box<RosterRequest>),
     /// Like `GetSlot`, for a late input. The occurrence need not have opened, and can no longer be amended.
     GetLateSlot(JobId),
+    /// Like `GetLateSlot`, but the occurrence stays amendable. Until its definition is final, the slot is empty.
+    InspectLateSlot(JobId),
     /// The creator of a series reads each bank's newest input, for its terms. Answered with `NewestInputs`.
     GetNewestInputs(JobId),
 }
@@ -187,7 +191,7 @@ pub enum ResponseBody {
     /// The chunk of a blob with this index.
     Content(u32, #[serde(deserialize_with = "deserialize_blob")] Bytes),
     /// The client's own slot.
-    Slot(SlotStatus),
+    Slot(Box<SlotStatus>),
     /// The progress of an upload, and the storage receipts.
     Transfer(Box<TransferStatus>),
     /// The saved or confirmed input, and a signature on [`crate::statement::InputSaved`].
@@ -296,7 +300,7 @@ pub enum InputProposal {
 }
 
 /// The decided registers of a slot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotStatus {
     /// The zero-based position of the register after the last input or confirmation.
     pub position: u32,
@@ -321,9 +325,20 @@ pub struct SlotStatus {
     pub may_be_sealed: bool,
     /// The number of slots of the job, which limits the amounts.
     pub slot_count: usize,
+    /// The policy of the last input, with every recipient that the bank's approvals so far can add to it.
+    pub saved_policy: Option<Box<Policy>>,
+    /// The last version in effect that the bank has approved, or else the one that added it.
+    pub approved_version: u32,
+    /// Once the occurrence has closed, the first later one that may be open or have an input of the bank.
+    pub next_occurrence: Option<u32>,
 }
 
 impl SlotStatus {
+    /// Returns whether a limit ends the slot, even while its job is open.
+    pub fn is_at_limit(&self) -> bool {
+        self.revision_count >= MAX_REVISION_COUNT || self.position >= MAX_SUBMISSION_COUNT
+    }
+
     /// Returns whether the last input is a timely one of a cancelled occurrence.
     pub fn is_discarded(&self) -> bool {
         self.kept_occurrence != self.source_occurrence
@@ -437,6 +452,8 @@ pub struct JobView {
     pub participation: Vec<Participation>,
     /// Per bank, when that input was saved.
     pub input_times: Vec<Option<Timestamp>>,
+    /// The index of each bank whose input is late, with [`InputRecord::find_missed_time`].
+    pub missed_times: Vec<(usize, Timestamp)>,
     /// By bank, [`InputRecord::has_skipped_ids`] of its input. It may be empty if no input records that.
     pub skip_flags: Vec<Option<bool>>,
     /// By bank, the age limit of its newest input to the series. It is empty once a later occurrence has run.

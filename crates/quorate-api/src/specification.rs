@@ -473,8 +473,7 @@ impl JobInstance {
 
     /// Returns when the job starts to accept inputs.
     pub fn get_opening_time(&self) -> Timestamp {
-        self.get_period_start()
-            .max(self.definition.value.created_at)
+        self.get_occurrence_opening_time(self.occurrence.unwrap_or(1))
     }
 
     /// Returns when the job becomes due without the remaining inputs.
@@ -525,15 +524,26 @@ impl JobInstance {
     /// Returns the first occurrence that is beyond the maximum input age for an input to `source`.
     pub fn find_expiry_occurrence(&self, source: u32) -> Option<u32> {
         let series = self.get_specification().series?;
-        source.checked_add(series.find_occurrence(series.max_input_age)?)
+        let expires_at = self.get_occurrence_opening_time(source) + series.max_input_age;
+        (self.definition.value.find_occurrence(expires_at)?).checked_add(1)
     }
 
     /// Returns whether an input to the earlier `occurrence` is within the maximum input age.
     pub fn can_carry_from(&self, occurrence: Option<u32>) -> bool {
-        let period_count =
-            (self.occurrence.zip(occurrence)).map(|(own, other)| own.saturating_sub(other));
-        (self.get_specification().series.zip(period_count)).is_some_and(|(series, count)| {
-            series.period.saturating_mul(count) <= series.max_input_age
-        })
+        let age = (occurrence.filter(|&source| source > 0).zip(self.occurrence))
+            .map(|(source, own)| self.compute_input_age(source, own));
+        (self.get_specification().series.zip(age))
+            .is_some_and(|(series, age)| age <= series.max_input_age)
+    }
+
+    /// Returns when another `occurrence` of the same series opens.
+    pub fn get_occurrence_opening_time(&self, occurrence: u32) -> Timestamp {
+        let definition = &self.definition.value;
+        (definition.get_period_start(occurrence)).max(definition.created_at)
+    }
+
+    /// Returns the time from the opening of the occurrence `source` to that of `target`.
+    pub(crate) fn compute_input_age(&self, source: u32, target: u32) -> Duration {
+        self.get_occurrence_opening_time(target) - self.get_occurrence_opening_time(source)
     }
 }

@@ -265,6 +265,10 @@ impl Environment for NetworkEnvironment {
         )
     }
 
+    fn read_listed_recipients(&self) -> Vec<String> {
+        (self.files.read_config()).map_or(Vec::new(), |config| config.policy.recipients)
+    }
+
     fn get_time(&self) -> Timestamp {
         // All clients of a process share the origin, and so their deadlines.
         static ORIGIN: OnceLock<(Instant, Timestamp)> = OnceLock::new();

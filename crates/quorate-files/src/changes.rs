@@ -3,7 +3,7 @@
 mod amendment;
 
 use foldhash::HashMap;
-use quorate_circuit::report::fold_id_case;
+use quorate_circuit::report::normalize_id;
 use serde::Serialize;
 
 use self::amendment::{Attribution, attribute_changes};
@@ -198,12 +198,12 @@ impl ReportComparison {
     fn compare_rows(&self) -> Vec<(&ReportRow, RowChange)> {
         let previous_rows = self.previous.iter().flat_map(|report| &report.rows);
         let mut unmatched: HashMap<_, _> = previous_rows
-            .map(|row| (fold_id_case(&row.counterparty_id), row))
+            .map(|row| (normalize_id(&row.counterparty_id), row))
             .collect();
         let mut pairs = Vec::from_iter((self.current.rows.iter()).map(|row| {
             (
                 Some(row),
-                unmatched.remove(&fold_id_case(&row.counterparty_id)),
+                unmatched.remove(&normalize_id(&row.counterparty_id)),
             )
         }));
         let mut exits = Vec::from_iter(unmatched.into_values());
@@ -249,7 +249,7 @@ fn compare_row<'a>(
     let [rank, previous_rank] = [current, previous].map(|row| Some(row?.rank));
     let [total, previous_total] = [current, previous].map(|row| row?.total_exposure);
     let row = current.or(previous)?;
-    let attribution = attributions.get(&*fold_id_case(&row.counterparty_id));
+    let attribution = attributions.get(&*normalize_id(&row.counterparty_id));
     let is_excluded = attribution.is_some_and(|attribution| attribution.is_excluded);
     let change = match (rank, previous_rank) {
         (_, None) if is_excluded => "added",

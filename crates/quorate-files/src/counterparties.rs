@@ -7,9 +7,9 @@ use std::path::Path;
 
 use foldhash::{HashMap, HashMapExt, HashSet};
 pub use quorate_circuit::report::MAX_COUNTERPARTY_COUNT;
+pub(crate) use quorate_circuit::report::normalize_id;
 use quorate_circuit::report::{fold_id_case, trim_id};
 use serde::{Deserialize, Serialize, Serializer};
-use unicode_normalization::UnicodeNormalization;
 
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::group_ids::{check_exported_id, check_group_ids};
@@ -388,15 +388,6 @@ impl CounterpartyList {
 impl Serialize for CounterpartyList {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.iter_counterparties())
-    }
-}
-
-/// Returns the form in which the IDs and categories of files are compared: upper case, in Unicode NFC.
-#[inline]
-pub(crate) fn normalize_id(id: &str) -> Cow<'_, str> {
-    match fold_id_case(id) {
-        id if id.is_ascii() => id,
-        id => Cow::Owned(id.nfc().collect()),
     }
 }
 

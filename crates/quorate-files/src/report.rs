@@ -72,8 +72,11 @@ pub struct StaleInput {
     pub bank: String,
     /// When it was saved, in RFC 3339.
     pub saved_at: String,
-    /// Its age when the job became due.
+    /// The age of its amounts when the job became due. For a late input, it counts from the opening of the missed occurrence.
     pub age_seconds: u64,
+    /// The number of ranked rows, released or not, in which it lacks a counterparty. Only a report has it, if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing_row_count: Option<usize>,
 }
 
 fn serialize_total<S: Serializer>(total: &Option<i128>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -168,6 +171,16 @@ impl Report {
                 .iter()
                 .max_by_key(|input| input.age_seconds);
             notes.extend(oldest.map(|input| format!("oldest stale {}", format_age(input))));
+            let incomplete_banks = Vec::from_iter(
+                (self.stale_inputs.iter())
+                    .filter_map(|input| input.missing_row_count.map(|_| input.bank.clone())),
+            );
+            notes.extend((!incomplete_banks.is_empty()).then(|| {
+                format!(
+                    "stale inputs that lack rows: {}",
+                    summarize_banks(&incomplete_banks)
+                )
+            }));
             notes.extend(
                 join_ranks(&|banks| !banks.is_empty())
                     .map(|ranks| format!("ranks that a stale input lacks: {ranks}")),
@@ -247,9 +260,13 @@ fn format_age(
         bank,
         saved_at,
         age_seconds,
+        missing_row_count,
     }: &StaleInput,
 ) -> String {
-    format!("input of {bank}: {age_seconds} s old, saved at {saved_at}")
+    let suffix = missing_row_count.map_or(String::new(), |count| {
+        format!(", lacks {count} of all rows, which may keep them out of the report")
+    });
+    format!("input of {bank}: {age_seconds} s old, saved at {saved_at}{suffix}")
 }
 
 fn format_total(row: &ReportRow) -> String {

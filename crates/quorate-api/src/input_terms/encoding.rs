@@ -4,7 +4,7 @@ use quorate_circuit::report::HolderRule;
 use quorate_types::ids::{Digest, JobDigest};
 use serde::{Deserialize, Serialize};
 
-use super::{AmountBounds, InputTerms};
+use super::{AmountBounds, InputTerms, LateTerms, RecipientApprovals};
 use crate::list_change::InputRows;
 use crate::policy::{FloorRule, Policy};
 
@@ -15,6 +15,19 @@ enum VersionedRows {
     Rows(InputRows),
     MaxRank(Option<InputRows>, usize),
     Extended(Option<InputRows>, Option<usize>, ExtendedTerms),
+    Approvals(
+        Option<InputRows>,
+        Option<usize>,
+        ExtendedTerms,
+        ApprovalTerms,
+    ),
+}
+
+/// The fields that releases up to 0.4.0 lack.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct ApprovalTerms {
+    approvals: Option<RecipientApprovals>,
+    late: Option<LateTerms>,
 }
 
 /// The fields that releases up to 0.3.0 lack.
@@ -64,7 +77,14 @@ impl From<InputTerms> for EncodedTerms {
             holder_rule: terms.holder_rule,
             bounds: terms.bounds,
         };
+        let latest = ApprovalTerms {
+            approvals: terms.approvals,
+            late: terms.late,
+        };
         let rows = match (terms.rows, terms.max_rank) {
+            (rows, max_rank) if latest != ApprovalTerms::default() => {
+                VersionedRows::Approvals(rows, max_rank, extended, latest)
+            }
             (rows, max_rank) if extended != ExtendedTerms::default() => {
                 VersionedRows::Extended(rows, max_rank, extended)
             }
@@ -83,11 +103,16 @@ impl From<InputTerms> for EncodedTerms {
 
 impl From<EncodedTerms> for InputTerms {
     fn from(terms: EncodedTerms) -> Self {
+        let mut latest = ApprovalTerms::default();
         let (rows, max_rank, extended) = match terms.rows {
             VersionedRows::None => Default::default(),
             VersionedRows::Rows(rows) => (Some(rows), None, Default::default()),
             VersionedRows::MaxRank(rows, max_rank) => (rows, Some(max_rank), Default::default()),
             VersionedRows::Extended(rows, max_rank, extended) => (rows, max_rank, extended),
+            VersionedRows::Approvals(rows, max_rank, extended, fields) => {
+                latest = fields;
+                (rows, max_rank, extended)
+            }
         };
         Self {
             header: terms.header,
@@ -96,6 +121,8 @@ impl From<EncodedTerms> for InputTerms {
             max_rank,
             holder_rule: extended.holder_rule,
             bounds: extended.bounds,
+            approvals: latest.approvals,
+            late: latest.late,
             policy: terms.policy,
         }
     }

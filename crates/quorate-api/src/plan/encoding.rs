@@ -35,11 +35,33 @@ enum VersionedFields {
         missed_occurrence: Option<u32>,
         file_commitment: Option<Digest>,
     },
+    Upgraded(UpgradedFields),
 }
+
+/// The fields of a record with `is_upgraded`, in the order of [`VersionedFields::Extended`].
+#[derive(Serialize, Deserialize)]
+struct UpgradedFields(
+    Option<u32>,
+    Option<Arc<Signed<InputTerms>>>,
+    Option<bool>,
+    Vec<MemberId>,
+    Option<u32>,
+    Option<Digest>,
+);
 
 impl From<InputRecord> for EncodedRecord {
     fn from(record: InputRecord) -> Self {
         let fields = match (record.occurrence, record.terms, record.has_skipped_ids) {
+            (occurrence, terms, flag) if record.is_upgraded => {
+                VersionedFields::Upgraded(UpgradedFields(
+                    occurrence,
+                    terms,
+                    flag,
+                    record.approved_recipients,
+                    record.missed_occurrence,
+                    record.file_commitment,
+                ))
+            }
             (occurrence, terms, has_skipped_ids)
                 if record.missed_occurrence.is_some() || record.file_commitment.is_some() =>
             {
@@ -73,6 +95,7 @@ impl From<EncodedRecord> for InputRecord {
     fn from(EncodedRecord(bundle, amounts_tag, committed_at, fields): EncodedRecord) -> Self {
         let (mut approved_recipients, mut missed_occurrence, mut file_commitment) =
             (Vec::new(), None, None);
+        let is_upgraded = matches!(fields, VersionedFields::Upgraded(_));
         let (occurrence, terms, has_skipped_ids) = match fields {
             VersionedFields::None => (None, None, None),
             VersionedFields::Occurrence(occurrence) => (Some(occurrence), None, None),
@@ -89,7 +112,15 @@ impl From<EncodedRecord> for InputRecord {
                 approved_recipients: recipients,
                 missed_occurrence: missed,
                 file_commitment: commitment,
-            } => {
+            }
+            | VersionedFields::Upgraded(UpgradedFields(
+                occurrence,
+                terms,
+                has_skipped_ids,
+                recipients,
+                missed,
+                commitment,
+            )) => {
                 (approved_recipients, missed_occurrence, file_commitment) =
                     (recipients, missed, commitment);
                 (occurrence, terms, has_skipped_ids)
@@ -105,6 +136,7 @@ impl From<EncodedRecord> for InputRecord {
             approved_recipients,
             missed_occurrence,
             file_commitment,
+            is_upgraded,
         }
     }
 }

@@ -13,7 +13,7 @@ const MAX_TIMER_TOLERANCE: Duration = Duration::from_secs(5);
 pub struct Series {
     /// The time between two boundaries. Each boundary starts the period of one occurrence.
     pub period: Duration,
-    /// An input is carried into occurrences whose period starts at most this long after its own.
+    /// An input is carried into occurrences that open at most this long after its own.
     pub max_input_age: Duration,
     /// Where the boundaries are.
     pub(super) alignment: Alignment,

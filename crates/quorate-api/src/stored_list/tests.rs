@@ -75,6 +75,7 @@ fn amendments_add_few_bytes_and_compare_like_single_blobs() {
                 sums_groups: day & bit != 0,
             }),
             matches_ids_only: day & 4 != 0,
+            follows_members: true,
         };
         let single_blobs =
             [&old_rows, &rows].map(|rows| open_blob(encode_value(rows), &[]).unwrap());

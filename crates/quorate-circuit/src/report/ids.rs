@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use unicode_normalization::UnicodeNormalization;
+
 /// Returns the form in which the IDs of stored lists are compared. The rows of their groups depend on it, so it
 /// cannot change.
 #[inline]
@@ -12,6 +14,15 @@ pub fn fold_id_case(id: &str) -> Cow<'_, str> {
         Cow::Owned(id.to_uppercase())
     } else {
         Cow::Borrowed(id)
+    }
+}
+
+/// Returns the form in which IDs and categories are compared across files and lists: upper case, in Unicode NFC.
+#[inline]
+pub fn normalize_id(id: &str) -> Cow<'_, str> {
+    match fold_id_case(id) {
+        id if id.is_ascii() => id,
+        id => Cow::Owned(id.nfc().collect()),
     }
 }
 

@@ -168,6 +168,7 @@ impl<E: Environment> Client<E> {
             approved_program: None,
             has_restatement_consent: false,
             missed_occurrence: None,
+            late_terms: None,
         })
     }
 

@@ -80,6 +80,11 @@ pub trait Environment: Sized + Send + Sync {
         None
     }
 
+    /// Returns all recipients of the stored policy, also those whose additions are not in effect.
+    fn read_listed_recipients(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Returns the monotonic time, which all deadlines use.
     fn get_time(&self) -> Timestamp;
 

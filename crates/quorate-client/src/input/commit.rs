@@ -53,7 +53,7 @@ impl<'a, E: Environment> Commit<'a, E> {
     /// Sends `proposal` for the register after those of `status`.
     pub(super) fn send_proposal(
         client: &'a Client<E>,
-        (job, bank, status): (&'a JobInstance, BankId, SlotStatus),
+        (job, bank, status): (&'a JobInstance, BankId, &SlotStatus),
         proposal: &InputProposal,
     ) -> Self {
         let build_request = |reports_holding| RequestBody::CommitInput {

@@ -5,16 +5,20 @@
 use std::sync::Arc;
 
 use quorate_api::refusal::Refusal;
-use quorate_api::request::SlotStatus;
+use quorate_api::request::{RequestBody, SlotStatus};
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::InputReceipt;
 use quorate_types::identity::Identity;
+use quorate_types::ids::PartyId;
 use quorate_types::time::Timestamp;
+use zeroize::Zeroizing;
 
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
-use crate::input::submission::{InputValues, commit_input, read_slot, upload_input};
+use crate::input::bounds::check_bounds;
+use crate::input::submission::{InputValues, commit_input, read_slot, request_slot, upload_input};
+use crate::input::terms::{build_late_terms, check_approvals};
 use crate::input::upload::UploadGoal;
 use crate::state::job::{Job, ReadPurpose, download_job, read_amendments, read_latest_definition};
 
@@ -78,102 +82,136 @@ pub(crate) async fn submit_with_options<E: Environment>(
     let Some(reader) = reader.filter(|_| job.instance.occurrence.is_some()) else {
         return submit_values(job.clone(), values).await;
     };
-    let (mut job, mut values, source) = (job.clone(), Some(values), job.instance.occurrence);
+    let (missed, source) = (job, job.instance.occurrence);
+    let (mut job, mut values) = (job.clone(), Some(values));
     // The receipt of equal amounts in a closed slot, which a later slot may have replaced.
     let mut closed_receipt = None;
     loop {
         let id = job.get_id();
-        let read_status = || {
-            read_slot(
-                client,
-                (&id, job.missed_occurrence.is_some()),
-                false,
-                deadline,
-            )
+        let request = match job.missed_occurrence {
+            Some(_) => RequestBody::InspectLateSlot(id.clone()),
+            None => RequestBody::GetSlot(id.clone()),
         };
+        let read_status = || request_slot(client, request.clone(), false, deadline);
         let status = read_status().await?;
-        let has_source = |status: SlotStatus| status.kept_occurrence >= source;
+        let has_source = |status: &SlotStatus| status.kept_occurrence >= source;
+        let is_job_closed =
+            status.is_closed && (status.next_occurrence.is_some() || !status.is_at_limit());
+        let is_empty = !status.is_closed && status.position == 0 && !status.has_undecided_input;
         let outcome = if status.kept_occurrence > source {
             Err(Refusal::NewerInput(id.with_occurrence(status.kept_occurrence)).into())
-        } else if status.is_discarded() || (status.is_closed && !has_source(status)) {
+        } else if status.is_discarded() || (is_job_closed && !has_source(&status)) {
             Err(Refusal::JobClosed(id.clone()).into())
+        } else if let Some(receipt) = closed_receipt.take_if(|_| is_empty) {
+            return Ok(receipt);
         } else {
-            let (reader, owned) = (reader.clone(), job.clone());
-            let values = match values.take() {
-                Some(values) => values,
-                None => {
-                    client
-                        .environment
-                        .run_blocking(move || reader.read_values(&owned))
-                        .await?
-                }
+            let input = match values.take() {
+                Some(values) => Ok((job.clone(), values)),
+                None => read_late_input(client, [missed, &job], reader, &status, deadline).await,
             };
-            submit_values(job.clone(), values).await
+            match input {
+                Ok((job, values)) => submit_values(job, values).await,
+                Err(error @ ClientError::Timeout { .. }) => Err(error),
+                // A file that does not fit the closed occurrence differs from its input.
+                Err(_) if is_replacement && is_job_closed => {
+                    Err(Refusal::JobClosed(id.clone()).into())
+                }
+                Err(error) => Err(error),
+            }
         };
         values = None;
-        let next_job = match outcome {
-            Ok(receipt) if is_replacement && status.is_closed => {
-                closed_receipt = Some(receipt);
-                open_successor(client, &job, deadline).await
-            }
+        match outcome {
+            Ok(receipt) if is_replacement && is_job_closed => closed_receipt = Some(receipt),
+            Ok(receipt) => return Ok(receipt),
+            Err(ClientError::Refused(Refusal::EarlierPolicy(_))) => closed_receipt = None,
             Err(ClientError::Refused(Refusal::JobClosed(_))) => {
-                if !is_replacement && has_source(read_status().await?) {
+                if !is_replacement && has_source(&read_status().await?) {
                     return Err(Refusal::AlreadySubmitted(id).into());
                 }
-                closed_receipt.take_if(|_| has_source(status));
-                open_successor(client, &job, deadline).await
+                closed_receipt.take_if(|_| has_source(&status));
             }
-            Err(error) => Err(error),
-            Ok(receipt) => return Ok(receipt),
+            Err(error) => return recover_receipt(error, closed_receipt),
+        }
+        let successor = (id.get_successor()).ok_or_else(|| Refusal::JobClosed(id.clone()))?;
+        let instance = JobInstance {
+            occurrence: successor.get_occurrence().max(status.next_occurrence),
+            ..JobInstance::clone(&job.instance)
         };
-        job = match (next_job, closed_receipt.clone()) {
-            (
-                Err(ClientError::Refused(
-                    Refusal::NewerInput(_) | Refusal::ExpiredInput(_) | Refusal::SeriesEnded(_),
-                )),
-                Some(receipt),
-            ) => return Ok(receipt),
-            (next_job, _) => next_job?,
+        let read_job = async {
+            let latest = read_latest_definition(client, &instance, deadline).await?;
+            download_late_job(client, missed, latest, deadline).await
+        };
+        job = match read_job.await {
+            Ok(job) => job,
+            Err(ClientError::Refused(Refusal::UnknownJob(_))) => {
+                let refusal = Refusal::SeriesEnded(id.with_occurrence(None));
+                return recover_receipt(refusal.into(), closed_receipt);
+            }
+            Err(error) => return recover_receipt(error, closed_receipt),
         };
     }
 }
 
-/// Returns the successor of the closed `job` with its final definition, for the same amounts.
-async fn open_successor<E: Environment>(
+/// Returns `closed_receipt` if `error` says that no further occurrence can use these amounts.
+fn recover_receipt(
+    error: ClientError,
+    closed_receipt: Option<InputReceipt>,
+) -> Result<InputReceipt, ClientError> {
+    let is_last_use = matches!(
+        error,
+        ClientError::Refused(
+            Refusal::NewerInput(_) | Refusal::ExpiredInput(_) | Refusal::SeriesEnded(_)
+        )
+    );
+    closed_receipt.filter(|_| is_last_use).ok_or(error)
+}
+
+/// Returns `job` with its final definition, and the values for it. Making the definition final delays the next
+/// amendment, so the file and the bank's policy are checked first. `status` is that of the bank's slot.
+async fn read_late_input<E: Environment>(
     client: &Client<E>,
-    job: &Job,
+    [missed, job]: [&Job; 2],
+    reader: &ValueReader,
+    status: &SlotStatus,
+    deadline: Timestamp,
+) -> Result<(Job, InputValues), ClientError> {
+    let mut job = job.clone();
+    loop {
+        client.check_policy(&job)?;
+        check_approvals(client, &job, status.approved_version)?;
+        let (reader, owned) = (reader.clone(), job.clone());
+        let read_values = move || reader.read_values(&owned);
+        let values = client.environment.run_blocking(read_values).await?;
+        let amounts = Arc::new(Zeroizing::new(values.values.clone()));
+        check_bounds(client, &job, amounts, status.slot_count, deadline).await?;
+        job.late_terms = Some(
+            build_late_terms(client, [missed, &job], deadline)
+                .await?
+                .into(),
+        );
+        read_slot(client, (&job.get_id(), true), false, deadline).await?;
+        let latest = (PartyId(0), JobInstance::clone(&job.instance));
+        let decided = read_amendments(client, latest, ReadPurpose::AwaitedResult, deadline).await?;
+        if decided.1 == *job.instance {
+            return Ok((job, values));
+        }
+        job = download_late_job(client, missed, decided, deadline).await?;
+    }
+}
+
+/// Downloads `instance` from `party`, as the job of a late input for `missed`.
+async fn download_late_job<E: Environment>(
+    client: &Client<E>,
+    missed: &Job,
+    (party, instance): (PartyId, JobInstance),
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
-    let (id, source) = (job.get_id(), job.get_source_occurrence());
-    let next_id = id
-        .get_successor()
-        .ok_or_else(|| Refusal::JobClosed(id.clone()))?;
-    let check_age = |instance: &JobInstance| {
-        (instance.can_carry_from(source).then_some(()))
-            .ok_or_else(|| Refusal::ExpiredInput(id.with_occurrence(source)))
-    };
-    let read_job = async {
-        let instance = JobInstance {
-            occurrence: next_id.get_occurrence(),
-            ..JobInstance::clone(&job.instance)
-        };
-        // Reading the slot ends the occurrence's amendments, which a useless input must not cause.
-        let latest = read_latest_definition(client, &instance, deadline).await?;
-        check_age(&latest.1)?;
-        read_slot(client, (&next_id, true), false, deadline).await?;
-        let (party, instance) =
-            read_amendments(client, latest, ReadPurpose::AwaitedResult, deadline).await?;
-        check_age(&instance)?;
-        download_job(client, party, instance, deadline).await
-    };
-    match read_job.await {
-        Err(ClientError::Refused(Refusal::UnknownJob(_))) => {
-            Err(Refusal::SeriesEnded(id.with_occurrence(None)).into())
-        }
-        next_job => Ok(Job {
-            approved_program: job.approved_program,
-            missed_occurrence: source,
-            ..next_job?
-        }),
+    if !instance.can_carry_from(missed.instance.occurrence) {
+        return Err(Refusal::ExpiredInput(missed.get_id()).into());
     }
+    Ok(Job {
+        approved_program: missed.approved_program,
+        missed_occurrence: missed.instance.occurrence,
+        ..download_job(client, party, instance, deadline).await?
+    })
 }

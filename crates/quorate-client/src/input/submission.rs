@@ -8,7 +8,6 @@ use quorate_api::bundle::BundleError;
 use quorate_api::input_terms::InputTerms;
 use quorate_api::input_upload::{InputFormat, InputUpload};
 use quorate_api::job_id::JobId;
-use quorate_api::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
 use quorate_api::plan::{BundleId, InputRecord};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, RequestBody, ResponseBody, SlotStatus};
@@ -34,6 +33,7 @@ use crate::input::commit::{Commit, ProposalOutcome};
 use crate::input::file_opening::FileOpening;
 use crate::input::group_floor::mark_salt;
 use crate::input::late::SubmitOptions;
+use crate::input::terms::{check_approvals, split_recipients};
 use crate::input::upload::{Upload, UploadGoal};
 use crate::input::upload_seeds::Seed;
 use crate::requests::exchange::Exchange;
@@ -146,9 +146,18 @@ impl StoredInput {
             && match self.status.has_skipped_ids {
                 Some(saved_flag) => saved_flag != self.has_skipped_ids,
                 // Reports say that such an input may have skipped IDs, so it can stay.
-                None => !self.status.is_closed && !self.is_at_limit(),
+                None => !self.status.is_closed && !self.status.is_at_limit(),
             };
-        self.has_same_amounts() && !needs_revision && !self.should_replace_file()
+        self.has_same_amounts()
+            && !needs_revision
+            && !self.should_replace_file()
+            && !self.has_stricter_policy()
+    }
+
+    /// Returns whether this input refuses a job that the last input of the slot accepts.
+    fn has_stricter_policy(&self) -> bool {
+        (self.terms.as_ref().zip(self.status.saved_policy.as_ref()))
+            .is_some_and(|(terms, saved)| terms.value.to_listed_policy().is_stricter_than(saved))
     }
 
     /// Returns whether the slot is open, and its last input does not commit to the required file.
@@ -159,11 +168,6 @@ impl StoredInput {
                 let opening = FileOpening::new(&identity, self.job.compute_digest(), tag, file);
                 self.status.file_commitment != Some(opening.compute_commitment())
             })
-    }
-
-    fn is_at_limit(&self) -> bool {
-        self.status.revision_count >= MAX_REVISION_COUNT
-            || self.status.position >= MAX_SUBMISSION_COUNT
     }
 
     /// Returns whether a confirmation of the slot's last input takes the place of this bundle.
@@ -178,7 +182,7 @@ impl StoredInput {
 
     /// Checks that the slot holds these amounts or can accept them.
     fn check_status(&self) -> Result<(), Refusal> {
-        let status = self.status;
+        let status = &self.status;
         let may_replace = self.is_replacement
             || self.has_same_amounts()
             || self.compare_periods() == Some(Ordering::Greater);
@@ -187,8 +191,10 @@ impl StoredInput {
         } else if self.compare_periods() == Some(Ordering::Less) {
             let newer_id = self.job.get_id().with_occurrence(status.source_occurrence);
             Err(Refusal::NewerInput(newer_id))
-        } else if self.is_at_limit() && may_replace {
+        } else if status.is_at_limit() && may_replace {
             Err(Refusal::TooManyRevisions)
+        } else if status.is_closed && self.has_same_amounts() && self.has_stricter_policy() {
+            Err(Refusal::EarlierPolicy(self.job.get_id()))
         } else if status.is_closed {
             Err(Refusal::JobClosed(self.job.get_id()))
         } else if status.revision_count > 0 && !may_replace {
@@ -252,26 +258,32 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         let slot = (&id, job.missed_occurrence.is_some());
         client.read_with_clock(read_slot(client, slot, is_optimistic, deadline), deadline)
     };
-    let ((payloads, bundle, fingerprint), status) = if client.upload_seeds.has_secret() {
+    let ((payloads, bundle, fingerprint), mut status) = if client.upload_seeds.has_secret() {
         let status = read_status(false).await?;
         let seed = (client.upload_seeds).derive_seed(digest, bank, status.position);
         (build_bundle(seed).await?, status)
     } else {
         tokio::try_join!(build_bundle(None), read_status(true))?
     };
+    // The first answer may come from a party that has missed an approval.
+    if check_approvals(client, job, status.approved_version).is_err() {
+        status = read_status(false).await?;
+        check_approvals(client, job, status.approved_version)?;
+    }
     let bounds = check_bounds(client, job, amounts, status.slot_count, deadline).await?;
     let terms = job.instance.occurrence.map(|_| {
-        let terms = InputTerms::new(
-            &job.instance,
-            &job.program,
-            bundle.header.digest,
-            &client.get_policy(),
-        );
+        let (policy, approvals) = split_recipients(client, status.approved_version);
+        let terms = InputTerms {
+            bounds,
+            approvals: Some(approvals),
+            late: job.late_terms.as_deref().cloned(),
+            ..InputTerms::new(&job.instance, &job.program, bundle.header.digest, &policy)
+        };
         Arc::new(Signed::new(
             &client.roster,
             &client.identity,
             client.member,
-            InputTerms { bounds, ..terms },
+            terms,
         ))
     });
     let amounts_tag = fingerprint.create_tag(mark_salt(bundle.header.digest));
@@ -330,6 +342,7 @@ async fn upload_bundle<'a, E: Environment>(
         Err(ClientError::Refused(Refusal::JobClosed(_))) => {
             input.upload = UploadState::JobClosed;
             input.reread_slot(client, deadline).await?;
+            input.check_status()?;
             return Ok(None);
         }
         Err(error) => return Err(error),
@@ -371,7 +384,7 @@ pub(crate) async fn commit_input<'a, E: Environment>(
         // A closed slot takes no other bundle, so its input can only be repaired.
         let can_upload = !input.status.is_closed || input.proposes_own_bundle();
         let commit =
-            Commit::send_proposal(client, (&input.job, input.bank, input.status), &proposal);
+            Commit::send_proposal(client, (&input.job, input.bank, &input.status), &proposal);
         match commit
             .wait_for_outcome(&mut upload, can_upload, deadline)
             .await?
@@ -416,6 +429,7 @@ fn build_proposal<E: Environment>(
         && input.status.has_skipped_ids == Some(true);
     let record = InputRecord {
         approved_recipients: Vec::new(),
+        is_upgraded: false,
         missed_occurrence: input.missed_occurrence,
         file_commitment: input.file_commitment,
         bundle: input.bundle.clone(),
@@ -440,19 +454,34 @@ pub(super) async fn read_slot<E: Environment>(
         true => RequestBody::GetLateSlot(id.clone()),
         false => RequestBody::GetSlot(id.clone()),
     };
+    request_slot(client, request, is_optimistic, deadline).await
+}
+
+/// Like [`read_slot`], for any `request` that is answered with a slot.
+pub(super) async fn request_slot<E: Environment>(
+    client: &Client<E>,
+    request: RequestBody,
+    is_optimistic: bool,
+    deadline: Timestamp,
+) -> Result<SlotStatus, ClientError> {
     let mut exchange = Exchange::start_request(client, "reading the input slot", request, deadline);
+    let (mut approved_version, mut next_occurrences) = (0, Vec::new());
     let (mut latest, mut may_be_sealed, mut slot_count) = (SlotStatus::default(), true, 0);
     for _ in 0..client.get_quorum_size() {
         if let (_, ResponseBody::Slot(mut status)) = exchange.receive_answer().await? {
             may_be_sealed &= std::mem::take(&mut status.may_be_sealed);
             slot_count = slot_count.max(std::mem::take(&mut status.slot_count));
-            latest = std::cmp::max_by_key(latest, status, |slot| {
+            approved_version = approved_version.max(std::mem::take(&mut status.approved_version));
+            next_occurrences.extend(status.next_occurrence.take());
+            latest = std::cmp::max_by_key(latest, *status, |slot| {
                 (
                     slot.position,
                     slot.is_discarded(),
                     slot.is_closed,
                     slot.amounts_tag.is_none(),
                     slot.has_undecided_input,
+                    // A party that lags lacks the bank's latest approvals.
+                    (slot.saved_policy.as_ref()).map(|policy| policy.recipients.len()),
                 )
             });
         }
@@ -461,8 +490,13 @@ pub(super) async fn read_slot<E: Environment>(
         }
         exchange.relay_to_undialed_parties();
     }
+    // No t parties can make the client pass over an occurrence.
+    next_occurrences.sort_unstable();
+    let threshold = client.roster.get_parameters().threshold;
     Ok(SlotStatus {
         slot_count,
+        approved_version,
+        next_occurrence: next_occurrences.into_iter().nth_back(threshold),
         ..latest
     })
 }

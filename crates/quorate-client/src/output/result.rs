@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_api::list_change::ListChange;
 use quorate_api::plan::{Participation, Plan};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
@@ -14,7 +13,7 @@ use quorate_circuit::{OutputFormat, Program};
 use quorate_files::StaleInput;
 
 use quorate_types::identity::Signature;
-use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
+use quorate_types::ids::{BankId, Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 use zeroize::Zeroizing;
 
@@ -64,8 +63,8 @@ pub struct JobResult {
     pub possibly_skipping_banks: Vec<String>,
     /// See [`quorate_files::Report::group_floor_banks`].
     pub group_floor_banks: Vec<String>,
-    /// The banks whose carried inputs have another list than the job.
-    pub(crate) list_changes: Vec<(String, Arc<ListChange>)>,
+    /// The banks whose inputs were made for another list, each with [`quorate_api::list_change::ListChange::is_mismatched`].
+    pub(crate) list_changes: Vec<(String, Arc<[bool]>)>,
     pub(crate) set_report: Option<Arc<LoadedReport>>,
 }
 
@@ -101,9 +100,17 @@ pub(crate) fn build_result<E: Environment>(
     let plan = &reconstructed.certificate.plan;
     let due_at = plan.get_due_time();
     let describe_input = |bank: usize| {
-        let saved_at = plan.inputs[bank].as_ref()?.committed_at;
-        Some(describe_stale_input(&client.roster, bank, saved_at, due_at))
+        let record = plan.inputs[bank].as_ref()?;
+        let times = (record.committed_at, record.find_missed_time(&plan.job));
+        Some(describe_stale_input(&client.roster, bank, times, due_at))
     };
+    // A user's program keeps a removed bank, and computes with its defaults.
+    let mut absent_banks = plan.find_banks(&[Participation::Absent]);
+    if let Some(program) = job.get_custom_program() {
+        let banks = plan.excluded_banks.iter().map(BankId::to_index);
+        absent_banks.extend(banks.filter(|&bank| program.iter_inputs(bank).next().is_some()));
+        absent_banks.sort_unstable();
+    }
     let has_groups = (job.counterparties.as_ref()).is_some_and(|list| list.has_groups());
     let is_floored_set = matches!(&*job.program, Program::ReportSet(set) if set.is_floored);
     let find_banks_by_skip_flag = |expected: Option<bool>| {
@@ -135,7 +142,7 @@ pub(crate) fn build_result<E: Environment>(
         format: reconstructed.format,
         included_banks: get_bank_names(&client.roster, plan.get_included_banks()),
         stale_banks: get_bank_names(&client.roster, plan.find_banks(&[Participation::Stale])),
-        absent_banks: get_bank_names(&client.roster, plan.find_banks(&[Participation::Absent])),
+        absent_banks: get_bank_names(&client.roster, absent_banks),
         certificate: reconstructed.certificate,
     }
 }

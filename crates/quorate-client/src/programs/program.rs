@@ -99,11 +99,11 @@ impl JobResult {
                     .flat_map(ProgramList::iter_inputs))
                 .any(|input| input.bank.as_ref().is_none_or(|name| name == bank))
             };
-            for (bank, change) in
+            for (bank, is_mismatched) in
                 (self.list_changes.iter()).filter(|(bank, _)| has_input_by_id(bank))
             {
                 let ids = Vec::from_iter(
-                    (list.iter_counterparties().zip(&change.is_mismatched))
+                    (list.iter_counterparties().zip(is_mismatched.iter()))
                         .filter(|(_, is_mismatched)| **is_mismatched)
                         .map(|(counterparty, _)| counterparty.id.to_owned()),
                 );

@@ -1,5 +1,6 @@
 //! Connects the concentration report's files to jobs, inputs and results.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quorate_api::job_id::JobId;
@@ -10,7 +11,7 @@ use quorate_circuit::report::{
 };
 use quorate_circuit::{Program, ProgramError};
 use quorate_files::{
-    CounterpartyList, Exposures, Groups, ListFile, Report, ReportRow, ReportScope,
+    CounterpartyList, Exposures, Groups, ListFile, Report, ReportRow, ReportScope, StaleInput,
 };
 
 use crate::client::Client;
@@ -261,6 +262,13 @@ pub(crate) fn compute_report_values<E: Environment>(
     })
 }
 
+/// Returns the rows of a report that have one of its `input_rows` that `is_mismatched`.
+fn find_missing_rows(input_rows: &RowMap, is_mismatched: &[bool]) -> BTreeSet<usize> {
+    (input_rows.iter_pairs())
+        .filter_map(|(source, target)| is_mismatched[source].then_some(target))
+        .collect()
+}
+
 impl JobResult {
     /// Returns the rows that this concentration report ranks.
     pub(crate) fn build_scope(&self) -> Result<ReportScope<'_>, ClientError> {
@@ -308,11 +316,9 @@ impl JobResult {
             sources[target] = source;
         }
         let mut mismatched_banks = vec![Vec::new(); parameters.counterparty_count];
-        for (bank, change) in &self.list_changes {
-            for (source, target) in input_rows.iter_pairs() {
-                if change.is_mismatched[source] && mismatched_banks[target].last() != Some(bank) {
-                    mismatched_banks[target].push(bank.clone());
-                }
+        for (bank, is_mismatched) in &self.list_changes {
+            for row in find_missing_rows(&input_rows, is_mismatched) {
+                mismatched_banks[row].push(bank.clone());
             }
         }
         let has_totals = self.view == ReportView::Totals.get_index();
@@ -358,11 +364,28 @@ impl JobResult {
             included_banks: self.included_banks.clone(),
             absent_banks: self.absent_banks.clone(),
             stale_banks: self.stale_banks.clone(),
-            stale_inputs: self.stale_inputs.clone(),
+            stale_inputs: self.list_stale_inputs(),
             skipping_banks: self.skipping_banks.clone(),
             possibly_skipping_banks: self.possibly_skipping_banks.clone(),
             group_floor_banks: self.group_floor_banks.clone(),
         })
+    }
+
+    /// Returns [`Self::stale_inputs`], and for a report each with the number of rows that it lacks.
+    pub fn list_stale_inputs(&self) -> Vec<StaleInput> {
+        let mut inputs = self.stale_inputs.clone();
+        if !self.list_changes.is_empty()
+            && let Ok(scope) = self.build_scope()
+        {
+            let input_rows = map_input_rows(scope.parameters);
+            for input in &mut inputs {
+                let change = (self.list_changes.iter()).find(|(bank, _)| *bank == input.bank);
+                input.missing_row_count = change
+                    .map(|(_, is_mismatched)| find_missing_rows(&input_rows, is_mismatched).len())
+                    .filter(|&count| count > 0);
+            }
+        }
+        inputs
     }
 
     fn build_overflow_error(&self) -> ClientError {

@@ -85,6 +85,9 @@ pub(crate) async fn collect_definitions<E: Environment>(
             if definition.verify_stored_signature(&client.roster).is_ok() {
                 definitions.push((party, *definition));
             }
+            if definitions.len() < count {
+                exchange.relay_to_undialed_parties();
+            }
         }
     }
     Ok(definitions)

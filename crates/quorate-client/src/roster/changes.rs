@@ -153,20 +153,25 @@ impl<E: Environment> Client<E> {
             }));
             // A repeated call would skip this step once the parties have the approval.
             client.environment.update_policy(&roster, &recipients)?;
-            let approval = RosterApproval {
-                fingerprint,
-                approved_at: client.get_wall_time(),
-            };
-            let request = RosterRequest::Approve(Signed::new(
-                &client.roster,
-                &client.identity,
-                client.member,
-                approval,
-            ));
             has_sent.store(true, Ordering::Relaxed);
-            client
-                .send_roster_request("approving the change", request, deadline)
-                .await?;
+            // The parties read only the approvals of decided versions, and a pending one may lapse or wait for them.
+            let current = (versions.iter().map(Roster::get_fingerprint))
+                .find(|&other| other == chain.get_fingerprint() && other != fingerprint);
+            for fingerprint in current.into_iter().chain([fingerprint]) {
+                let approval = RosterApproval {
+                    fingerprint,
+                    approved_at: client.get_wall_time(),
+                };
+                let request = RosterRequest::Approve(Signed::new(
+                    &client.roster,
+                    &client.identity,
+                    client.member,
+                    approval,
+                ));
+                client
+                    .send_roster_request("approving the change", request, deadline)
+                    .await?;
+            }
             Ok(versions.iter().map(ChangeSummary::new).collect())
         })
         .await

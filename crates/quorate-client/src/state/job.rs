@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
+use quorate_api::input_terms::LateTerms;
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::RequestBody;
@@ -61,6 +62,8 @@ pub struct Job {
     pub(crate) has_restatement_consent: bool,
     /// The earlier occurrence that the bank's amounts refer to, if it submits them as a late input.
     pub(crate) missed_occurrence: Option<u32>,
+    /// What that input says about the missed occurrence.
+    pub(crate) late_terms: Option<Arc<LateTerms>>,
 }
 
 impl Job {
@@ -187,6 +190,7 @@ pub(crate) async fn download_job_without_list<E: Environment>(
         approved_program: None,
         has_restatement_consent: false,
         missed_occurrence: None,
+        late_terms: None,
     })
 }
 

@@ -370,11 +370,17 @@ fn merge_views<E: Environment>(
     };
     let committee = select_committee(trusted.clone(), client.get_quorum_size());
     let banks = 0..client.roster.get_bank_count();
+    // A party that lags can still have an input that the bank has replaced.
+    let find_input_view = |bank: usize| {
+        let has_input = |view: &&&JobView| matches!(view.input_times.get(bank), Some(Some(_)));
+        (views.iter().filter(has_input)).max_by_key(|view| {
+            let is_fresh = view.participation.get(bank) == Some(&Participation::Fresh);
+            (view.plan.is_some(), is_fresh, view.input_times[bank])
+        })
+    };
     let find_banks = |kind: Participation| {
-        let has_kind = |bank: &usize| {
-            views
-                .iter()
-                .any(|view| view.participation.get(*bank) == Some(&kind))
+        let has_kind = |&bank: &usize| {
+            find_input_view(bank).is_some_and(|view| view.participation.get(bank) == Some(&kind))
         };
         get_bank_names(&client.roster, banks.clone().filter(has_kind))
     };
@@ -387,14 +393,14 @@ fn merge_views<E: Environment>(
         get_bank_names(&client.roster, banks.clone().filter(is_reported))
     };
     let describe_input = |bank| {
-        let view = views
-            .iter()
-            .find(|view| view.participation.get(bank) == Some(&Participation::Stale))?;
+        let view = find_input_view(bank)
+            .filter(|view| view.participation.get(bank) == Some(&Participation::Stale))?;
+        let missed_at = (view.missed_times.iter()).find(|(other, _)| *other == bank);
         let due_at = latest.due_at.unwrap_or(latest.deadline_at);
         Some(describe_stale_input(
             &client.roster,
             bank,
-            (*view.input_times.get(bank)?)?,
+            (view.input_times[bank]?, missed_at.map(|&(_, time)| time)),
             due_at,
         ))
     };
@@ -409,12 +415,8 @@ fn merge_views<E: Environment>(
     };
     let find_banks_by_skip_flag = |expected: Option<bool>| {
         let has_flag = |&bank: &usize| {
-            // A party that lags can still have an input that the bank has replaced.
-            let inputs = views.iter().filter_map(|view| {
-                let flag = view.skip_flags.get(bank).copied().flatten();
-                Some((view.plan.is_some(), (*view.input_times.get(bank)?)?, flag))
-            });
-            inputs.max().is_some_and(|(.., flag)| flag == expected)
+            find_input_view(bank)
+                .is_some_and(|view| view.skip_flags.get(bank).copied().flatten() == expected)
         };
         get_bank_names(&client.roster, banks.clone().filter(has_flag))
     };
@@ -503,6 +505,7 @@ mod tests {
             handoff_counts: Vec::new(),
             participation: Vec::new(),
             input_times: Vec::new(),
+            missed_times: Vec::new(),
             skip_flags: Vec::new(),
             input_lifetimes: Vec::new(),
             opened_at: Timestamp(0),

@@ -234,9 +234,7 @@ impl Slot {
                 .and_then(InputRecord::get_source_occurrence),
             kept_occurrence: kept_record.and_then(InputRecord::get_source_occurrence),
             is_closed: end.is_closed,
-            has_undecided_input: false,
-            may_be_sealed: false,
-            slot_count: 0,
+            ..SlotStatus::default()
         })
     }
 }

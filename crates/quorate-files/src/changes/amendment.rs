@@ -1,7 +1,7 @@
 //! Attributes the changes between two reports to an amendment, from their rows and public definitions.
 
 use foldhash::{HashMap, HashSet};
-use quorate_circuit::report::{ReportParameters, RowMap, fold_id_case};
+use quorate_circuit::report::{ReportParameters, RowMap, normalize_id};
 use serde::Serialize;
 
 use crate::counterparties::CounterpartyList;
@@ -80,7 +80,7 @@ impl<'a> IndexedReport<'a> {
         let mut definitions = HashMap::<_, RowDefinition>::default();
         for (source, target) in scope.rows.iter_pairs() {
             let member_id = scope.list.get_counterparty(source).id;
-            let row_id = fold_id_case(
+            let row_id = normalize_id(
                 scope
                     .group_labels
                     .get(target)
@@ -90,7 +90,7 @@ impl<'a> IndexedReport<'a> {
                 let definition = definitions.entry(row_id.into_owned()).or_default();
                 definition
                     .member_ids
-                    .insert(fold_id_case(member_id).into_owned());
+                    .insert(normalize_id(member_id).into_owned());
                 definition.limit = scope.parameters.get_limits().map(|limits| limits[target]);
             }
         }
@@ -115,7 +115,7 @@ impl<'a> IndexedReport<'a> {
         let mut pairs = self.scope.rows.iter_pairs().peekable();
         for (index, counterparty) in self.scope.list.iter_counterparties().enumerate() {
             let has_row = pairs.next_if(|&(source, _)| source == index).is_some();
-            if let Some((_, cause)) = members.get_mut(&*fold_id_case(counterparty.id)) {
+            if let Some((_, cause)) = members.get_mut(&*normalize_id(counterparty.id)) {
                 *cause = if has_row {
                     ChangeCause::AmendedGroups
                 } else {
@@ -135,7 +135,7 @@ impl<'a> IndexedReport<'a> {
     fn list_amended_ranks(&self, other: &Self) -> Vec<usize> {
         let is_amended = |id: &str| self.definitions.get(id) != other.definitions.get(id);
         (self.report.rows.iter())
-            .filter(|row| is_amended(&fold_id_case(&row.counterparty_id)))
+            .filter(|row| is_amended(&normalize_id(&row.counterparty_id)))
             .map(|row| row.rank)
             .collect()
     }
@@ -150,7 +150,7 @@ pub(super) fn attribute_changes(
     let mut row_pairs = HashMap::<String, [Option<&ReportRow>; 2]>::default();
     for (side, report) in reports.iter().enumerate() {
         for row in &report.rows {
-            let id = fold_id_case(&row.counterparty_id).into_owned();
+            let id = normalize_id(&row.counterparty_id).into_owned();
             row_pairs.entry(id).or_default()[side] = Some(row);
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
+use quorate_api::input_terms::list_missed_times;
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_component::action::CLIENT_PRIORITY;
@@ -40,6 +41,10 @@ impl Directory {
         let public_blobs = BTreeMap::from_iter(public_blobs.map(|blob| (blob.digest, blob)));
         let record = encode_versioned(&job.build_record()?);
         let entry = ArchiveEntry {
+            missed_times: list_missed_times(
+                &plan.value.job,
+                plan.value.inputs.iter().map(Option::as_ref),
+            ),
             record: ContentId::from_bytes(&record),
             public_blobs: public_blobs.into_values().collect(),
             plan: plan.digest,

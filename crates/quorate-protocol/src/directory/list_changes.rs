@@ -205,6 +205,7 @@ mod tests {
         let changed = ChangedRows {
             rows,
             matches_ids_only: false,
+            follows_members: true,
         };
         let ids = [0, 1].map(|number| get_job_id().with_occurrence(Some(number)));
         let mut changes = ListChanges::default();

@@ -5,6 +5,7 @@
 
 mod amendments;
 mod announcements;
+mod approved_recipients;
 mod archive;
 mod archiver;
 mod archiving;
@@ -21,6 +22,7 @@ mod job;
 mod job_id;
 mod key_retirement;
 mod keys;
+mod late_inputs;
 mod lifecycle;
 mod list_changes;
 mod members;

@@ -11,8 +11,17 @@ use quorate_types::time::Timestamp;
 use super::{Directory, Job, SeriesOutcomes};
 
 impl Directory {
-    /// Returns by bank the input that the last occurrence of `series` in memory has, or would carry or keep.
+    /// Returns [`Self::list_saved_inputs`] as an occurrence with any recipients would carry them.
     pub(crate) fn list_newest_inputs(&self, series: &JobId) -> Vec<Option<InputRecord>> {
+        (self.list_saved_inputs(series).into_iter().enumerate())
+            .map(|(bank, record)| {
+                Some(self.add_all_approved_recipients(bank, record?.into_carried()))
+            })
+            .collect()
+    }
+
+    /// Returns by bank the input that the last occurrence of `series` in memory has, or would carry or keep.
+    fn list_saved_inputs(&self, series: &JobId) -> Vec<Option<InputRecord>> {
         let Some(job) = self.find_last_occurrence(series) else {
             return Vec::new();
         };
@@ -35,7 +44,7 @@ impl Directory {
             .collect()
     }
 
-    /// Returns the lifetime of each of [`Self::list_newest_inputs`], under the amendments that this party knows.
+    /// Returns the lifetime of each of [`Self::list_saved_inputs`], under the amendments that this party knows.
     pub(crate) fn list_input_lifetimes(&self, series: &JobId) -> Vec<Option<InputLifetime>> {
         let Some(job) = self.find_last_occurrence(series) else {
             return Vec::new();
@@ -53,7 +62,7 @@ impl Directory {
             })
         };
         Vec::from_iter(
-            self.list_newest_inputs(series)
+            self.list_saved_inputs(series)
                 .into_iter()
                 .map(describe_input),
         )

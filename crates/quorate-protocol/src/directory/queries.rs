@@ -289,7 +289,13 @@ impl Directory {
             }
             return Some(match record.cloned() {
                 Some(record) if instance.can_carry_from(record.get_source_occurrence()) => {
-                    SlotValue::Carried(self.add_approved_recipients(instance, bank, record))
+                    let recipients = instance.get_specification().recipients.iter();
+                    let members = recipients.map(|entry| entry.member);
+                    SlotValue::Carried(self.add_approved_recipients(
+                        members,
+                        bank,
+                        record.into_carried(),
+                    ))
                 }
                 Some(record) if record.allows_higher_age(instance) => SlotValue::Expired(record),
                 _ => SlotValue::Closed,

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use quorate_agreement::register::{RegisterKey, VersionedValues};
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{Closing, InputRecord, SlotValue};
+use quorate_api::plan::{Closing, SlotValue};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::ResponseBody;
 use quorate_api::roster_change::RosterRequest;
@@ -131,41 +131,5 @@ impl Directory {
                 false => SlotValue::Excluded,
             },
         )
-    }
-
-    /// Returns the `record` of `bank` with those recipients of `instance` whose joining the bank has approved
-    /// after its submission. The slot decides them, so all parties check the input against the same policy.
-    pub(super) fn add_approved_recipients(
-        &self,
-        instance: &JobInstance,
-        bank: usize,
-        mut record: InputRecord,
-    ) -> InputRecord {
-        let find_approval = |recipient| {
-            let member = self.roster.get_bank_member(BankId::from_index(bank))?;
-            // The approvals of a bank cover only the versions after the one that added it.
-            let bank_version = self.roster.get_joining_version(member)?;
-            let version = (self.roster.get_joining_version(recipient))
-                .filter(|&version| version > bank_version)?;
-            let names = &record.get_terms()?.policy.recipients;
-            (self.roster.get_member(recipient)).filter(|member| !names.contains(&member.name))?;
-            self.members
-                .iter_approvals(&self.registers, member, version)
-                .min_by_key(|(_, approval)| approval.approved_at)
-        };
-        let recipients = Vec::from_iter(
-            (instance
-                .get_specification()
-                .recipients
-                .iter()
-                .map(|entry| entry.member))
-            .filter(|member| !record.approved_recipients.contains(member))
-            .filter(|&member| {
-                find_approval(member)
-                    .is_some_and(|(_, approval)| approval.approved_at >= record.committed_at)
-            }),
-        );
-        record.approved_recipients.extend(recipients);
-        record
     }
 }

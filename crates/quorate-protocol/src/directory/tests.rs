@@ -53,6 +53,7 @@ pub(crate) fn build_plan() -> Plan {
     };
     let record = InputRecord {
         approved_recipients: Vec::new(),
+        is_upgraded: false,
         missed_occurrence: None,
         file_commitment: None,
         terms: None,
@@ -226,7 +227,7 @@ fn requests_and_responses_keep_their_format() {
     ];
     let responses = [
         ResponseBody::Refused(Refusal::NotRecipient(job)),
-        ResponseBody::Slot(SlotStatus::default()),
+        ResponseBody::Slot(SlotStatus::default().into()),
         ResponseBody::Failed(JobFailure::Cancelled),
     ];
     let requests = requests.map(|body| hex::encode(encode_value(&Request { id: 7, body })));
@@ -236,7 +237,7 @@ fn requests_and_responses_keep_their_format() {
         concat!(
             "0700 07061111111111111111111111111111111111111111111111111111111111111111",
             "02036140320009040307000170 07070361403201010501 070a03614032 070c ",
-            "07000a03614032 07050000000000000000000000 070b00"
+            "07000a03614032 07050000000000000000000000000000 070b00"
         )
     );
 }

@@ -97,9 +97,16 @@ pub(super) fn commit_input(
         bank: bank.to_index(),
         position,
     };
-    if !std::mem::replace(is_started, true) {
+    if !*is_started {
         check_proposal(directory.get_roster(), job, bank, position, proposal)
             .map_err(|cause| Refusal::InvalidRequest(cause.to_owned()))?;
+        if let InputProposal::Input(record) = proposal
+            && !directory.check_input_order(job, bank, record)?
+        {
+            // The plan that it waits for need not change this job.
+            return Ok(Some(ResponseBody::Busy));
+        }
+        *is_started = true;
         match proposal {
             InputProposal::Input(_) => (resources.directory.get_registers_mut())
                 .expect_value(&id.to_register_key(register), encode_value(&value).into()),

@@ -40,7 +40,8 @@ pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
 use self::proposals::{cancel_job, create_job, reserve_jobs};
 use self::reads::{
-    Outcome, load_content, read_definition, read_occurrence, read_slot, send_chunks,
+    Outcome, inspect_late_slot, load_content, read_definition, read_occurrence, read_slot,
+    send_chunks,
 };
 pub(crate) use self::relay::RelayMessage;
 use self::relay::{Relay, forward_request};
@@ -253,6 +254,7 @@ impl Service {
             | RequestBody::GetContent(job, ..)
             | RequestBody::GetSlot(job)
             | RequestBody::GetLateSlot(job)
+            | RequestBody::InspectLateSlot(job)
             | RequestBody::GetNewestInputs(job)
             | RequestBody::CommitInput { job, .. }
             | RequestBody::CancelJob(job, _)
@@ -456,6 +458,7 @@ impl Service {
             }
             RequestBody::GetSlot(_) => read_slot(context, resources, (id, member), false),
             RequestBody::GetLateSlot(_) => read_slot(context, resources, (id, member), true),
+            RequestBody::InspectLateSlot(_) => inspect_late_slot(context, resources, (id, member)),
             RequestBody::GetNewestInputs(_) => read_newest_inputs(&resources.directory, member, id),
             RequestBody::CommitInput {
                 position,

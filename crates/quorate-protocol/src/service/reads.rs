@@ -7,6 +7,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{CONTENT_CHUNK_BYTES, ResponseBody, SlotStatus};
 use quorate_component::action::CLIENT_PRIORITY;
+use quorate_engine::decided_plan::Certainty;
 use quorate_transfer::content::BlobCache;
 use quorate_types::ids::{BankId, Digest, MemberId};
 use quorate_types::roster::Roster;
@@ -125,6 +126,10 @@ pub(super) fn read_slot(
     let status = slot.and_then(|slot| slot.get_settled_status(is_cancelled));
 
     let status = status.map(|status| {
+        let record = (slot.filter(|_| status.revision_count > 0))
+            .and_then(|slot| slot.find_end(Certainty::Decided).record);
+        let saved_policy = record.and_then(|record| directory.build_saved_policy(bank, record));
+        let next_occurrence = job.and_then(|job| directory.find_next_occurrence(job, bank));
         let (bank, position) = (bank.to_index(), status.position);
         let key = id.to_register_key(JobRegister::Slot { bank, position });
         let has_undecided_input = directory
@@ -134,11 +139,41 @@ pub(super) fn read_slot(
             .is_some();
         SlotStatus {
             has_undecided_input,
+            saved_policy: saved_policy.map(Box::new),
+            next_occurrence,
+            approved_version: get_approved_version(directory, member),
             slot_count: job.map_or(0, |job| job.get_bank_count()),
             may_be_sealed: !context.peer_view.is_roster_confirmed(context.now),
             ..status
         }
     });
     resources.directory.request_final_definition(id);
-    Ok(status.map(ResponseBody::Slot))
+    Ok(status.map(|status| ResponseBody::Slot(status.into())))
+}
+
+/// Like [`read_slot`] for a late input, but ends no chain of amendments.
+pub(super) fn inspect_late_slot(
+    context: &Context,
+    resources: &mut Resources,
+    (id, member): (&JobId, MemberId),
+) -> Outcome {
+    let directory = &resources.directory;
+    get_bank(directory.get_roster(), member)?;
+    let Some(job) = directory.find_job(id)? else {
+        return Ok(None);
+    };
+    if !job.is_amendable() || directory.is_cancelled(id) {
+        return read_slot(context, resources, (id, member), true);
+    }
+    let status = SlotStatus {
+        slot_count: job.get_bank_count(),
+        approved_version: get_approved_version(directory, member),
+        ..SlotStatus::default()
+    };
+    let is_current = directory.is_synced() && !directory.get_registers().is_sealed();
+    Ok(is_current.then(|| ResponseBody::Slot(status.into())))
+}
+
+fn get_approved_version(directory: &Directory, member: MemberId) -> u32 {
+    (directory.get_members()).get_approved_version(directory.get_registers(), member)
 }

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use itertools::Itertools;
+use quorate_api::input_terms::list_missed_times;
 use quorate_api::job_filter::{JobFilter, StateFilter};
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
@@ -204,6 +205,7 @@ fn build_queued_view(context: &Context, directory: &Directory, job: &JobInstance
         handoff_counts: Vec::new(),
         participation: vec![Participation::Absent; bank_count],
         input_times: vec![None; bank_count],
+        missed_times: Vec::new(),
         skip_flags: Vec::new(),
         input_lifetimes: Vec::new(),
         lost_banks: BankSet::default(),
@@ -334,6 +336,7 @@ fn build_archived_view(
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
         participation: summary.list_participation(),
         input_times: summary.input_times,
+        missed_times: entry.missed_times,
         skip_flags,
         input_lifetimes: Vec::new(),
         lost_banks: BankSet::default(),
@@ -434,6 +437,7 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
             true => directory.list_input_lifetimes(&job.get_id()),
             false => Vec::new(),
         },
+        missed_times: list_missed_times(&job.instance, inputs.clone()),
         input_times: inputs.map(|input| Some(input?.committed_at)).collect(),
         lost_banks: resources.find_lost_banks(job),
         unavailable_banks: resources.find_unavailable_banks(context, job),

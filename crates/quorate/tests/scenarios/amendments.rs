@@ -8,6 +8,7 @@ mod kept_options;
 mod list_programs;
 mod order;
 mod programs;
+mod regrouping;
 mod skipped_ids;
 
 use std::ops::Range;

@@ -5,6 +5,7 @@ mod export;
 mod groups;
 mod outcomes;
 mod programs;
+mod recipients;
 mod series;
 
 use std::collections::BTreeMap;

@@ -52,7 +52,7 @@ async fn upload_partially(cluster: &Cluster, job: &Job, amount: i64, parties: Ra
         .send_request(0, RequestBody::GetSlot(job.get_id()))
         .await;
     assert!(
-        matches!(response, ResponseBody::Slot(slot) if slot.has_undecided_input),
+        matches!(&response, ResponseBody::Slot(slot) if slot.has_undecided_input),
         "{response:?}"
     );
 }

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// The first byte of an entry and of a record. Version 2 adds a missed range to the tombstone of an entry,
 /// and expired inputs, maximum ranks and kept options to a record. Version 3 adds skip flags to both.
-const FORMAT_VERSION: u8 = 3;
+/// Version 4 adds missed times to an entry, and approvals and late terms to a record.
+const FORMAT_VERSION: u8 = 4;
 
 pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
     Bytes::copy_from_slice(&encode_value(&(FORMAT_VERSION, value)))
@@ -101,16 +102,16 @@ pub(crate) struct ArchiveEntry {
     pub skip_flags: Vec<Option<bool>>,
     /// The occurrence that the job restates. An entry of version 1 or 2 does not record it.
     pub restated_job: Option<JobId>,
+    /// See [`quorate_api::request::JobView::missed_times`]. If empty it is omitted, so the votes for earlier versions hold.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missed_times: Vec<(usize, Timestamp)>,
 }
 
 impl ArchiveEntry {
     /// Decodes an entry of any version.
     pub(crate) fn decode_bytes(data: &[u8]) -> Option<Self> {
-        match data.first()? {
-            // The appended bytes are an empty `skip_flags` and no `restated_job`.
-            1 | 2 => decode_versioned(&[data, &[0, 0]].concat()),
-            _ => decode_versioned(data),
-        }
+        // The appended bytes stand for an omitted `skip_flags`, `restated_job` and `missed_times`.
+        decode_versioned(&[data, &[0; 3]].concat())
     }
 
     /// Returns whether the job has a counterparty list, and not only a program.
@@ -157,6 +158,7 @@ pub(super) mod tests {
 
     pub(crate) fn build_entry(byte: u8, report_failures: Vec<Option<JobFailure>>) -> ArchiveEntry {
         ArchiveEntry {
+            missed_times: Vec::new(),
             record: ContentId {
                 digest: Digest([byte; 32]),
                 size_bytes: 9,
@@ -185,12 +187,19 @@ pub(super) mod tests {
         let entry = build_entry(3, vec![None]);
         let tail = [0, 7, 0, 0, 0, 2, 1, 5, 0, 0, 0, 6, 0, 1, 0, 2, 0, 7];
         let fields = [&[3; 32][..], &[9, 0], &[3; 32], &tail].concat();
-        let expected = [&[3], &fields[..], &[2, 1, 1, 0, 0]].concat();
+        let expected = [&[4], &fields[..], &[2, 1, 1, 0, 0]].concat();
         assert_eq!(encode_versioned(&entry), expected);
-        for version in [0, 3, 4] {
+        for version in [0, 3, 4, 5] {
             let decoded = ArchiveEntry::decode_bytes(&[&[version], &expected[1..]].concat());
-            assert_eq!(decoded, (version == 3).then(|| entry.clone()));
+            assert_eq!(decoded, matches!(version, 3 | 4).then(|| entry.clone()));
         }
+        let late_entry = ArchiveEntry {
+            missed_times: vec![(1, Timestamp(2))],
+            ..entry.clone()
+        };
+        let data = encode_versioned(&late_entry);
+        assert_eq!(data, [&expected[..], &[1, 1, 2]].concat());
+        assert_eq!(ArchiveEntry::decode_bytes(&data), Some(late_entry));
         let earlier_entry = ArchiveEntry {
             skip_flags: Vec::new(),
             ..entry

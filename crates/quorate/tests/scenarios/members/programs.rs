@@ -174,3 +174,45 @@ async fn a_report_with_the_largest_group_is_exact_or_overflows_after_an_addition
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_result_names_the_removed_bank_whose_default_it_has() {
+    let cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let mut builder = ProgramBuilder::new(cluster.desk.get_bank_names());
+    let input = Input::new("x", [1], 0..=100).with_default(9);
+    let input = builder.declare_input(input).unwrap();
+    builder.declare_output("y", input, ["risk-desk"]).unwrap();
+    let program = builder.build_program().unwrap();
+    let create_job = async |name: &str| {
+        let parameters =
+            JobOptions::default().build_program(name.parse().unwrap(), program.clone());
+        let parameters = JobParameters {
+            min_bank_count: Some(4),
+            ..parameters.unwrap()
+        };
+        cluster.create_job(&parameters).await.unwrap()
+    };
+    let earlier_job = create_job("earlier").await;
+    change_roster(&cluster, build_removal("bank-05")).await;
+    cluster
+        .desk
+        .get_roster_status(cluster.get_deadline())
+        .await
+        .unwrap();
+    for job in [earlier_job, create_job("later").await] {
+        let digest = job.instance.get_specification().program.digest;
+        let job = job.with_approval(digest);
+        for bank in &cluster.banks[..4] {
+            let policy = Policy::new_for_local_cluster();
+            let (member, roster) = (usize::from(bank.get_member().0), cluster.roster.clone());
+            let identity = cluster.identities[member].clone();
+            let bank =
+                Client::new(cluster.build_environment(member), roster, identity, policy).unwrap();
+            let submission = bank.submit_input(&job, vec![1], false, cluster.get_deadline());
+            submission.await.unwrap();
+        }
+        let result = cluster.wait_for_result(&job).await.unwrap();
+        assert_eq!(result.to_outputs().unwrap()[0].values, [1, 1, 1, 1, 9]);
+        assert_eq!(result.absent_banks, ["bank-05"]);
+    }
+}

@@ -207,6 +207,7 @@ async fn a_carried_input_accepts_a_supervisor_only_after_its_bank_has_approved()
     let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
     let series = start_series(&cluster, 100 * PERIOD).await;
     let roster = change_roster(&cluster, build_addition("supervisor", 1)).await;
+    approve_roster(&cluster, &roster, [3]).await;
     let supervisor = connect_client(&cluster, &roster, derive_identity(1), &[]);
     for bank in 0..4 {
         cluster.banks[bank] = connect_client(
@@ -333,7 +334,7 @@ async fn an_approval_restores_no_recipient_that_the_bank_has_deleted_from_its_po
         let first = change_roster(&cluster, build_addition("supervisor", 2)).await;
         add_sixth_bank(&mut cluster).await;
         let second = cluster.banks[0].get_chain();
-        approve_roster(&cluster, &second, [4]).await;
+        approve_roster(&cluster, &second, [3, 4]).await;
         for index in (0..6).filter(|&index| index != bank) {
             let member = usize::from(cluster.banks[index].get_member().0);
             let identity = (cluster.identities.get(member).cloned()).unwrap_or(derive_identity(1));

@@ -240,6 +240,7 @@ async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
     sleep_seconds(1).await;
     let record = InputRecord {
         approved_recipients: Vec::new(),
+        is_upgraded: false,
         missed_occurrence: None,
         file_commitment: None,
         bundle: upload.bundle,

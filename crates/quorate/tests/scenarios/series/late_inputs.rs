@@ -1,5 +1,9 @@
 //! An input that has missed its occurrence is saved for the following ones.
 
+mod attempts;
+mod order;
+mod reports;
+
 use std::time::Duration;
 
 use quorate_api::plan::JobFailure;
