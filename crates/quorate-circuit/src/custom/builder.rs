@@ -60,6 +60,11 @@ impl ProgramBuilder {
     /// Appends any operation. The other methods are shorthands for this one.
     pub fn push_operation(&mut self, operation: Operation) -> Outcome {
         let array = self.list.push_operation(&mut self.table, &operation)?;
+        if let Err(error) = self.list.widen_bounds(&mut self.table, &operation) {
+            self.table.types.truncate(array.0);
+            self.list.truncate_operations(array.0);
+            return Err(error);
+        }
         self.operations.push(operation);
         Ok(array)
     }

@@ -460,7 +460,7 @@ fn multiply_bounds(left: &ArrayType, right: &ArrayType, is_square: bool) -> Boun
     [if is_square { minimum.max(0) } else { minimum }, maximum]
 }
 
-fn find_bounds(values: impl Iterator<Item = i128>) -> Bounds {
+pub(super) fn find_bounds(values: impl Iterator<Item = i128>) -> Bounds {
     values.fold([i128::MAX, i128::MIN], |[minimum, maximum], value| {
         [minimum.min(value), maximum.max(value)]
     })

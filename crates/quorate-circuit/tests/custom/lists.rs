@@ -163,3 +163,34 @@ fn an_operation_that_depends_on_a_position_in_the_list_is_refused() -> TestResul
     builder.build_program()?;
     Ok(())
 }
+
+#[test]
+fn the_bounds_of_the_builder_hold_for_every_list() -> TestResult {
+    let mut builder = ProgramBuilder::new(BANKS);
+    let row_count = builder.declare_list(MAX_ROW_COUNT)?;
+    let amounts = builder.declare_list_input(Input::new("amount", [], 0..=9).with_default(0))?;
+    let totals = builder.reduce_axes(Reduction::Maximum, amounts, Some(&[0]))?;
+    let terms = builder.add_arrays(totals, row_count)?;
+    let sums = builder.sum_groups(terms, "sector", MAX_ROW_COUNT)?;
+    let arrays = [
+        row_count,
+        sums,
+        builder.sum_axes(terms, &[0])?,
+        builder.multiply_matrices(terms, terms)?,
+    ];
+    let mut ranges = Vec::new();
+    for (index, array) in arrays.into_iter().enumerate() {
+        let array_type = builder.get_type(array)?;
+        ranges.push(array_type.minimum..=array_type.maximum);
+        builder.declare_output(&format!("output_{index}"), array, ["risk-desk"])?;
+    }
+    let program = builder.build_program()?;
+    for (length, amount) in [(1, 0), (MAX_ROW_COUNT, 9)] {
+        let bound = program.bind_list(build_content(&vec![0; length]))?;
+        let inputs = BTreeMap::from([(1, build_input(&vec![amount; length]))]);
+        for (values, range) in evaluate_both_ways(&bound, &inputs)?.iter().zip(&ranges) {
+            assert!(range.contains(&values[0]), "{values:?} is not in {range:?}");
+        }
+    }
+    Ok(())
+}

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::axes::{ArrayAxes, infer_axes};
 use super::{ListAxis, ListColumn, ListContent, ListGroups, ListOperation, ProgramList};
 use crate::ProgramError;
-use crate::custom::typing::{TypeTable, check_condition, validate_name};
-use crate::custom::{Array, Definition, Input, Notation, Operation, Output};
+use crate::custom::typing::{TypeTable, check_condition, find_bounds, validate_name};
+use crate::custom::{Array, ArrayType, Definition, Input, Notation, Operation, Output, Reduction};
 use crate::report::MAX_COUNTERPARTY_COUNT;
 
 /// The limit of the longest list times the operations that read one of its columns.
@@ -65,6 +65,49 @@ impl ListTyping {
         (self.placeholder, self.read_cell_count) = (extended.placeholder, extended.read_cell_count);
         self.axes.push(axes);
         Ok(array)
+    }
+
+    /// Widens the type of the last array, which `operation` has defined, so that it holds for every list.
+    ///
+    /// Only the builder does so. A stored program needs no such guarantee, since it is typed again for its list.
+    pub fn widen_bounds(
+        &self,
+        table: &mut TypeTable,
+        operation: &Operation,
+    ) -> Result<(), ProgramError> {
+        let index = table.types.len() - 1;
+        let bounds = table.types[index].get_bounds();
+        let get_list_length = |array: Array, axis| match self.is_list_axis(array, axis) {
+            true => table.types[array.0].shape[axis] as i128,
+            false => 1,
+        };
+        let other_bounds = match *operation {
+            Operation::List(ListOperation::Declaration { .. }) => [1, 1],
+            // One group can have all rows.
+            Operation::List(ListOperation::SumGroups { operand, .. }) => {
+                let row_count = self.placeholder.row_count as i128;
+                (table.types[operand.0].get_bounds()).map(|bound| bound * row_count)
+            }
+            // The shortest list has one summand.
+            Operation::Reduce {
+                reduction: Reduction::Sum,
+                operand,
+                ref axes,
+            } => {
+                let lengths = axes.iter().map(|&axis| get_list_length(operand, axis));
+                let summand_count: i128 = lengths.product();
+                bounds.map(|bound| bound / summand_count)
+            }
+            Operation::MatrixProduct { left, .. } => {
+                let summand_count = get_list_length(left, table.types[left.0].shape.len() - 1);
+                bounds.map(|bound| bound / summand_count)
+            }
+            _ => return Ok(()),
+        };
+        let bounds = find_bounds(bounds.into_iter().chain(other_bounds));
+        table.types[index] = ArrayType::new(table.types[index].shape.clone(), bounds)
+            .map_err(|cause| operation.build_error(index, cause))?;
+        Ok(())
     }
 
     /// Forgets all but the first `operation_count` operations.
