@@ -182,7 +182,7 @@ impl ReportComparison {
             cells[1] = escape_formula(&row.counterparty_id);
             (*row, change.cause, cells)
         });
-        columns.write_rows(&self.current, COLUMN_NAMES, rows)
+        columns.write_rows((&self.current, self.previous.as_ref()), COLUMN_NAMES, rows)
     }
 
     /// Returns the notes of both reports.

@@ -10,7 +10,7 @@ use crate::changes::ChangeCause;
 use crate::output::{escape_formula, write_csv};
 use crate::report::{Report, ReportRow};
 
-const NAMED_COLUMNS: [(&str, CsvColumn); 13] = [
+const NAMED_COLUMNS: [(&str, CsvColumn); 19] = [
     ("name", CsvColumn::Name),
     ("limit", CsvColumn::Limit),
     ("job_id", CsvColumn::JobId),
@@ -24,6 +24,18 @@ const NAMED_COLUMNS: [(&str, CsvColumn); 13] = [
     ("skipping_banks", CsvColumn::SkippingBanks),
     ("possibly_skipping_banks", CsvColumn::PossiblySkippingBanks),
     ("cause", CsvColumn::Cause),
+    ("previous_job_id", CsvColumn::PreviousJobId),
+    ("previous_absent_banks", CsvColumn::PreviousAbsentBanks),
+    ("previous_stale_banks", CsvColumn::PreviousStaleBanks),
+    (
+        "previous_group_floor_banks",
+        CsvColumn::PreviousGroupFloorBanks,
+    ),
+    ("previous_skipping_banks", CsvColumn::PreviousSkippingBanks),
+    (
+        "previous_possibly_skipping_banks",
+        CsvColumn::PreviousPossiblySkippingBanks,
+    ),
 ];
 
 /// An optional column.
@@ -55,6 +67,18 @@ pub enum CsvColumn {
     PossiblySkippingBanks,
     /// The [`ChangeCause`] of a change. Changes with one always have this column.
     Cause,
+    /// [`Self::JobId`] of the report that changes are compared with.
+    PreviousJobId,
+    /// [`Self::AbsentBanks`] of the report that changes are compared with.
+    PreviousAbsentBanks,
+    /// [`Self::StaleBanks`] of the report that changes are compared with.
+    PreviousStaleBanks,
+    /// [`Self::GroupFloorBanks`] of the report that changes are compared with.
+    PreviousGroupFloorBanks,
+    /// [`Self::SkippingBanks`] of the report that changes are compared with.
+    PreviousSkippingBanks,
+    /// [`Self::PossiblySkippingBanks`] of the report that changes are compared with.
+    PreviousPossiblySkippingBanks,
 }
 
 impl CsvColumn {
@@ -62,8 +86,25 @@ impl CsvColumn {
         NAMED_COLUMNS[self as usize].0
     }
 
-    fn format_cell(self, report: &Report, row: &ReportRow, cause: Option<ChangeCause>) -> String {
+    fn format_cell(
+        self,
+        (report, previous): (&Report, Option<&Report>),
+        row: &ReportRow,
+        cause: Option<ChangeCause>,
+    ) -> String {
+        let format_previous = |column: Self| {
+            let cell = previous.map(|report| column.format_cell((report, None), row, cause));
+            cell.unwrap_or_default()
+        };
         let text = match self {
+            Self::PreviousJobId => return format_previous(Self::JobId),
+            Self::PreviousAbsentBanks => return format_previous(Self::AbsentBanks),
+            Self::PreviousStaleBanks => return format_previous(Self::StaleBanks),
+            Self::PreviousGroupFloorBanks => return format_previous(Self::GroupFloorBanks),
+            Self::PreviousSkippingBanks => return format_previous(Self::SkippingBanks),
+            Self::PreviousPossiblySkippingBanks => {
+                return format_previous(Self::PossiblySkippingBanks);
+            }
             Self::Limit => return row.limit.map(format_amount).unwrap_or_default(),
             Self::Cause => return cause.map(|cause| cause.to_string()).unwrap_or_default(),
             Self::SkippingBanks => &report.skipping_banks.join(" "),
@@ -100,10 +141,32 @@ impl CsvColumns {
         }
     }
 
+    /// Appends the columns that name a bank of the `previous` report, and then also that report's job.
+    pub fn add_previous_notes(&mut self, previous: &Report) {
+        for (column, banks) in [
+            (CsvColumn::PreviousAbsentBanks, &previous.absent_banks),
+            (CsvColumn::PreviousStaleBanks, &previous.stale_banks),
+            (
+                CsvColumn::PreviousGroupFloorBanks,
+                &previous.group_floor_banks,
+            ),
+            (CsvColumn::PreviousSkippingBanks, &previous.skipping_banks),
+            (
+                CsvColumn::PreviousPossiblySkippingBanks,
+                &previous.possibly_skipping_banks,
+            ),
+        ] {
+            if !banks.is_empty() {
+                self.add_column(CsvColumn::PreviousJobId);
+                self.add_column(column);
+            }
+        }
+    }
+
     /// Writes `header` and the cells of `rows`, each followed by these columns.
     pub(crate) fn write_rows<'a, const N: usize>(
         &self,
-        report: &Report,
+        (report, previous): (&Report, Option<&Report>),
         header: [&str; N],
         rows: impl Iterator<Item = (&'a ReportRow, Option<ChangeCause>, [Cow<'a, str>; N])> + Clone,
     ) -> String {
@@ -125,7 +188,7 @@ impl CsvColumns {
         let names = columns.iter().map(|column| column.get_name());
         let rows = rows.map(|(row, cause, cells)| {
             let format_cell =
-                move |column: &CsvColumn| column.format_cell(report, row, cause).into();
+                move |column: &CsvColumn| column.format_cell((report, previous), row, cause).into();
             cells.into_iter().chain(columns.iter().map(format_cell))
         });
         write_csv(&Vec::from_iter(header.into_iter().chain(names)), rows)

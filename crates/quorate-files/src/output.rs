@@ -40,19 +40,18 @@ pub fn escape_terminal_text(text: &str) -> String {
     text.replace(is_unsafe, " ")
 }
 
-/// Like [`write_csv`]. If a bank is absent or stale, two last columns name those banks in each row.
+/// Like [`write_csv`], with last columns that name the same banks in each row.
 pub(crate) fn write_result_csv<'a>(
     header: &[&str],
     rows: impl Iterator<Item = impl IntoIterator<Item = Cow<'a, str>>>,
-    [absent_banks, stale_banks]: [&[String]; 2],
+    bank_columns: &[(&str, &[String])],
 ) -> String {
-    if absent_banks.is_empty() && stale_banks.is_empty() {
-        return write_csv(header, rows);
-    }
-    let cells =
-        [absent_banks, stale_banks].map(|banks| escape_formula(&banks.join(" ")).into_owned());
-    let rows = rows.map(|row| row.into_iter().chain(cells.clone().map(Cow::Owned)));
-    write_csv(&[header, &["absent_banks", "stale_banks"]].concat(), rows)
+    let format_cell = |banks: &[String]| escape_formula(&banks.join(" ")).into_owned();
+    let (names, cells): (Vec<_>, Vec<_>) = (bank_columns.iter())
+        .map(|&(name, banks)| (name, format_cell(banks)))
+        .unzip();
+    let rows = rows.map(|row| row.into_iter().chain(cells.iter().cloned().map(Cow::Owned)));
+    write_csv(&[header, &names].concat(), rows)
 }
 
 /// Writes a header and rows of the same length.

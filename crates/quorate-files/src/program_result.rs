@@ -131,13 +131,19 @@ impl ProgramResult {
     }
 
     /// Returns the CSV form, for a reader who does not see [`Self::list_notes`]. It has the columns
-    /// `absent_banks` and `stale_banks` if there are any.
+    /// `absent_banks` and `stale_banks` if either names a bank, and `missing_banks` and `skipping_banks` if they do.
     pub fn render_csv(&self) -> String {
-        write_result_csv(
-            self.get_column_names(),
-            self.iter_csv_rows(),
-            [&self.absent_banks, &self.stale_banks],
-        )
+        let missing_banks = Vec::from_iter(self.missing_ids.keys().cloned());
+        let mut columns = vec![
+            ("missing_banks", &missing_banks[..]),
+            ("skipping_banks", &self.skipping_banks),
+        ];
+        columns.retain(|(_, banks)| !banks.is_empty());
+        if !self.absent_banks.is_empty() || !self.stale_banks.is_empty() {
+            columns.insert(0, ("absent_banks", &self.absent_banks));
+            columns.insert(1, ("stale_banks", &self.stale_banks));
+        }
+        write_result_csv(self.get_column_names(), self.iter_csv_rows(), &columns)
     }
 
     fn get_column_names(&self) -> &'static [&'static str] {
@@ -233,6 +239,28 @@ fn format_hexadecimal(bits: &[i64]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_csv_form_names_the_skipping_banks_and_the_inputs_that_lack_ids() {
+        let output = OutputArray {
+            name: "total".to_owned(),
+            shape: vec![],
+            notation: Notation::Decimal(0),
+            values: vec![7],
+        };
+        let result = ProgramResult {
+            outputs: vec![output],
+            stale_banks: vec!["a".to_owned()],
+            skipping_banks: vec!["b".to_owned()],
+            missing_ids: [("a".to_owned(), vec!["C1".to_owned()])].into(),
+            ..ProgramResult::default()
+        };
+        assert_eq!(
+            result.render_csv(),
+            "output,index,value,absent_banks,stale_banks,missing_banks,skipping_banks\n\
+             total,0,7,,a,a,b\n"
+        );
+    }
 
     #[test]
     fn a_table_holds_a_value_of_any_width() {

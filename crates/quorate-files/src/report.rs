@@ -207,7 +207,7 @@ impl Report {
                 [row.rank.to_string().into(), id, format_total(row).into()],
             )
         });
-        columns.write_rows(self, COLUMN_NAMES, rows)
+        columns.write_rows((self, None), COLUMN_NAMES, rows)
     }
 
     fn has_limits(&self) -> bool {

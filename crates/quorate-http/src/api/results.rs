@@ -8,7 +8,9 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use quorate_client::{AuditDocument, FailedJob, JobId, JobResult, ResultCursor};
-use quorate_files::{CsvColumn, CsvColumns, Report, ReportChanges, format_amount};
+use quorate_files::{
+    CsvColumn, CsvColumns, Report, ReportChanges, ReportComparison, format_amount,
+};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -45,6 +47,7 @@ pub(super) struct ResultQuery {
     names: bool,
     /// The further columns of a report's CSV, separated by commas: `name`, `limit`, `job_id`, `report`,
     /// `as_of`, `currency`, `absent_banks`, `stale_banks`, `skipping_banks`, `possibly_skipping_banks`, `cause`.
+    /// For changes, `job_id` and the columns of banks also take the prefix `previous_`.
     #[param(value_type = Option<String>)]
     columns: Option<CsvColumns>,
 }
@@ -65,6 +68,14 @@ impl ResultQuery {
         }
         if self.columns.is_none() && !report.possibly_skipping_banks.is_empty() {
             columns.add_column(CsvColumn::PossiblySkippingBanks);
+        }
+        columns
+    }
+
+    fn select_change_columns(&self, comparison: &ReportComparison) -> CsvColumns {
+        let mut columns = self.select_columns(&comparison.current);
+        if let (None, Some(previous)) = (&self.columns, &comparison.previous) {
+            columns.add_previous_notes(previous);
         }
         columns
     }
@@ -223,9 +234,9 @@ async fn get_changes(
     let render_changes = move || {
         Ok(match query.format {
             ResultFormat::Json => Json(comparison.compute_changes()).into_response(),
-            ResultFormat::Csv => build_csv_response(
-                comparison.render_csv(&query.select_columns(&comparison.current)),
-            ),
+            ResultFormat::Csv => {
+                build_csv_response(comparison.render_csv(&query.select_change_columns(&comparison)))
+            }
         })
     };
     state
@@ -323,6 +334,28 @@ pub(super) async fn fetch_result(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_default_csv_of_changes_names_the_banks_that_the_previous_report_lacked() {
+        let current = Report {
+            rows: vec![quorate_files::ReportRow::default()],
+            ..Report::default()
+        };
+        let previous = Report {
+            job_id: "hourly@1".to_owned(),
+            absent_banks: vec!["bank-04".to_owned()],
+            ..Report::default()
+        };
+        let comparison = ReportComparison::new(current, Some(previous));
+        let text =
+            comparison.render_csv(&ResultQuery::default().select_change_columns(&comparison));
+        let lines = Vec::from_iter(text.lines());
+        assert!(
+            lines[0].ends_with(",previous_job_id,previous_absent_banks"),
+            "{text}"
+        );
+        assert!(lines[1].ends_with(",hourly@1,bank-04"), "{text}");
+    }
 
     #[test]
     fn the_default_csv_names_the_banks_with_floored_groups() {
