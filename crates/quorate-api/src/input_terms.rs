@@ -309,6 +309,7 @@ mod tests {
             series: None,
             waits_for_deadline: false,
             is_filtered_first: false,
+            has_fixed_minimum: false,
             list_program: None,
             kept_options: Default::default(),
             origin: Origin::Creation,

@@ -152,6 +152,11 @@ pub enum PolicyViolation {
     /// See [`Policy::min_bank_count`].
     #[error("it runs with {0} banks, and `min_bank_count` is {1}")]
     BankCount(usize, usize),
+    /// See [`crate::specification::Specification::has_fixed_minimum`].
+    #[error(
+        "it runs with {0} banks also after others have joined, and `min_bank_count` is all banks"
+    )]
+    FixedBankCount(usize),
     /// See [`Policy::max_input_age_seconds`].
     #[error("it carries inputs forward for {0} s, and `max_input_age_seconds` is {1}")]
     InputAge(u64, u64),
@@ -325,6 +330,11 @@ impl Policy {
         let min_bank_count = match (specification.get_restatement(), self.min_bank_count) {
             // The parties require all inputs of the occurrence, which has none of the banks that were added later.
             (Some(_), None) => specification.min_bank_count,
+            // Such a job needs no more inputs after banks have joined.
+            (_, None) if specification.has_fixed_minimum => {
+                return Err(PolicyViolation::FixedBankCount(bank_count));
+            }
+            (_, Some(count)) if specification.has_fixed_minimum => count,
             _ => self.get_min_bank_count(specification.suppliers.len()),
         };
         if bank_count < min_bank_count {

@@ -58,6 +58,8 @@ pub struct Specification {
     pub deadline: Duration,
     /// The job fails with fewer inputs, carried ones included. See [`Self::get_required_count`].
     pub min_bank_count: usize,
+    /// Whether `min_bank_count` does not mean all banks, although removals have left no more suppliers.
+    pub has_fixed_minimum: bool,
     /// The ISO 4217 code of all amounts.
     pub currency: Option<String>,
     /// The time that the amounts refer to. In a series it advances by one period per period, from the
@@ -227,7 +229,8 @@ impl Specification {
         }
         ensure(longest <= MAX_DURATION, SpecificationError::DurationTooLong)?;
         ensure(
-            self.min_bank_count <= (&self.suppliers & &roster.get_banks()).len(),
+            self.min_bank_count <= (&self.suppliers & &roster.get_banks()).len()
+                || (self.has_fixed_minimum && self.follows_roster()),
             SpecificationError::BankCount(self.min_bank_count),
         )?;
         let is_code =

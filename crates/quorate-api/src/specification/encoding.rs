@@ -63,6 +63,15 @@ enum VersionedFields {
         u32,
         Digest,
     ),
+    /// The fields of `RosterVersion`, with [`Specification::has_fixed_minimum`]. Only a report has that.
+    FixedMinimum(
+        Option<(Duration, Duration, Alignment)>,
+        bool,
+        Origin,
+        bool,
+        KeptOptions,
+        u32,
+    ),
 }
 
 impl From<Specification> for EncodedSpecification {
@@ -88,6 +97,14 @@ impl From<Specification> for EncodedSpecification {
                     value.kept_options,
                     value.roster_version,
                     digest,
+                ),
+                _ if value.has_fixed_minimum => VersionedFields::FixedMinimum(
+                    series,
+                    value.waits_for_deadline,
+                    value.origin,
+                    value.is_filtered_first,
+                    value.kept_options,
+                    value.roster_version,
                 ),
                 _ if value.roster_version > 0 => VersionedFields::RosterVersion(
                     series,
@@ -123,14 +140,17 @@ impl From<Specification> for EncodedSpecification {
 
 impl From<EncodedSpecification> for Specification {
     fn from(value: EncodedSpecification) -> Self {
+        let has_fixed_minimum = matches!(value.series, VersionedFields::FixedMinimum(..));
         let (roster_version, list_program) = match value.series {
-            VersionedFields::RosterVersion(.., version) => (version, None),
+            VersionedFields::RosterVersion(.., version)
+            | VersionedFields::FixedMinimum(.., version) => (version, None),
             VersionedFields::ListProgram(.., version, digest) => (version, Some(digest)),
             _ => (0, None),
         };
         let (is_filtered_first, kept_options) = match &value.series {
             VersionedFields::KeptOptions(.., is_filtered_first, options)
             | VersionedFields::RosterVersion(.., is_filtered_first, options, _)
+            | VersionedFields::FixedMinimum(.., is_filtered_first, options, _)
             | VersionedFields::ListProgram(.., is_filtered_first, options, _, _) => {
                 (*is_filtered_first, options.clone())
             }
@@ -155,6 +175,7 @@ impl From<EncodedSpecification> for Specification {
             | VersionedFields::FilteredFirst(series, waits_for_deadline, origin)
             | VersionedFields::KeptOptions(series, waits_for_deadline, origin, ..)
             | VersionedFields::RosterVersion(series, waits_for_deadline, origin, ..)
+            | VersionedFields::FixedMinimum(series, waits_for_deadline, origin, ..)
             | VersionedFields::ListProgram(series, waits_for_deadline, origin, ..) => {
                 (series, waits_for_deadline, origin)
             }
@@ -169,6 +190,7 @@ impl From<EncodedSpecification> for Specification {
             suppliers: value.suppliers,
             deadline: value.deadline,
             min_bank_count: value.min_bank_count,
+            has_fixed_minimum,
             currency: value.currency,
             as_of: value.as_of,
             series: series.map(|(period, max_input_age, alignment)| Series {
@@ -199,6 +221,7 @@ mod tests {
             id: "job".parse().unwrap(),
             program: ContentId::from_bytes(program),
             is_filtered_first: false,
+            has_fixed_minimum: false,
             list_program: None,
             counterparties: None,
             recipients: Vec::new(),

@@ -46,8 +46,21 @@ impl Specification {
     pub fn get_required_count(&self, supplier_count: usize) -> usize {
         match self.min_bank_count {
             count if !self.follows_roster() => count,
-            count if count == self.suppliers.len() => supplier_count,
+            _ if self.requires_all_banks() => supplier_count,
             count => count.min(supplier_count),
+        }
+    }
+
+    /// Returns whether the job needs the input of every supplier, also of those that join later.
+    pub fn requires_all_banks(&self) -> bool {
+        self.min_bank_count == self.suppliers.len() && !self.has_fixed_minimum
+    }
+
+    /// Gives this amendment the minimum of `replaced`, if that is a number which removals have reached.
+    pub fn keep_fixed_minimum(&mut self, replaced: &Self) {
+        if self.follows_roster() && !replaced.requires_all_banks() && self.requires_all_banks() {
+            self.min_bank_count = self.min_bank_count.max(replaced.min_bank_count);
+            self.has_fixed_minimum = true;
         }
     }
 }

@@ -139,6 +139,7 @@ impl JobInstance {
             series: None,
             waits_for_deadline: false,
             is_filtered_first: false,
+            has_fixed_minimum: false,
             kept_options: KeptOptions::default(),
             origin: Origin::Restatement(Restatement { source, bank }),
             ..self.get_specification().clone()

@@ -180,6 +180,7 @@ impl JobParameters {
             id: self.id,
             program: ContentId::from_bytes(&program),
             is_filtered_first: false,
+            has_fixed_minimum: false,
             list_program: find_list_program(&self.program),
             counterparties: list.as_ref().map(|list| list.root.0),
             recipients,

@@ -29,6 +29,7 @@ pub(crate) fn build_plan() -> Plan {
     let specification = Specification {
         waits_for_deadline: false,
         is_filtered_first: false,
+        has_fixed_minimum: false,
         list_program: None,
         kept_options: Default::default(),
         origin: Default::default(),
@@ -195,6 +196,24 @@ fn a_new_plan_names_its_roster_and_runs_in_no_other() {
     };
     let failure = plan.check_runnable(roster).unwrap_err();
     assert_eq!(failure.to_string(), "the plan names another roster");
+}
+
+#[test]
+fn the_minimum_of_fresh_inputs_counts_the_banks_that_were_added_to_a_series() {
+    let parameters = quorate_math::SharingParameters::new(7, 3).unwrap();
+    let (roster, _) =
+        Roster::generate_local(parameters, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    let mut plan = build_plan();
+    let fresh = plan.inputs[0].clone();
+    let carried = fresh.clone().map(|record| InputRecord {
+        occurrence: Some(1),
+        ..record
+    });
+    plan.inputs = [vec![fresh.clone(); 4], vec![carried; 3]].concat();
+    let failure = plan.check_runnable(&roster).unwrap_err().to_string();
+    assert!(failure.contains("at least 5"), "{failure}");
+    plan.inputs[4] = fresh;
+    assert_eq!(plan.check_runnable(&roster), Ok(6));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Changes of the members that hold no shares, with default policies.
 
 mod agreement;
+mod amendments;
 mod export;
 mod groups;
 mod outcomes;

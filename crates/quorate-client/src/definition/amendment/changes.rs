@@ -46,6 +46,9 @@ impl AmendmentOptions {
         let (mut specification, program, content) =
             parameters.build_specification(roster, definition.signer, policy, stored_list)?;
         specification.origin = old.origin.clone();
+        if self.min_banks.is_none() {
+            specification.keep_fixed_minimum(old);
+        }
         // An option that is neither named nor known stays as it is.
         let (built, kept) = (specification.kept_options, old.kept_options.clone());
         let was_single = matches!(*job.program, Program::Report(_));
@@ -125,7 +128,7 @@ impl AmendmentOptions {
                     }
                     None => (set.reports.iter())
                         .map(|report| restore_definition(roster, report))
-                        .collect(),
+                        .collect::<Result<_, _>>()?,
                 };
                 self.check_defaults(&old.kept_options, &definitions)?;
                 let mut defaults = set.reports[0].parameters.clone();
@@ -134,11 +137,15 @@ impl AmendmentOptions {
                 self.build_report(job, &defaults, &definitions, list)?
             }
         };
-        // A program names its own recipients.
-        let keeps_recipients = self.recipients.is_empty() && job.get_custom_program().is_none();
+        // A program names its own recipients, and so can every report of a set.
+        let keeps_recipients = self.recipients.is_empty()
+            && job.get_custom_program().is_none()
+            && (parameters.reports.is_empty()
+                || (parameters.reports.iter())
+                    .any(|report| report.definition.recipients.is_empty()));
         Ok(JobParameters {
             recipients: match keeps_recipients {
-                true => list_current_names(roster, recipients),
+                true => list_current_names(roster, recipients, "recipients", "the series")?,
                 false => self.recipients.clone(),
             },
             deadline: self.deadline.unwrap_or(old.deadline),
@@ -255,26 +262,36 @@ impl AmendmentOptions {
     }
 }
 
-fn restore_definition(roster: &Roster, report: &SetReport) -> ReportDefinition {
-    ReportDefinition {
+fn restore_definition(
+    roster: &Roster,
+    report: &SetReport,
+) -> Result<ReportDefinition, ClientError> {
+    let members = (report.recipients.iter()).map(|&index| MemberId(index as u16));
+    let subject = format!("report {:?}", report.name);
+    Ok(ReportDefinition {
         name: report.name.clone(),
         top: Some(report.parameters.top_count),
         filter: report.filter.iter().cloned().collect(),
         group_by: report.group_column.clone(),
         above: report.limit_column.clone(),
         rank_by: report.parameters.breach_order,
-        recipients: list_current_names(
-            roster,
-            report
-                .recipients
-                .iter()
-                .map(|&index| MemberId(index as u16)),
-        ),
-    }
+        recipients: list_current_names(roster, members, "reports", &subject)?,
+    })
 }
 
-/// Returns the names of those `members` that have not been removed.
-fn list_current_names(roster: &Roster, members: impl IntoIterator<Item = MemberId>) -> Vec<String> {
+/// Returns the names of those recipients `members` of `subject` that have not been removed. If none is
+/// left, it requires `option`, because an empty list would select the default recipients.
+fn list_current_names(
+    roster: &Roster,
+    members: impl IntoIterator<Item = MemberId>,
+    option: &'static str,
+    subject: &str,
+) -> Result<Vec<String>, ClientError> {
     let get_name = |member| Some(roster.get_member(member)?.name.clone());
-    members.into_iter().filter_map(get_name).collect()
+    let names = Vec::from_iter(members.into_iter().filter_map(get_name));
+    if names.is_empty() {
+        let cause = format!("it is required, because all recipients of {subject} were removed");
+        return Err(build_error(option, cause));
+    }
+    Ok(names)
 }
