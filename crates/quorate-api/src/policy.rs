@@ -24,6 +24,10 @@ const DEFAULT_OMITTED_PERCENT: u8 = 1;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
+    /// [`Policy::VERSION`], or 0 in a file whose `min_bank_count` may be the number of banks that an earlier
+    /// release wrote for all banks. It is not signed.
+    #[serde(default)]
+    pub version: u32,
     /// The members whose jobs the bank submits to.
     pub creators: Vec<String>,
     /// The members that may get results.
@@ -69,6 +73,7 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
+            version: Self::VERSION,
             creators: vec![RISK_DESK_NAME.to_owned()],
             recipients: vec![RISK_DESK_NAME.to_owned()],
             max_top_count: 1000,
@@ -222,6 +227,9 @@ pub(crate) fn count_report_rows(program: &Program) -> Option<(usize, usize)> {
 }
 
 impl Policy {
+    /// The current [`Self::version`].
+    pub const VERSION: u32 = 2;
+
     /// Returns the policy of a local test cluster, which also accepts absent banks, floored amounts
     /// and any 30 reports of a set.
     pub fn new_for_local_cluster() -> Self {

@@ -41,6 +41,8 @@ struct ExtendedTerms {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Policy")]
 struct SignedPolicy {
+    #[serde(skip, default = "get_policy_version")]
+    version: u32,
     creators: Vec<String>,
     recipients: Vec<String>,
     max_top_count: usize,
@@ -60,6 +62,10 @@ struct SignedPolicy {
     restatement_window_seconds: u32,
     #[serde(skip)]
     min_holder_count: usize,
+}
+
+fn get_policy_version() -> u32 {
+    Policy::VERSION
 }
 
 #[derive(Serialize, Deserialize)]

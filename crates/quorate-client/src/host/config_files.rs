@@ -1,6 +1,6 @@
 //! The files of a client that follow the roster: the chain, the policy and the key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -45,6 +45,8 @@ pub(crate) struct ConfigFiles {
     member: MemberId,
     /// The [`Policy::min_bank_count`] that means all banks in every version that the roster file had.
     bank_count: usize,
+    /// The values that a policy without a version can have for all banks: the bank count of each roster version.
+    earlier_bank_counts: BTreeSet<usize>,
 }
 
 impl ConfigFiles {
@@ -68,6 +70,7 @@ impl ConfigFiles {
             identities: Mutex::new(files.identities.clone()),
             reload_lock: Arc::default(),
             member,
+            earlier_bank_counts: (versions.clone().map(|roster| roster.get_bank_count())).collect(),
             bank_count: versions
                 .map(|roster| roster.get_banks().len())
                 .fold(0, usize::max),
@@ -76,9 +79,11 @@ impl ConfigFiles {
 
     /// Returns `policy` without a minimum that equals the bank count, so that it also covers added banks.
     pub(crate) fn generalize_policy(&self, mut policy: Policy) -> Policy {
-        policy
-            .min_bank_count
-            .take_if(|count| *count >= self.bank_count);
+        let is_earlier = policy.version < Policy::VERSION;
+        policy.min_bank_count.take_if(|count| {
+            *count >= self.bank_count || (is_earlier && self.earlier_bank_counts.contains(count))
+        });
+        policy.version = Policy::VERSION;
         policy
     }
 
@@ -138,11 +143,13 @@ impl ConfigFiles {
     ) -> Result<(), ConfigError> {
         let path = &self.config_path;
         update_file(path, |text| {
-            let old = self.read_config()?;
+            let mut old = self.read_config()?;
             let (mut policy, mut consent) = (
                 self.generalize_policy(old.policy.clone()),
                 old.consent.clone(),
             );
+            // The version alone is no reason to write the file, which may be read-only.
+            let old_version = std::mem::replace(&mut old.policy.version, policy.version);
             (policy.recipients).extend(
                 recipients
                     .keys()
@@ -156,6 +163,9 @@ impl ConfigFiles {
             if policy != old.policy
                 && let Some(table) = open_table(document.as_table_mut(), "policy")
             {
+                if old_version != policy.version {
+                    table.insert("version", toml_edit::value(i64::from(policy.version)));
+                }
                 if policy.min_bank_count.is_none() {
                     table.remove("min_bank_count");
                 }

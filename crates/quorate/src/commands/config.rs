@@ -155,10 +155,7 @@ fn derive_listen_address(file: &RosterFile, party: PartyId) -> anyhow::Result<So
 /// Trusts the only member of the first roster that is not a bank. Among several, only `risk-desk` is trusted.
 /// Joining approves the earlier changes, so the clients that they have added are recipients too.
 fn build_policy(roster: &Roster) -> Policy {
-    let mut policy = Policy {
-        min_bank_count: Some(roster.get_bank_count()),
-        ..Policy::default()
-    };
+    let mut policy = Policy::default();
     let first = roster.get_ancestor(0).unwrap_or(roster.clone());
     let others = Vec::from_iter(
         first

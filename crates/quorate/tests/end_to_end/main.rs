@@ -13,6 +13,7 @@ mod consortium;
 mod containers;
 mod corrections;
 mod dealt;
+mod default_policy;
 mod deployment;
 mod disaster_recovery;
 mod disks;

@@ -13,7 +13,7 @@ use crate::http_server::TestServer;
 pub const REFUSED_KEY: &str = "does not accept this identity key";
 
 /// Proposes a change with `options`, which three banks approve. Returns its fingerprint.
-fn change_roster(consortium: &Consortium, options: &str) -> String {
+pub fn change_roster(consortium: &Consortium, options: &str) -> String {
     let change =
         (consortium.run_as(BANKS[0], &format!("roster propose --json {options}"))).parse_json();
     let fingerprint = change["fingerprint"].as_str().unwrap();
