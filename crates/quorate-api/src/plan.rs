@@ -317,7 +317,9 @@ impl Plan {
             true => (usize::from(missing_submitters.is_empty()), 1),
             false => (
                 self.find_banks(&[Participation::Fresh]).len(),
-                specification.get_min_fresh_count(threshold),
+                // Added banks raise the minimum, and removed ones do not lower it.
+                (specification.get_min_fresh_count(threshold))
+                    .max(self.get_suppliers().len().min(threshold + 2)),
             ),
         };
         if fresh_count < required_count {
