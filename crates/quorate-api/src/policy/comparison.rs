@@ -6,6 +6,7 @@ impl Policy {
     /// Returns whether any key accepts less than it does in `other`.
     pub fn is_stricter_than(&self, other: &Self) -> bool {
         let Self {
+            version: _,
             creators,
             recipients,
             max_top_count,
