@@ -9,6 +9,8 @@
 | A failed write left an empty `identity.key.next`, which stopped every command and the party's next start. | New files were written in place, and an invalid next key was fatal. | Every new file appears whole or not at all. An empty next key counts as absent, and an unreadable one leaves the current key usable. |
 | After `sudo quorate key rotate`, the party could not read the new key, and exited as removed without naming the file. | The file belonged to root, and the party dropped the error. | The new file has the old one's owner and mode. A party that lacks its key logs the error, and keeps trying. |
 
+The first `token create` by root had the same mistake. Its file now gets the owner of `client.toml`.
+
 **Rejected.** Writing a mounted file in place: a crash could leave neither key. Keeping the chain in the client's cache: a container loses that too.
 
 **Tests.** `end_to_end/key_rotation.rs`, and the tests of `membership/key_rotation.rs`.

@@ -21,7 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use self::key_files::create_file;
 pub use self::key_files::{
-    create_identity_file, create_private_file, read_identity_file, read_private_file,
+    create_identity_file, create_private_file, create_private_file_for, read_identity_file,
+    read_private_file,
 };
 pub use self::key_rotation::{
     check_identity_replaceable, discard_next_identity, get_next_identity_path,

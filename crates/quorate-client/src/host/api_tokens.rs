@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::SystemTime;
 
 use quorate_transport::membership::{
-    ConfigError, create_private_file, read_private_file, read_toml_file, update_file,
+    ConfigError, create_private_file_for, read_private_file, read_toml_file, update_file,
 };
 use quorate_types::entropy::Entropy;
 use rand::RngCore;
@@ -115,6 +115,7 @@ struct TokenFile {
 #[derive(Clone, Debug)]
 pub struct TokenStore {
     path: PathBuf,
+    config_path: PathBuf,
 }
 
 impl TokenStore {
@@ -122,7 +123,8 @@ impl TokenStore {
     pub fn open_beside(config_path: &Path) -> Result<Self, ConfigError> {
         read_toml_file::<ClientConfig>(config_path)?;
         let path = config_path.with_file_name(FILE_NAME);
-        Ok(Self { path })
+        let config_path = config_path.to_owned();
+        Ok(Self { path, config_path })
     }
 
     /// Adds a token, and returns its secret, which cannot be read again.
@@ -202,7 +204,7 @@ impl TokenStore {
         &self,
         update: impl FnOnce(&mut BTreeMap<String, TokenRecord>) -> Result<(), TokenError>,
     ) -> Result<(), TokenError> {
-        if let Err(error) = create_private_file(&self.path, &[])
+        if let Err(error) = create_private_file_for(&self.path, &self.config_path)
             && !self.path.exists()
         {
             return Err(error.into());

@@ -38,6 +38,19 @@ pub fn create_private_file(path: &Path, pieces: &[&str]) -> Result<(), ConfigErr
     create_file(path, 0o600, pieces)
 }
 
+/// Creates an empty private file with the owner of the file at `template_path`, if this process may assign that.
+/// An existing file is never overwritten.
+pub fn create_private_file_for(path: &Path, template_path: &Path) -> Result<(), ConfigError> {
+    let create_durably = || {
+        let template = fs::metadata(template_path)?;
+        let file = write_temporary_file(path, 0o600, &[])?;
+        // Only root can assign another user.
+        let _ = fchown(&file, Some(template.uid()), Some(template.gid()));
+        persist_new_file(file, path)
+    };
+    create_durably().map_err(|error| ConfigError::new(path, error))
+}
+
 /// Reads a key file, and refuses one that other users have access to.
 pub fn read_identity_file(path: &Path) -> Result<Identity, ConfigError> {
     parse_identity(&read_private_file(path)?).map_err(|cause| ConfigError::new(path, cause))
@@ -64,13 +77,14 @@ pub fn create_identity_file(path: &Path, identity: &Identity) -> Result<(), Conf
 
 /// The file appears only with its whole content.
 pub(super) fn create_file(path: &Path, mode: u32, pieces: &[&str]) -> Result<(), ConfigError> {
-    let write_durably = || {
-        let file = write_temporary_file(path, mode, pieces)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        sync_parent(path)
-    };
-    write_durably().map_err(|error| ConfigError::new(path, error))
+    (write_temporary_file(path, mode, pieces).and_then(|file| persist_new_file(file, path)))
+        .map_err(|error| ConfigError::new(path, error))
+}
+
+fn persist_new_file(file: NamedTempFile, path: &Path) -> io::Result<()> {
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    sync_parent(path)
 }
 
 /// Atomically and durably writes `text` to `path`, with the owner and the mode of the file at `template_path`.
@@ -114,6 +128,23 @@ pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_root_creates_for_another_user_belongs_to_that_user() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, template_path] = ["tokens", "config"].map(|name| directory.path().join(name));
+        fs::write(&template_path, "").unwrap();
+        if rustix::process::geteuid().is_root() {
+            std::os::unix::fs::chown(&template_path, Some(65534), None).unwrap();
+        }
+        create_private_file_for(&path, &template_path).unwrap();
+        let [created, template] = [&path, &template_path].map(|path| fs::metadata(path).unwrap());
+        assert_eq!(
+            (created.uid(), created.mode() & 0o777),
+            (template.uid(), 0o600)
+        );
+        assert!(create_private_file_for(&path, &template_path).is_err());
+    }
 
     #[test]
     fn only_a_mounted_secret_may_be_readable_by_its_group() {

@@ -22,10 +22,14 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::consent::verify_late_approval;
 use self::keys::{
-    build_approval_key, build_decision_key, build_signature_key, decode_proposal_key,
-    encode_approval_group, encode_version_group,
+    build_approval_key, build_decision_key, build_proposal_key, build_signature_key,
+    decode_proposal_key, encode_approval_group, encode_version_group,
 };
 pub(super) use self::keys::{is_approval_key, is_roster_key};
+
+/// In a proposer's next position, it makes the proposal before it final. Only a final proposal is proposed for the
+/// version's register, so one register orders that against a withdrawal, also for parties that know neither yet.
+const FINAL_MARKER: [u8; 1] = [0];
 
 /// What the register of a version decides. Every party checks it, since a peer can claim any decision.
 #[derive(Serialize, Deserialize)]
@@ -254,7 +258,8 @@ impl Members {
         };
         let last_values =
             BTreeMap::from_iter(registers.iter_group(&group).filter_map(|(key, value)| {
-                decode_proposal_key(key).map(|(proposer, position)| (proposer, (position, value)))
+                (decode_proposal_key(key).filter(|_| value[..] != FINAL_MARKER))
+                    .map(|(proposer, position)| (proposer, (position, value)))
             }));
         for (proposer, (position, value)) in last_values {
             if self.proposals.get(&proposer).map(|known| known.position) < Some(position) {
@@ -326,14 +331,31 @@ impl Members {
             self.has_refusal |= !propose_once(registers, key, |_| sign_version());
         }
         if let Some(version) = self.get_next_version() {
-            self.has_refusal |=
-                !propose_once(registers, build_decision_key(version), |registers| {
-                    let epochs = [Some(self.roster.get_epoch()), self.permitted_epoch];
-                    (self.iter_proposals())
-                        .filter(|(_, roster)| epochs.contains(&Some(roster.get_epoch())))
-                        .find_map(|proposal| self.build_decision(registers, proposal))
-                });
+            self.has_refusal |= !self.propose_version(registers, version);
         }
+    }
+
+    /// Makes the approved proposals for `version` final, and proposes a final one. Returns false if the
+    /// registers cannot take a value now.
+    fn propose_version(&self, registers: &mut Registers, version: u32) -> bool {
+        let epochs = [Some(self.roster.get_epoch()), self.permitted_epoch];
+        let mut is_accepted = registers.is_synced();
+        for proposal @ (signed, roster) in self.iter_proposals() {
+            if !epochs.contains(&Some(roster.get_epoch())) {
+                continue;
+            }
+            let next_key = build_proposal_key(version, signed.signer, signed.value.position + 1);
+            let build_value = |registers: &Registers| self.build_decision(registers, proposal);
+            is_accepted &= match registers.get_decision(&next_key) {
+                Some(value) if value[..] == FINAL_MARKER => {
+                    propose_once(registers, build_decision_key(version), build_value)
+                }
+                _ => propose_once(registers, next_key, |registers| {
+                    build_value(registers).map(|_| FINAL_MARKER)
+                }),
+            };
+        }
+        is_accepted
     }
 }
 
