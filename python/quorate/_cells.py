@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterator
 from datetime import date, time
 from decimal import Decimal
+from enum import Enum
 from fractions import Fraction
 from typing import Any, TypeAlias
 from uuid import UUID
@@ -16,7 +17,7 @@ from quorate.errors import InvalidInputError
 
 # The text of a cell and its kind. The text of an unsupported cell is the name of its type.
 Cell: TypeAlias = tuple[str, int]
-TEXT, NUMBER, UNSUPPORTED = range(3)
+TEXT, NUMBER, UNSUPPORTED, ENUM, BYTES = range(5)
 
 _MISSING_CELL = ("", TEXT)
 _SURROGATE = re.compile(r"[\ud800-\udfff]")
@@ -92,6 +93,19 @@ def convert_cell(value: object) -> Cell:
     if type(value) is np.ndarray and value.ndim == 0 and value.dtype != object:
         return convert_cell(value[()])
     return type(value).__name__, UNSUPPORTED
+
+
+def convert_column_cell(value: object) -> Cell:
+    """Returns the cell of a data frame, where an `Enum` or `bytes` may be a unit or a sign."""
+    cell = convert_cell(value)
+    if cell[1] != UNSUPPORTED:
+        return cell
+    if isinstance(value, Enum):
+        text, kind = convert_cell(value.value if isinstance(value.value, str) else value.name)
+        return (text, ENUM) if kind == TEXT else cell
+    if isinstance(value, bytes | bytearray | memoryview):
+        return bytes(value).decode(errors="replace"), BYTES
+    return cell
 
 
 def convert_id(value: object) -> Cell:

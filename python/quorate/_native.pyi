@@ -15,7 +15,6 @@ __all__ = [
     "Client",
     "Program",
     "Tokens",
-    "is_qualifier_heading",
     "matches_column",
     "stop_runtime",
     "verify_documents",
@@ -27,7 +26,6 @@ def stop_runtime() -> None: ...
 def verify_documents(
     documents: Sequence[bytes | _Path], roster_path: _Path, input: bytes | _Path | None
 ) -> str: ...
-def is_qualifier_heading(heading: str) -> bool: ...
 def matches_column(heading: str, name: str) -> bool: ...
 
 @final
@@ -94,7 +92,7 @@ class Client:
     def submit_exposures(
         self,
         selector: tuple[str, str | None, timedelta],
-        input: tuple[ExposureTable, str],
+        input: tuple[ExposureTable, str, str | None],
         flags: tuple[bool, bool, bool],
         has_restatement_consent: bool,
         timeout: tuple[str, bool],

@@ -8,7 +8,13 @@ import numpy as np
 import numpy.typing as npt
 
 from quorate import _native
-from quorate._cells import convert_amount, convert_cell, convert_id, iter_values
+from quorate._cells import (
+    convert_amount,
+    convert_cell,
+    convert_column_cell,
+    convert_id,
+    iter_values,
+)
 from quorate._deadline import iter_until_deadline
 from quorate._iterators import read_iterator
 from quorate._labels import (
@@ -42,8 +48,8 @@ CounterpartyTable: TypeAlias = File | list[tuple[str, _native.Cells]]
 ExposureTable: TypeAlias = CounterpartyTable | tuple[_native.Cells | None, _native.Cells]
 ArrayTable: TypeAlias = (
     CounterpartyTable
-    | tuple[dict[str, bytes], list[tuple[str, _native.Cells]]]
-    | tuple[_native.Cells, dict[str, bytes]]
+    | tuple[dict[str, bytes], list[tuple[str, _native.Cells]], list[str]]
+    | tuple[_native.Cells, dict[str, bytes], list[str]]
 )
 Columns: TypeAlias = list[tuple[str, Iterable[Any]]]
 
@@ -109,6 +115,19 @@ def convert_exposures(table: Any, has_own_headings: bool) -> ExposureTable:
     return _collect_cells(map(convert_id, keys)), _collect_cells(map(convert_amount, amounts))
 
 
+def get_series_name(values: Any) -> str | None:
+    """Returns the name of a Series, which may state a unit or a currency as a heading does."""
+    name = getattr(values, "name", None) if hasattr(values, "to_frame") else None
+    return None if name is None else str(name).encode(errors="replace").decode()
+
+
+def list_series_names(arrays: Any) -> list[str]:
+    """Returns the names of the Series that hold a program's inputs, if they are not the inputs'."""
+    items = arrays.items() if isinstance(arrays, Mapping) else [(None, arrays)]
+    names = ((key, get_series_name(values)) for key, values in items)
+    return [name for key, name in names if name is not None and key not in (name, _ID_COLUMN)]
+
+
 def convert_arrays(table: Any, names: list[str]) -> dict[str, Any]:
     """Returns the inputs `names` from the columns of a data frame or the labels of a Series."""
     if _is_series(table):
@@ -150,16 +169,15 @@ def split_ids(arrays: Mapping[str, Any]) -> tuple[_native.Cells, int, dict[str, 
     return _collect_cells(cells), len(cells), inputs
 
 
-def convert_qualifiers(table: Any, names: list[str]) -> list[tuple[str, _native.Cells]]:
-    """Returns the currency and as-of columns of a program's data frame with the inputs `names`."""
+def convert_other_columns(table: Any, names: list[str]) -> list[tuple[str, _native.Cells]]:
+    """Returns the columns of a program's data frame other than the inputs `names`."""
     if isinstance(table, Mapping) or _is_series(table):
         return []
     return _convert_columns(
         [
             (heading, values)
             for heading, values in _list_columns(table)
-            if _native.is_qualifier_heading(heading)
-            and not any(_has_name(heading, name) for name in names)
+            if not any(_has_name(heading, name) for name in names)
         ]
     )
 
@@ -186,7 +204,9 @@ def _collect_cells(cells: Iterable[tuple[str, int]]) -> _native.Cells:
 
 
 def _convert_columns(columns: Columns) -> list[tuple[str, _native.Cells]]:
-    return [(heading, _collect_cells(map(convert_cell, values))) for heading, values in columns]
+    return [
+        (heading, _collect_cells(map(convert_column_cell, values))) for heading, values in columns
+    ]
 
 
 def _is_series(table: Any) -> bool:

@@ -21,6 +21,7 @@ from quorate._tables import (
     File,
     convert_counterparties,
     convert_exposures,
+    get_series_name,
 )
 from quorate.audit import ExportSummary
 from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
@@ -197,7 +198,7 @@ class Client:
             table = convert_exposures(exposures, "column" in options)
         receipt, skipped_ids = self._get_client().submit_exposures(
             _select_job(job_id, as_of, timer.started_at),
-            (table, _encode_options(options)),
+            (table, _encode_options(options), get_series_name(exposures)),
             (replace, carry_if_late, with_proof),
             restate,
             (_format_remaining_time(timer), timer.is_progress_timeout),
@@ -237,10 +238,6 @@ class Client:
         program = approved_program or self.get_program(job_id, timeout=timeout)
         with timer:
             table = program._convert_input(client.get_name(), arrays)
-        if isinstance(table, tuple):
-            id_options = ("skip_unknown", "allow_empty") if isinstance(table[1], dict) else ()
-            if names := [name for name in options if name not in id_options]:
-                raise InvalidInputError(f"the options {names} apply only to a file")
         receipt, skipped_ids = client.submit_arrays(
             _select_job(job_id, as_of, timer.started_at),
             (program._program, approved_program is not None),

@@ -18,7 +18,8 @@ from quorate._tables import (
     convert_arrays,
     convert_counterparties,
     convert_id_frame,
-    convert_qualifiers,
+    convert_other_columns,
+    list_series_names,
     split_ids,
 )
 from quorate.errors import InvalidInputError
@@ -74,11 +75,12 @@ class Program:
         names = [name for name, *_ in inputs]
         if not any(is_by_id for *_, is_by_id in inputs):
             values = arrays if isinstance(arrays, Mapping) else convert_arrays(arrays, names)
-            return self._encode_arrays(bank, values), convert_qualifiers(arrays, names)
+            columns = convert_other_columns(arrays, names)
+            return self._encode_arrays(bank, values), columns, list_series_names(arrays)
         if not isinstance(arrays, Mapping):
             return convert_id_frame(arrays)
         ids, id_count, values = split_ids(arrays)
-        return ids, self._encode_arrays(bank, values, id_count)
+        return ids, self._encode_arrays(bank, values, id_count), list_series_names(arrays)
 
     def _encode_arrays(
         self, bank: str, arrays: Mapping[str, Any], id_count: int = 0

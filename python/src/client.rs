@@ -286,12 +286,16 @@ impl Client {
         &self,
         python: Python<'_>,
         selector: JobSelector,
-        input: (ExposureTable, String),
+        input: (ExposureTable, String, Option<String>),
         flags: SubmissionFlags,
         has_restatement_consent: bool,
         timeout: SubmissionTimeout,
     ) -> PyResult<(String, Vec<String>)> {
-        let (table, options) = (input.0, decode_options(&input.1)?);
+        let (table, options, amount_name) = input;
+        let options = InputOptions {
+            amount_name,
+            ..decode_options(&options)?
+        };
         let parse_table = || table.parse_exposures(options);
         let list_orders = self.list_orders.clone();
         let (client, (sender, skipped_ids)) = (self.client.clone(), std::sync::mpsc::channel());

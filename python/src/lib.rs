@@ -22,7 +22,7 @@ mod _native {
         client::Client,
         program::Program,
         runtime::stop_runtime,
-        tables::{Cells, is_qualifier_heading, matches_column},
+        tables::{Cells, matches_column},
         tokens::Tokens,
     };
 

@@ -8,7 +8,7 @@ use pyo3::pybacked::PyBackedBytes;
 use quorate_client::{ClientError, Job, JobOptions, ListSource};
 use quorate_files::{
     Exposures, FileError, FileErrorKind, InputFile, InputOptions, InputTarget, ListFile,
-    MemoryCell, MemoryColumn, ProgramInput, TableSource, check_qualifier_columns, parse_file,
+    MemoryCell, MemoryColumn, ProgramInput, TableSource, parse_file,
 };
 
 use crate::list_orders::ListOrders;
@@ -31,8 +31,10 @@ impl Cells {
             (text, 0) => Ok(MemoryCell::Text(text)),
             (text, 1) => Ok(MemoryCell::Number(text)),
             (text, 2) => Ok(MemoryCell::Unsupported(text)),
+            (text, 3) => Ok(MemoryCell::Label("Enum", text)),
+            (text, 4) => Ok(MemoryCell::Label("bytes", text)),
             (_, kind) => Err(PyValueError::new_err(format!(
-                "the kind of a cell is {kind}, expected 0 to 2"
+                "the kind of a cell is {kind}, expected 0 to 4"
             ))),
         };
         cells
@@ -89,15 +91,17 @@ pub(crate) enum ParsedExposures {
 pub(crate) enum ArrayTable {
     Content(PyBackedBytes),
     File(PathBuf),
-    /// The arrays, and the currency and as-of columns of their data frame.
+    /// The arrays, the other columns of their data frame, and the names of those that were a Series.
     Arrays(
         EncodedInput,
         #[pyo3(from_py_with = take_columns)] Vec<MemoryColumn>,
+        Vec<String>,
     ),
-    /// The IDs, and the arrays. An input by ID has one row for each.
+    /// The IDs, the arrays, and the names of those that were a Series. An input by ID has one row for each ID.
     ArraysById(
         #[pyo3(from_py_with = take_cells)] Vec<MemoryCell>,
         EncodedInput,
+        Vec<String>,
     ),
     /// The columns of a file with inputs by ID.
     Frame(#[pyo3(from_py_with = take_columns)] Vec<MemoryColumn>),
@@ -106,11 +110,6 @@ pub(crate) enum ArrayTable {
 #[pyfunction]
 pub(crate) fn matches_column(heading: &str, name: &str) -> bool {
     quorate_files::matches_column(heading, name)
-}
-
-#[pyfunction]
-pub(crate) fn is_qualifier_heading(heading: &str) -> bool {
-    quorate_files::is_qualifier_heading(heading)
 }
 
 impl CounterpartyTable {
@@ -198,14 +197,17 @@ impl ArrayTable {
                     .parse_arrays(target)
             }
             Self::File(path) => InputFile::read_file(path, options)?.parse_arrays(target),
-            Self::Arrays(arrays, qualifiers) => {
-                check_qualifier_columns(TABLE_NAME, qualifiers, target.currency, target.as_of)?;
+            Self::Arrays(arrays, columns, names) => {
+                target.check_array_names(TABLE_NAME, names, &options)?;
+                let arrays = decode_input(arrays);
+                target.check_array_columns(TABLE_NAME, &arrays, columns, &options)?;
                 Ok(ProgramInput {
-                    arrays: decode_input(arrays),
+                    arrays,
                     ..ProgramInput::default()
                 })
             }
-            Self::ArraysById(ids, arrays) => {
+            Self::ArraysById(ids, arrays, names) => {
+                target.check_array_names(TABLE_NAME, names, &options)?;
                 let ids = Vec::from_iter(ids.iter().map(MemoryCell::get_text));
                 let arrays = (&ids[..], decode_input(arrays));
                 target.align_arrays(TABLE_NAME, arrays, &options, require_list()?)

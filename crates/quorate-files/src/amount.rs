@@ -40,6 +40,12 @@ pub enum AmountError {
         /// The line of the other amount.
         other_line: usize,
     },
+    /// The text is like `80.-`.
+    #[error(
+        "is ambiguous: the dash after the decimal mark may stand for zero cents or for a minus sign; \
+         write it with 2 decimal places"
+    )]
+    DashAfterMark,
     /// The amount is too large.
     #[error("is out of range: the absolute value of a net amount must be below 10^13")]
     OutOfRange,
@@ -71,6 +77,8 @@ pub(crate) enum Rounding {
     /// They must be floating-point noise: past the 15th significant digit, or below 0.000001.
     NoiseOnly,
     HalfAwayFromZero,
+    /// They are dropped, so that the caller can round once to fewer places.
+    TowardZero,
 }
 
 /// Parses the numbers of one file, which must all have the same decimal mark.
@@ -91,6 +99,16 @@ impl DecimalParser {
 
     pub(crate) fn has_proven_mark(&self) -> bool {
         self.proven_mark.is_some()
+    }
+
+    /// Takes the decimal mark that `cell` proves, whatever its value is.
+    pub(crate) fn record_mark(&mut self, line: usize, cell: Cell<'_>) {
+        if self.proven_mark.is_none() {
+            let mut parser = Self::new(Rounding::TowardZero);
+            if parser.parse_cell(line, cell, 2).is_ok() {
+                self.proven_mark = parser.proven_mark;
+            }
+        }
     }
 
     /// Parses `cell` into units of `10^-place_count`. `1,234` is [`AmountError::Ambiguous`] until
@@ -127,10 +145,10 @@ impl DecimalParser {
 /// A number of any size and precision, whatever its spelling.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct ExactNumber {
-    is_negative: bool,
+    pub(crate) is_negative: bool,
     /// Without leading and trailing zeros.
-    digits: String,
-    exponent: isize,
+    pub(crate) digits: String,
+    pub(crate) exponent: isize,
 }
 
 impl DecimalParser {
@@ -260,6 +278,8 @@ fn scan_decimal(
     }
     let place_count = usize::from(place_count);
     let (sign, magnitude) = split_sign(text.trim());
+    let has_dash_after_mark =
+        text.trim().ends_with(MINUS_SIGNS) && magnitude.trim_end().ends_with(['.', ',']);
     let magnitude = expand_exponent(magnitude.trim(), (!is_number).then_some(place_count))?;
     let (integer, fraction, mut evidence) = split_fraction(&magnitude, known_mark);
     // The expansion of `5E-2` has a mark that the file does not have.
@@ -270,6 +290,9 @@ fn scan_decimal(
     if !is_integer_valid || !is_digits(fraction) || integer.len() + fraction.len() == 0 {
         return Err(AmountError::Malformed);
     }
+    if has_dash_after_mark {
+        return Err(AmountError::DashAfterMark);
+    }
     let excess = fraction
         .get(place_count..)
         .unwrap_or_default()
@@ -277,13 +300,18 @@ fn scan_decimal(
     let is_excess_allowed = match rounding {
         Rounding::Exact => excess.is_empty(),
         Rounding::NoiseOnly => is_noise(integer, excess, place_count),
-        Rounding::HalfAwayFromZero => true,
+        Rounding::HalfAwayFromZero | Rounding::TowardZero => true,
     };
     if !is_excess_allowed {
         return Err(AmountError::TooManyDecimals);
     }
-    let is_rounded_up = excess >= "5"
-        || rounding == Rounding::HalfAwayFromZero && is_noisy_half(integer, fraction, place_count);
+    let is_rounded_up = match rounding {
+        Rounding::TowardZero => has_noisy_carry(integer, fraction, place_count),
+        Rounding::HalfAwayFromZero if excess.starts_with('4') => {
+            has_noisy_carry(integer, fraction, place_count + 1)
+        }
+        _ => excess >= "5",
+    };
     let unit_count = (integer.bytes().filter(u8::is_ascii_digit))
         .chain(
             fraction
@@ -301,6 +329,7 @@ fn scan_decimal(
 
 /// Returns whether the digits `excess`, which follow `place_count` decimal places and do not end in
 /// zero, differ from a whole last place by less than 0.000001 or than one in the 15th significant digit.
+/// The last place is a hundredth, after any scaling.
 fn is_noise(integer: &str, excess: &str, place_count: usize) -> bool {
     let integer_digit_count = integer
         .bytes()
@@ -308,7 +337,7 @@ fn is_noise(integer: &str, excess: &str, place_count: usize) -> bool {
         .skip_while(|&digit| digit == b'0')
         .count();
     let significant_count = 15usize.saturating_sub(integer_digit_count + place_count);
-    let millionth_count = 6usize.saturating_sub(place_count);
+    let millionth_count = 4;
     let strip_run = |digit: u8, count: usize| {
         let (run, rest) = excess.split_at_checked(count)?;
         run.bytes().all(|byte| byte == digit).then_some(rest)
@@ -320,22 +349,25 @@ fn is_noise(integer: &str, excess: &str, place_count: usize) -> bool {
         || strip_run(b'9', significant_count).is_some_and(|rest| !rest.is_empty())
 }
 
-/// Returns whether the digits after `place_count` decimal places are just below a half, and reach
-/// it in the 15 significant digits that a workbook keeps of the same number.
-fn is_noisy_half(integer: &str, fraction: &str, place_count: usize) -> bool {
-    let Some(rest) = fraction
-        .get(place_count..)
-        .and_then(|excess| excess.strip_prefix('4'))
-    else {
+/// Returns whether the digits after `place_count` decimal places are nines that carry over in the 15
+/// significant digits that a workbook keeps of the same number.
+fn has_noisy_carry(integer: &str, fraction: &str, place_count: usize) -> bool {
+    let Some((kept, rest)) = fraction.split_at_checked(place_count) else {
         return false;
     };
-    let digits = integer.bytes().chain(fraction[..=place_count].bytes());
+    let digits = integer.bytes().chain(kept.bytes());
     let significant_digits = digits
         .filter(u8::is_ascii_digit)
         .skip_while(|&digit| digit == b'0');
     (15usize.checked_sub(significant_digits.count()))
         .and_then(|nine_count| rest.split_at_checked(nine_count))
         .is_some_and(|(nines, noise)| nines.bytes().all(|digit| digit == b'9') && noise >= "5")
+}
+
+/// Returns the sign of the number `text` as 1, 0 or -1, without parsing it.
+pub(crate) fn get_text_sign(text: &str) -> i64 {
+    let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
+    split_sign(text).0 * i64::from(mantissa.contains(|digit| matches!(digit, '1'..='9')))
 }
 
 /// Returns the sign of a number as 1 or -1, and its magnitude.

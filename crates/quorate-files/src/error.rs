@@ -8,8 +8,7 @@ use crate::qualifiers::describe_qualifier_options;
 /// The number of characters of a cell that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 64;
 
-const CONTROL_TOTAL_ADVICE: &str =
-    "if every row is an exposure, confirm their sum with --expect-total";
+const CONTROL_TOTAL_ADVICE: &str = "if every row is an exposure, confirm their sum with --expect-total, unless the rows in doubt add up to 0";
 
 /// The file, the line and the cause of a refusal. It may quote a cell, so it is for the owner of the
 /// file and not for logs.
@@ -113,6 +112,11 @@ pub enum FileErrorKind {
         "{0} is a formula that may not have been calculated; write its value instead, or recalculate and save the workbook in a spreadsheet"
     )]
     UncalculatedFormula(&'static str),
+    /// The formula of this cell gives another result than its saved value.
+    #[error(
+        "the saved value of {0} is not the result of its formula, so an operand was edited without a calculation; recalculate and save the workbook in a spreadsheet, or write the value instead"
+    )]
+    OutdatedFormula(String),
     /// Every formula among the amounts has the saved value 0, which a converter may have kept from a library.
     #[error(
         "exposure is a formula that may not have been calculated, since every formula of its column has the value 0; recalculate all formulas and save the workbook or, if 0 is right, confirm the sum with --expect-total"
@@ -140,7 +144,7 @@ pub enum FileErrorKind {
     ClosingTotal(usize),
     /// The rows are this many identical copies.
     #[error(
-        "every row occurs {0} times, so the export may be duplicated; pass --copies {0} to read one copy or, {CONTROL_TOTAL_ADVICE}"
+        "every row occurs {0} times, apart from any row number or time, so the export may be duplicated; pass --copies {0} to read one copy or, {CONTROL_TOTAL_ADVICE}"
     )]
     RepeatedRows(usize),
     /// A row repeats the header.
@@ -158,6 +162,53 @@ pub enum FileErrorKind {
         /// The factor that it states.
         factor: String,
     },
+    /// A text states another unit than the options apply.
+    #[error(
+        "{text:?} states the unit {factor}, which the options do not apply to every exposure; pass --scale {factor} if it describes them all, or else correct the text"
+    )]
+    ContradictedScale {
+        /// The statement.
+        text: String,
+        /// The factor that it states.
+        factor: String,
+    },
+    /// A scale would also multiply amounts that lack the unit of the others.
+    #[error(
+        "the file states a unit for other amounts but not for these, and --scale would multiply them all; state the unit of all amounts, or write them in units of 1"
+    )]
+    PartialScale,
+    /// A table states a unit or a sign for numbers to which no option applies one.
+    #[error(
+        "{text:?} states a {term}, which cannot be applied to these numbers; write them with their signs and in units of 1, or pass {option} if it does not describe them"
+    )]
+    UnappliedTerm {
+        /// The statement.
+        text: String,
+        /// `unit` or `sign`.
+        term: &'static str,
+        /// The option that dismisses it.
+        option: &'static str,
+    },
+    /// A heading, a title or a note states another currency than the job has.
+    #[error(
+        "{text:?} states another currency, expected {expected}; convert the amounts, or pass --column currency= if it does not describe them"
+    )]
+    StatedCurrency {
+        /// The statement.
+        text: String,
+        /// The currency of the job.
+        expected: String,
+    },
+    /// The cell format of a positive amount displays a negative one.
+    #[error(
+        "the cell format {0:?} states a sign that the saved value lacks; save the amounts with their signs, or pass --column sign= if it does not describe them"
+    )]
+    FormatSign(String),
+    /// A cell of the column of scales is like `1.000`.
+    #[error(
+        "scale {0:?} is ambiguous: no other number shows whether its mark separates thousands or decimal places; write it without the mark"
+    )]
+    AmbiguousScale(String),
     /// The heading of the amounts has a unit, and so is another heading.
     #[error("the heading {heading:?} states a unit; pass --column {} --scale {factor}", format_assignment("exposure", .heading))]
     ScaledHeading {
@@ -375,8 +426,8 @@ pub enum FileErrorKind {
 /// A [`FileError`] that lacks the file name.
 #[derive(Debug)]
 pub(crate) struct LineError {
-    line: Option<usize>,
-    kind: FileErrorKind,
+    pub(crate) line: Option<usize>,
+    pub(crate) kind: FileErrorKind,
 }
 
 impl FileErrorKind {

@@ -34,6 +34,7 @@ impl FileSource {
             expect_rows: _,
             expect_total: _,
             allow_empty: _,
+            amount_name: _,
         } = options.clone();
         let options = [
             ("sheet", sheet),

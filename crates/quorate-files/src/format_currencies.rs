@@ -113,7 +113,7 @@ pub(crate) fn find_format_currency(code: &str) -> Option<String> {
 }
 
 /// The first line of each code or symbol that a nonzero amount displays, in the order of the lines.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct FormatCurrencies(Vec<(usize, String)>);
 
 impl FormatCurrencies {
@@ -169,7 +169,13 @@ fn is_code(text: &str) -> bool {
     text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase())
 }
 
-fn matches_label(code: &str, label: &str) -> bool {
+/// Returns the code of a major currency that `word` spells in any letter case.
+pub(crate) fn find_currency_code(word: &str) -> Option<&'static str> {
+    (CURRENCY_CODES.iter().copied()).find(|code| code.eq_ignore_ascii_case(word))
+}
+
+/// Returns whether the code or symbol `label` can stand for the currency `code`.
+pub(crate) fn matches_label(code: &str, label: &str) -> bool {
     match SYMBOLS.iter().find(|(symbol, _)| *symbol == label) {
         Some((_, codes)) => codes.contains(&code) || label == "$" && code.ends_with('D'),
         None if is_code(label) => code == label,

@@ -64,6 +64,23 @@ pub(crate) fn is_error_value(text: &str) -> bool {
         || text.starts_with("Err:")
 }
 
+/// Returns whether `text` stands for a missing value wherever it is, as `NULL`, `n/a` and `-` do.
+fn is_missing_value(text: &str) -> bool {
+    is_spelling_of(MISSING_VALUES, text)
+        || is_any_of(&["\\n"], text)
+        || text.contains(|character: char| "/\\.([<".contains(character))
+            && is_spelling_of(PUNCTUATED_VALUES, text)
+        || text.chars().all(|character| {
+            character.is_ascii_punctuation() && !"$+".contains(character)
+                || " \u{2013}\u{2014}\u{2212}\u{2026}".contains(character)
+        })
+}
+
+/// Returns whether `text` can stand for an empty cell.
+pub(crate) fn is_placeholder(text: &str) -> bool {
+    is_missing_value(text) || is_error_value(text) || is_spelling_of(AMBIGUOUS_VALUES, text)
+}
+
 /// Refuses an `id` that is a spreadsheet's error value, or its rounded display of a long number.
 pub(crate) fn check_exported_id(column: &'static str, id: &str) -> Result<(), FileErrorKind> {
     if is_error_value(id) {
@@ -188,14 +205,7 @@ fn check_cells<'a>(
     });
     for (index, text) in cells.filter(|(_, text)| !text.is_empty()) {
         check_exported_id(column, text).map_err(|kind| (index, kind))?;
-        let is_missing = is_spelling_of(MISSING_VALUES, text)
-            || is_any_of(&["\\n"], text)
-            || text.contains(|character: char| "/\\.([<".contains(character))
-                && is_spelling_of(PUNCTUATED_VALUES, text)
-            || text.chars().all(|character| {
-                character.is_ascii_punctuation() && !"$+".contains(character)
-                    || " \u{2013}\u{2014}\u{2212}\u{2026}".contains(character)
-            })
+        let is_missing = is_missing_value(text)
             || is_spelling_of(AMBIGUOUS_VALUES, text) && !is_category(text)
             || (text.bytes().all(|byte| byte == b'0')
                 || is_any_of(&["0.0", "false"], text)

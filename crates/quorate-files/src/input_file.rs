@@ -9,7 +9,7 @@ use crate::exposures::Exposures;
 use crate::file_source::FileSource;
 use crate::list_input::{InputTarget, ProgramInput, has_id_column};
 use crate::options::InputOptions;
-use crate::program_input::{check_program_qualifiers, has_program_header, parse_program_table};
+use crate::program_input::{has_program_header, read_positional_file};
 use crate::table::{TableSource, read_file_bytes};
 
 /// An input file that is validated as far as that is possible without its job.
@@ -60,10 +60,7 @@ impl InputFile {
                 target.parse_table(file_name, TableSource::Bytes(&self.bytes), options, list)?;
             return Ok(ProgramInput { source, ..input });
         }
-        let (arrays, layout) =
-            parse_program_table(file_name, &self.bytes, options, target.program, target.bank)?;
-        check_program_qualifiers(&self.bytes, options, target.currency, target.as_of)
-            .map_err(|error| error.attach_file(file_name))?;
+        let (arrays, layout) = read_positional_file(file_name, &self.bytes, options, target)?;
         Ok(ProgramInput {
             arrays,
             layout,

@@ -4,6 +4,7 @@
 //! with the file, the line and the cause. `docs/files.md` lists the accepted forms and the limits.
 
 mod amount;
+mod array_input;
 mod categories;
 mod changes;
 mod counterparties;
@@ -28,6 +29,7 @@ mod qualifiers;
 mod report;
 mod report_set;
 mod scale;
+mod stated_currencies;
 mod table;
 
 pub use amount::{
@@ -46,7 +48,6 @@ pub use options::InputOptions;
 pub use output::{align_columns, escape_terminal_text};
 pub use program_input::parse_program_table;
 pub use program_result::{OutputIds, ProgramResult};
-pub use qualifiers::{check_qualifier_columns, is_qualifier_heading};
 pub use report::{OutputFormat, Report, ReportRow, StaleInput, UnknownFormatError};
 pub use report_set::{ListFile, ReportDefinition, ResolvedReport};
 pub use table::{

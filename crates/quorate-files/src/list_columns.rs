@@ -1,14 +1,17 @@
 //! Further columns of a counterparty list's file, which only the creator of a report set reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use quorate_circuit::report::RowMap;
 
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, DecimalParser, Rounding};
 use crate::counterparties::{COLUMNS, CounterpartyList, ID_COLUMN};
-use crate::error::{FileErrorKind, LineError, truncate_cell};
+use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
+use crate::exposures::check_value_column;
 use crate::options::InputOptions;
+use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
 use crate::table::{
     Cell, Column, ColumnType, TableSource, matches_column, read_table_with_headings,
 };
@@ -23,12 +26,36 @@ pub(crate) struct ListCell {
     pub(crate) is_number: bool,
 }
 
+/// The currencies that a list states for its columns of numbers, or their contradiction.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ListCurrencies {
+    pub(crate) file_name: String,
+    columns: Vec<Result<Qualifiers, Arc<LineError>>>,
+}
+
+impl ListCurrencies {
+    pub(crate) fn check_currency(&self, currency: &str) -> Result<(), FileError> {
+        let check_column = |column: &Result<Qualifiers, Arc<LineError>>| match column {
+            Ok(qualifiers) => qualifiers.check_job(Some(currency), None),
+            Err(error) => Err(LineError {
+                line: error.line,
+                kind: FileErrorKind::ReportSet(error.kind.to_string()),
+            }),
+        };
+        (self.columns.iter().try_for_each(check_column))
+            .map_err(|error| error.attach_file(&self.file_name))
+    }
+}
+
 /// Reads each column once.
 pub(crate) struct ListColumns<'a> {
     list: &'a CounterpartyList,
     source: TableSource<'a>,
     options: &'a InputOptions,
     cached_columns: BTreeMap<(String, ColumnType), Rc<Vec<ListCell>>>,
+    /// The columns of numbers that pass their checks with all rows.
+    checked_names: BTreeSet<String>,
+    pub(crate) currencies: ListCurrencies,
 }
 
 impl<'a> ListColumns<'a> {
@@ -43,6 +70,8 @@ impl<'a> ListColumns<'a> {
             source,
             options,
             cached_columns: BTreeMap::new(),
+            checked_names: BTreeSet::new(),
+            currencies: ListCurrencies::default(),
         }
     }
 
@@ -95,10 +124,51 @@ impl<'a> ListColumns<'a> {
         for (source, _) in rows.iter_pairs() {
             limits[source] = parse_limit(&mut parser, &cells[source])?;
         }
+        if !self.checked_names.contains(name) {
+            let mut outcome = self.check_terms(name, |_| true);
+            if matches!(outcome, Ok(Ok(_))) {
+                self.checked_names.insert(name.to_owned());
+            } else {
+                // The cause may be in the rows that this report omits.
+                let lines = rows.iter_pairs().map(|(source, _)| cells[source].line);
+                let lines = BTreeSet::from_iter(lines);
+                outcome = self.check_terms(name, |line| lines.contains(&line));
+            }
+            self.currencies.columns.push(outcome?.map_err(Arc::new));
+        }
         Ok(limits)
     }
 
-    fn read_cells(&self, name: &str, column_type: ColumnType) -> Result<Vec<ListCell>, LineError> {
+    /// Refuses a stated unit or sign of the numbers in the column `name`, and returns their currencies.
+    fn check_terms(
+        &self,
+        name: &str,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Result<Result<Qualifiers, LineError>, LineError> {
+        let ([id_heading, heading], false) = self.find_headings(name)? else {
+            return Ok(Ok(Qualifiers::default()));
+        };
+        // A list has no option `scale`, so one option dismisses a column of units and a title.
+        let options = InputOptions {
+            scale: self.options.is_dismissed("scale").then(|| "1".to_owned()),
+            ..self.options.clone()
+        };
+        let number_column = build_report_column(ColumnType::Number);
+        let columns = [ID_COLUMN, number_column, CURRENCY_COLUMN, AS_OF_COLUMN];
+        let (currency_heading, as_of_heading) = (options.find_heading("currency"), String::new());
+        let headings = [id_heading, heading, currency_heading, Some(as_of_heading)];
+        check_value_column(
+            self.source,
+            &columns,
+            headings,
+            &options,
+            "--column scale=",
+            is_selected,
+        )
+    }
+
+    /// Returns the headings of the IDs and of the column `name`, and whether that is the column of the IDs.
+    fn find_headings(&self, name: &str) -> Result<([Option<String>; 2], bool), FileErrorKind> {
         let headings = self.options.parse_headings(&COLUMNS)?;
         let position = COLUMNS
             .iter()
@@ -110,17 +180,13 @@ impl<'a> ListColumns<'a> {
             .unwrap_or_else(|| name.to_owned());
         let [id_heading, ..] = headings;
         let is_id = matches_column(&heading, id_heading.as_deref().unwrap_or(ID_COLUMN.name));
-        let columns = [
-            ID_COLUMN,
-            Column {
-                keeps_error_values: true,
-                ..Column::new_required("the column of a report", column_type)
-            },
-        ];
-        let headings = [
-            id_heading,
-            Some(if is_id { String::new() } else { heading }),
-        ];
+        let heading = if is_id { String::new() } else { heading };
+        Ok(([id_heading, Some(heading)], is_id))
+    }
+
+    fn read_cells(&self, name: &str, column_type: ColumnType) -> Result<Vec<ListCell>, LineError> {
+        let (headings, is_id) = self.find_headings(name)?;
+        let columns = [ID_COLUMN, build_report_column(column_type)];
         let mut cells = Vec::with_capacity(self.list.len());
         let mut ids = self.list.iter_counterparties().map(|row| row.id);
         let build_error =
@@ -137,6 +203,13 @@ impl<'a> ListColumns<'a> {
                 .ok_or_else(build_error)
         })?;
         ids.next().map_or(Ok(cells), |_| Err(build_error().into()))
+    }
+}
+
+fn build_report_column(column_type: ColumnType) -> Column {
+    Column {
+        keeps_error_values: true,
+        ..Column::new_required("the column of a report", column_type)
     }
 }
 

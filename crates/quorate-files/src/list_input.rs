@@ -5,16 +5,16 @@
 use std::panic::resume_unwind;
 use std::time::SystemTime;
 
+use foldhash::HashSet;
 use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
 use crate::counterparties::{Counterparty, CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::exposures::Exposures;
+use crate::exposures::{Exposures, UnitSource};
 use crate::file_source::FileSource;
-use crate::options::InputOptions;
+use crate::options::{InputOptions, split_assignments};
 use crate::program_input::parse_scalar_column;
 use crate::program_list::convert_hundredths;
-use crate::table::cell::trim_padding;
 use crate::table::{TableLayout, TableSource, matches_column, read_table_with_headings};
 
 /// Each column takes one pass over the file.
@@ -57,13 +57,59 @@ pub struct ProgramInput {
 }
 
 /// A column of the file, with what the options assign to it.
-struct InputColumn<'a> {
-    input: &'a Input,
+pub(crate) struct InputColumn<'a> {
+    pub(crate) input: &'a Input,
     /// Its index among the columns of an input by ID, or `None` for a scalar.
-    index: Option<usize>,
-    name: String,
+    pub(crate) index: Option<usize>,
+    pub(crate) name: String,
     heading: Option<String>,
-    expected_total: Option<String>,
+    pub(crate) expected_total: Option<String>,
+}
+
+/// What the columns by ID have in common. Each may be on a sheet of its own.
+#[derive(Default)]
+struct ColumnSummary {
+    /// The normalized IDs, and those of them that are skipped.
+    ids: HashSet<String>,
+    skipped_ids: HashSet<String>,
+    sheets: Vec<Option<String>>,
+    /// Whether a column states its own unit, and the name of the first that has none.
+    has_column_unit: bool,
+    unitless_name: Option<String>,
+}
+
+impl ColumnSummary {
+    fn add_column(
+        &mut self,
+        name: &str,
+        (exposures, skipped_ids): (Exposures, Vec<String>),
+        input: &mut ProgramInput,
+    ) {
+        let layout = exposures.get_layout();
+        if self.sheets.is_empty() {
+            input.layout.clone_from(layout);
+        } else if !self.sheets.contains(&layout.sheet) {
+            input.layout.add_sheet(layout);
+        }
+        if !self.sheets.contains(&layout.sheet) {
+            self.sheets.push(layout.sheet.clone());
+            (self.ids).extend(exposures.iter_ids().map(|id| normalize_id(id).into_owned()));
+        }
+        for id in skipped_ids {
+            if self.skipped_ids.insert(normalize_id(&id).into_owned()) {
+                self.ids.insert(normalize_id(&id).into_owned());
+                input.skipped_ids.push(id);
+            }
+        }
+        input.id_count = self.ids.len();
+        match exposures.get_unit_source() {
+            UnitSource::Column => self.has_column_unit = true,
+            UnitSource::Nowhere if exposures.has_amounts() => {
+                self.unitless_name.get_or_insert_with(|| name.to_owned());
+            }
+            UnitSource::Nowhere | UnitSource::Table => {}
+        }
+    }
 }
 
 impl<'a> InputTarget<'a> {
@@ -99,7 +145,9 @@ impl<'a> InputTarget<'a> {
         list: &CounterpartyList,
     ) -> Result<ProgramInput, FileError> {
         let attach_file = |kind| LineError::from(kind).attach_file(file_name);
-        let (columns, shared_headings) = self.assign_columns(options).map_err(attach_file)?;
+        let (columns, shared_headings) =
+            (self.assign_columns(options, MAX_COLUMN_COUNT)).map_err(attach_file)?;
+        check_distinct_headings(&columns).map_err(attach_file)?;
         let read_column = |column: &InputColumn| {
             let heading = column.get_heading();
             let file_name = match columns.len() {
@@ -112,22 +160,18 @@ impl<'a> InputTarget<'a> {
                 ..options.clone()
             };
             if column.index.is_none() {
-                let values = parse_scalar_column(source, &column_options, column.input);
+                let values =
+                    parse_scalar_column(source, &column_options, column.input, self.currency);
                 return Ok((values.map_err(|error| error.attach_file(&file_name))?, None));
             }
-            let has_control_total = options.has_control_total();
+            let place_count = get_place_count(column.input);
             let exposures =
-                Exposures::parse_column(&file_name, source, &column_options, has_control_total)?;
+                Exposures::parse_column(&file_name, source, &column_options, place_count)?;
             exposures.check_qualifiers(self.currency, self.as_of)?;
-            let (values, skipped_ids) = column.convert_amounts(&exposures, list, options.round)?;
-            let summary = (
-                exposures.get_id_count(),
-                skipped_ids,
-                exposures.get_layout().clone(),
-            );
-            Ok((values, Some(summary)))
+            let (values, skipped_ids) = column.convert_amounts(&exposures, list)?;
+            Ok((values, Some((exposures, skipped_ids))))
         };
-        let mut result = ProgramInput::default();
+        let (mut result, mut summary) = (ProgramInput::default(), ColumnSummary::default());
         for batch in columns.chunks((MAX_PARSED_CELL_COUNT / list.len()).clamp(1, MAX_THREAD_COUNT))
         {
             let outcomes: Vec<Result<_, FileError>> = std::thread::scope(|scope| {
@@ -141,18 +185,22 @@ impl<'a> InputTarget<'a> {
                     outcomes.map(|outcome| outcome.unwrap_or_else(|panic| resume_unwind(panic))),
                 )
             });
-            for (InputColumn { input, index, .. }, outcome) in batch.iter().zip(outcomes) {
-                let (values, summary) = outcome?;
+            for (column, outcome) in batch.iter().zip(outcomes) {
+                let (InputColumn { input, index, .. }, (values, rows)) = (column, outcome?);
                 let array = (result.arrays.entry(input.name.clone()))
                     .or_insert_with(|| vec![0; input.get_element_count()]);
                 let row_length = array.len() / values.len();
                 for (row, value) in array.chunks_mut(row_length).zip(values) {
                     row[index.unwrap_or(0)] = value;
                 }
-                if let Some(summary) = summary {
-                    (result.id_count, result.skipped_ids, result.layout) = summary;
+                if let Some(rows) = rows {
+                    summary.add_column(column.get_heading(), rows, &mut result);
                 }
             }
+        }
+        if let Some(heading) = summary.unitless_name.filter(|_| summary.has_column_unit) {
+            let error = LineError::from(FileErrorKind::PartialScale);
+            return Err(error.attach_file(&format!("{file_name}, column {heading}")));
         }
         (result.layout.ignored_columns).retain(|heading| {
             !(columns.iter()).any(|column| matches_column(heading, column.get_heading()))
@@ -162,58 +210,11 @@ impl<'a> InputTarget<'a> {
         Ok(result)
     }
 
-    /// Returns `arrays`, whose inputs by ID have one row per entry of `ids`, with the rows of `list`.
-    /// Repeated IDs are summed. Errors name the arrays `file_name`.
-    pub fn align_arrays(
-        &self,
-        file_name: &str,
-        (ids, mut arrays): (&[&str], BankInput),
-        options: &InputOptions,
-        list: &CounterpartyList,
-    ) -> Result<ProgramInput, FileError> {
-        let attach_file = |kind| LineError::from(kind).attach_file(file_name);
-        // The reader checks the IDs and applies `skip_unknown`.
-        let rows = ids.iter().map(|id| (id, "0", true));
-        let exposures = Exposures::from_typed_rows(file_name, rows, options)?;
-        let (_, skipped_ids) = exposures.compute_listed_amounts(list)?;
-        let list_ids = list.iter_counterparties().map(|row| normalize_id(row.id));
-        let rows = foldhash::HashMap::from_iter(list_ids.zip(0usize..));
-        let find_row = |id: &&str| rows.get(&normalize_id(trim_padding(id))).copied();
-        let targets = Vec::from_iter(ids.iter().map(find_row));
-        for input in (self.program.iter_inputs(self.bank)).filter(|input| self.is_by_id(input)) {
-            let row_length = get_row_length(input);
-            let Some(values) = (arrays.get_mut(&input.name))
-                .filter(|values| values.len() == ids.len() * row_length)
-            else {
-                let cause = format!("{} needs {row_length} values per ID", input.name);
-                return Err(attach_file(FileErrorKind::ProgramInput(cause)));
-            };
-            let mut sums = vec![0i128; list.len() * row_length];
-            for (row, target) in values.chunks(row_length).zip(&targets) {
-                let Some(target) = target else { continue };
-                (sums[target * row_length..].iter_mut().zip(row))
-                    .for_each(|(sum, &value)| *sum += i128::from(value));
-            }
-            // The range check of the caller refuses a saturated sum.
-            *values = Vec::from_iter(
-                (sums.into_iter()).map(|sum| i64::try_from(sum).unwrap_or(i64::MAX)),
-            );
-        }
-        self.check_emptiness(&arrays, options)
-            .map_err(attach_file)?;
-        Ok(ProgramInput {
-            arrays,
-            id_count: exposures.get_id_count(),
-            skipped_ids,
-            ..ProgramInput::default()
-        })
-    }
-
-    fn is_by_id(&self, input: &Input) -> bool {
+    pub(crate) fn is_by_id(&self, input: &Input) -> bool {
         (self.program.get_list()).is_some_and(|list| list.has_input(input))
     }
 
-    fn check_emptiness(
+    pub(crate) fn check_emptiness(
         &self,
         arrays: &BankInput,
         options: &InputOptions,
@@ -228,9 +229,10 @@ impl<'a> InputTarget<'a> {
 
     /// Returns the columns of the bank's inputs, and the other assignments of the option `column`, each
     /// followed by a comma.
-    fn assign_columns(
+    pub(crate) fn assign_columns(
         &self,
         options: &InputOptions,
+        max_column_count: usize,
     ) -> Result<(Vec<InputColumn<'a>>, String), FileErrorKind> {
         let mut columns = Vec::new();
         for input in self.program.iter_inputs(self.bank) {
@@ -242,7 +244,7 @@ impl<'a> InputTarget<'a> {
             check_limit(
                 "the number of input columns",
                 columns.len() + column_count,
-                MAX_COLUMN_COUNT,
+                max_column_count,
             )?;
             columns.extend((0..column_count).map(|index| InputColumn {
                 input,
@@ -281,20 +283,24 @@ impl<'a> InputTarget<'a> {
                 .ok_or_else(|| build_name_error("expect-total", name))?;
             assign_once("expect-total", &mut column.expected_total, name, total)?;
         }
-        for (index, column) in columns.iter().enumerate() {
-            let heading = column.get_heading();
-            let mut others =
-                (columns[..index].iter().map(InputColumn::get_heading)).chain([ID_COLUMN.name]);
-            if others.any(|other| matches_column(heading, other)) {
-                let cause = format!(
-                    "{} needs a heading of its own, not {heading:?}",
-                    column.name
-                );
-                return Err(FileErrorKind::InvalidOption("column", cause));
-            }
-        }
         Ok((columns, shared_headings))
     }
+}
+
+fn check_distinct_headings(columns: &[InputColumn]) -> Result<(), FileErrorKind> {
+    for (index, column) in columns.iter().enumerate() {
+        let heading = column.get_heading();
+        let mut others =
+            (columns[..index].iter().map(InputColumn::get_heading)).chain([ID_COLUMN.name]);
+        if others.any(|other| matches_column(heading, other)) {
+            let cause = format!(
+                "{} needs a heading of its own, not {heading:?}",
+                column.name
+            );
+            return Err(FileErrorKind::InvalidOption("column", cause));
+        }
+    }
+    Ok(())
 }
 
 impl InputColumn<'_> {
@@ -303,7 +309,6 @@ impl InputColumn<'_> {
         &self,
         exposures: &Exposures,
         list: &CounterpartyList,
-        is_rounded: bool,
     ) -> Result<(Vec<i64>, Vec<String>), FileError> {
         let (mut amounts, skipped_ids) = exposures.compute_listed_amounts(list)?;
         let (place_count, range) = (
@@ -312,11 +317,10 @@ impl InputColumn<'_> {
         );
         for (amount, Counterparty { id, .. }) in amounts.iter_mut().zip(list.iter_counterparties())
         {
-            *amount =
-                convert_hundredths(*amount, place_count, range, is_rounded).map_err(|cause| {
-                    let cause = format!("the net {} of {:?} {cause}", self.name, truncate_cell(id));
-                    exposures.build_id_error(id, FileErrorKind::ProgramInput(cause))
-                })?;
+            *amount = convert_hundredths(*amount, place_count, range).map_err(|cause| {
+                let cause = format!("the net {} of {:?} {cause}", self.name, truncate_cell(id));
+                exposures.build_id_error(id, FileErrorKind::ProgramInput(cause))
+            })?;
         }
         Ok((amounts, skipped_ids))
     }
@@ -328,8 +332,7 @@ impl InputColumn<'_> {
 
 /// Returns whether `bytes` is a table with a column of IDs.
 pub(crate) fn has_id_column(bytes: &[u8], options: &InputOptions) -> bool {
-    let heading = (split_assignments(options.column.as_deref()).into_iter())
-        .find_map(|(name, heading)| matches_column(name, ID_COLUMN.name).then_some(heading));
+    let heading = options.find_heading(ID_COLUMN.name);
     let (source, mut has_row) = (TableSource::Bytes(bytes), false);
     let outcome = read_table_with_headings(source, &[ID_COLUMN], [heading], options, |_| {
         has_row = true;
@@ -339,30 +342,15 @@ pub(crate) fn has_id_column(bytes: &[u8], options: &InputOptions) -> bool {
 }
 
 /// Returns the number of elements per counterparty.
-fn get_row_length(input: &Input) -> usize {
+pub(crate) fn get_row_length(input: &Input) -> usize {
     input.shape[1..].iter().product()
 }
 
-fn get_place_count(input: &Input) -> u8 {
+pub(crate) fn get_place_count(input: &Input) -> u8 {
     match input.notation {
         Notation::Decimal(count) => count,
         Notation::Hexadecimal => 0,
     }
-}
-
-/// Splits `NAME=VALUE,NAME=VALUE`. A value may have commas, and the first may lack its name.
-fn split_assignments(text: Option<&str>) -> Vec<(&str, String)> {
-    let mut assignments: Vec<(&str, String)> = Vec::new();
-    for item in text.iter().flat_map(|text| text.split(',')) {
-        match (item.split_once('='), assignments.last_mut()) {
-            (None, Some((_, value))) => value.extend([",", item]),
-            (assignment, _) => {
-                let (name, value) = assignment.unwrap_or(("", item));
-                assignments.push((name.trim(), value.to_owned()));
-            }
-        }
-    }
-    assignments
 }
 
 fn assign_once(

@@ -6,10 +6,23 @@ use crate::counterparties::{COLUMNS, CounterpartyList, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError};
 use crate::options::InputOptions;
 use crate::report_set::{ListFile, ReportDefinition};
-use crate::table::{TableSource, read_table};
+use crate::table::{Column, ColumnType, TableSource, read_table};
 
-/// The heading that is assigned to each of [`COLUMNS`].
-type Headings = [Option<String>; COLUMNS.len()];
+/// The columns of a list, and the names that the option `column` can dismiss for its numbers.
+const OPTION_COLUMNS: [Column; 6] = {
+    let [id, name, group_id] = COLUMNS;
+    [
+        id,
+        name,
+        group_id,
+        Column::new_optional("currency", ColumnType::Text),
+        Column::new_optional("scale", ColumnType::Text),
+        Column::new_optional("sign", ColumnType::Text),
+    ]
+};
+
+/// The heading that is assigned to each of [`OPTION_COLUMNS`].
+type Headings = [Option<String>; OPTION_COLUMNS.len()];
 
 /// What the options name and a file lacks.
 #[derive(PartialEq)]
@@ -29,7 +42,7 @@ pub struct ListFileOptions {
 
 impl ListFileOptions {
     fn from_headings(sheet: Option<String>, headings: &Headings) -> Self {
-        let assignments = (COLUMNS.iter().zip(headings))
+        let assignments = (OPTION_COLUMNS.iter().zip(headings))
             .filter_map(|(column, heading)| Some(format!("{}={}", column.name, heading.as_ref()?)));
         let column = Some(Vec::from_iter(assignments).join(",")).filter(|text| !text.is_empty());
         Self { sheet, column }
@@ -44,7 +57,7 @@ impl ListFileOptions {
     }
 
     fn parse_headings(&self, file_name: &str) -> Result<Headings, FileError> {
-        (self.to_input_options().parse_headings(&COLUMNS))
+        (self.to_input_options().parse_headings(&OPTION_COLUMNS))
             .map_err(|kind| LineError::from(kind).attach_file(file_name))
     }
 

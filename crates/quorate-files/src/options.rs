@@ -34,7 +34,13 @@ pub struct InputOptions {
     pub allow_empty: bool,
     /// Skips the IDs that are not in the job's list, up to the policy's `max_skipped_percent`.
     pub skip_unknown: bool,
+    /// The name of amounts that have no heading of their own, such as a pandas Series. It is checked as a heading is.
+    #[serde(skip)]
+    pub amount_name: Option<String>,
 }
+
+/// The names that the option `column` can dismiss in every kind of table.
+const DISMISSIBLE_NAMES: [&str; 3] = ["currency", "scale", "sign"];
 
 impl InputOptions {
     /// Returns the heading that the option `column` assigns to each of `columns`.
@@ -55,6 +61,11 @@ impl InputOptions {
             last_index = assignment.and_then(|(name, _)| {
                 (columns.iter()).position(|column| matches_column(name, column.name))
             });
+            if last_index.is_none()
+                && assignment.is_some_and(|(name, heading)| is_dismissal(name, heading))
+            {
+                continue;
+            }
             let Some((index, (_, heading))) = last_index.zip(assignment) else {
                 return Err(build_error(format!(
                     "{:?} is not NAME=HEADING with one of the names {}",
@@ -75,12 +86,36 @@ impl InputOptions {
         Ok(headings)
     }
 
+    /// Returns the heading that the option `column` assigns to `name`.
+    pub(crate) fn find_heading(&self, name: &str) -> Option<String> {
+        (split_assignments(self.column.as_deref()).into_iter())
+            .find(|(other, _)| matches_column(other, name))
+            .map(|(_, heading)| heading.trim().to_owned())
+    }
+
+    /// Returns whether the option `column` assigns the empty heading to `name`.
+    pub(crate) fn is_dismissed(&self, name: &str) -> bool {
+        self.find_heading(name)
+            .is_some_and(|heading| heading.is_empty())
+    }
+
+    /// Refuses the options that select a sheet or a heading, for an input without a header.
+    pub(crate) fn refuse_headings(&self) -> Result<(), FileErrorKind> {
+        self.refuse_sheet()?;
+        let assignments = split_assignments(self.column.as_deref());
+        if (assignments.iter()).all(|(name, heading)| is_dismissal(name, heading)) {
+            return Ok(());
+        }
+        let cause = "the input has no header".to_owned();
+        Err(FileErrorKind::InvalidOption("column", cause))
+    }
+
     /// Returns the option `scale`.
     pub(crate) fn parse_scale(&self) -> Result<Option<Scale>, FileErrorKind> {
         let parse_text = |text| {
             Scale::parse_text(text).ok_or_else(|| {
                 let cause = format!(
-                    "{:?} is not 0.01 or a power of ten from 1 to 1000000000",
+                    "{:?} is not 0.01 or a power of ten from 1 to 1000000000, written like 1000",
                     truncate_cell(text)
                 );
                 FileErrorKind::InvalidOption("scale", cause)
@@ -91,8 +126,9 @@ impl InputOptions {
 
     /// Returns whether a control total decides if the rows were read correctly, in place of the
     /// evidence in the file. A row count does not, since that of an export includes its subtotals.
+    /// Neither does a total of 0, since every multiple of the rows has it.
     pub(crate) fn has_control_total(&self) -> bool {
-        self.expect_total.is_some()
+        (self.expect_total.as_deref()).is_some_and(|text| parse_total(text) != Ok(0))
     }
 
     /// Compares the row count and the total of a file with the expected ones.
@@ -139,7 +175,10 @@ impl InputOptions {
             ("expect-rows", self.expect_rows.is_some()),
             ("expect-total", self.expect_total.is_some()),
             ("skip-unknown", self.skip_unknown),
-            ("scale", self.scale.is_some()),
+            (
+                "scale",
+                self.parse_scale()?.is_some_and(|scale| scale != Scale::ONE),
+            ),
             ("negative", self.negative.is_some()),
             ("copies", self.copies.is_some()),
         ];
@@ -151,4 +190,23 @@ impl InputOptions {
             "it applies only to amounts by ID".to_owned(),
         ))
     }
+}
+
+fn is_dismissal(name: &str, heading: &str) -> bool {
+    heading.trim().is_empty() && (DISMISSIBLE_NAMES.iter()).any(|other| matches_column(name, other))
+}
+
+/// Splits `NAME=VALUE,NAME=VALUE`. A value may have commas, and the first may lack its name.
+pub(crate) fn split_assignments(text: Option<&str>) -> Vec<(&str, String)> {
+    let mut assignments: Vec<(&str, String)> = Vec::new();
+    for item in text.iter().flat_map(|text| text.split(',')) {
+        match (item.split_once('='), assignments.last_mut()) {
+            (None, Some((_, value))) => value.extend([",", item]),
+            (assignment, _) => {
+                let (name, value) = assignment.unwrap_or(("", item));
+                assignments.push((name.trim(), value.to_owned()));
+            }
+        }
+    }
+    assignments
 }

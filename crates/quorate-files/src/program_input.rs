@@ -12,10 +12,10 @@ use crate::amount::{
 };
 use crate::counterparties::ID_COLUMN;
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
-use crate::exposures::EXPOSURE_COLUMNS;
+use crate::exposures::{EXPOSURE_COLUMNS, check_value_column, has_scale};
+use crate::list_input::InputTarget;
 use crate::options::InputOptions;
-use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
-use crate::scale::Scale;
+use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN};
 use crate::table::{
     Cell, Column, ColumnType, Row, TableLayout, TableSource, TableSummary, read_table_with_headings,
 };
@@ -51,45 +51,30 @@ fn read_elements(
     )
 }
 
-/// Refuses a file that contradicts the `currency` or the `as_of` time of its job. If the job has
-/// none, the rows may differ, as in a program over exchange rates.
-pub(crate) fn check_program_qualifiers(
-    bytes: &[u8],
+/// Refuses a stated unit or sign of the values, and a contradiction of the `currency` or the `as_of` time
+/// of the job. If the job has none, the rows may differ, as in a program over exchange rates.
+/// `headings` are those of `key_column`, the values, the currency and the as-of time.
+pub(crate) fn check_program_values(
+    source: TableSource<'_>,
+    key_column: Column,
+    mut headings: [Option<String>; 4],
     options: &InputOptions,
-    currency: Option<&str>,
-    as_of: Option<SystemTime>,
+    (currency, as_of): (Option<&str>, Option<SystemTime>),
 ) -> Result<(), LineError> {
+    for (heading, is_checked) in
+        (headings[2..].iter_mut()).zip([currency.is_some(), as_of.is_some()])
+    {
+        if !is_checked {
+            *heading = Some(String::new());
+        }
+    }
+    let columns = [key_column, VALUE_COLUMN, CURRENCY_COLUMN, AS_OF_COLUMN];
+    let qualifiers =
+        check_value_column(source, &columns, headings, options, "--scale 1", |_| true)?;
     if currency.is_none() && as_of.is_none() {
         return Ok(());
     }
-    let [
-        input_heading,
-        _,
-        value_heading,
-        currency_heading,
-        as_of_heading,
-    ] = options.parse_headings(&COLUMNS)?;
-    let headings = [
-        input_heading,
-        value_heading,
-        currency.map_or(Some(String::new()), |_| currency_heading),
-        as_of.map_or(Some(String::new()), |_| as_of_heading),
-    ];
-    let columns = [INPUT_COLUMN, VALUE_COLUMN, CURRENCY_COLUMN, AS_OF_COLUMN];
-    let (source, mut qualifiers) = (TableSource::Bytes(bytes), Qualifiers::default());
-    let mut summary =
-        read_table_with_headings(source, &columns, headings.clone(), options, |row| {
-            qualifiers.add_row(row.line, row.cells[2].text, row.cells[3].text)
-        })?;
-    qualifiers.set_as_of_heading(&summary.headings[3]);
-    qualifiers.read_further_columns(
-        source,
-        &columns,
-        headings,
-        options,
-        &mut summary.layout.ignored_columns,
-    )?;
-    qualifiers.check_job(currency, as_of)
+    qualifiers?.check_job(currency, as_of)
 }
 
 /// Returns whether `bytes` is a table with the columns of a program's positional input.
@@ -113,8 +98,23 @@ pub fn parse_program_table(
     program: &CustomProgram,
     bank: usize,
 ) -> Result<(BankInput, TableLayout), FileError> {
+    read_positional_file(
+        file_name,
+        bytes,
+        options,
+        InputTarget::new(program, bank, None),
+    )
+}
+
+/// Like [`parse_program_table`], for the job of `target`.
+pub(crate) fn read_positional_file(
+    file_name: &str,
+    bytes: &[u8],
+    options: &InputOptions,
+    target: InputTarget<'_>,
+) -> Result<(BankInput, TableLayout), FileError> {
     let read_rows = |parser| {
-        let mut reader = InputReader::new(program.iter_inputs(bank), parser);
+        let mut reader = InputReader::new(target.program.iter_inputs(target.bank), parser);
         read_elements(bytes, options, |row| reader.read_row(row.line, row.cells))
             .map(|summary| (reader, summary.layout))
     };
@@ -128,6 +128,14 @@ pub fn parse_program_table(
         if let Some(error) = reader.ambiguity {
             return Err(error);
         }
+        let [input, _, value, currency, as_of] = options.parse_headings(&COLUMNS)?;
+        check_program_values(
+            TableSource::Bytes(bytes),
+            INPUT_COLUMN,
+            [input, value, currency, as_of],
+            options,
+            (target.currency, target.as_of),
+        )?;
         let arrays = reader.arrays.into_iter().map(ArrayReader::finish_array);
         Ok((arrays.collect::<Result<_, _>>()?, layout))
     };
@@ -139,20 +147,19 @@ pub(crate) fn parse_scalar_column(
     source: TableSource<'_>,
     options: &InputOptions,
     input: &Input,
+    currency: Option<&str>,
 ) -> Result<Vec<i64>, LineError> {
     let build_error = |cause: &str| FileErrorKind::ProgramInput(format!("{} {cause}", input.name));
-    let [id_heading, heading, _, _, scale_heading, _] =
-        options.parse_headings(&EXPOSURE_COLUMNS)?;
-    if scale_heading.is_some_and(|heading| !heading.is_empty())
-        || options
-            .parse_scale()?
-            .is_some_and(|scale| scale != Scale::default())
-    {
+    let [id_heading, heading, currency_heading, ..] = options.parse_headings(&EXPOSURE_COLUMNS)?;
+    if has_scale(options)? {
         return Err(build_error("is no amount by ID, so the file cannot have a scale").into());
     }
     let mut reader = InputReader::new([input], create_parser(options));
     let mut first: Option<(usize, Zeroizing<String>)> = None;
-    let (columns, headings) = ([ID_COLUMN, VALUE_COLUMN], [id_heading, heading]);
+    let (columns, headings) = (
+        [ID_COLUMN, VALUE_COLUMN],
+        [id_heading.clone(), heading.clone()],
+    );
     read_table_with_headings(source, &columns, headings, options, |row| {
         let value = row.cells[1];
         match &first {
@@ -169,6 +176,16 @@ pub(crate) fn parse_scalar_column(
         }
     })?;
     reader.ambiguity.map_or(Ok(()), Err)?;
+    // A column of signs describes the rows, and so only the amounts by ID.
+    let options = InputOptions {
+        column: Some(format!(
+            "sign=,{}",
+            options.column.as_deref().unwrap_or_default()
+        )),
+        ..options.clone()
+    };
+    let headings = [id_heading, heading, currency_heading, None];
+    check_program_values(source, ID_COLUMN, headings, &options, (currency, None))?;
     Ok(reader.arrays.remove(0).finish_array()?.1)
 }
 

@@ -55,12 +55,10 @@ impl ListFile {
     fn convert_cells(&self, column: &ListColumn, hundredths: Vec<i64>) -> Result<Vec<i64>, String> {
         let range = [column.minimum, column.maximum];
         let convert_cell = |(row, hundredths)| {
-            convert_hundredths(hundredths, column.decimal_place_count, range, false).map_err(
-                |cause| {
-                    let id = truncate_cell(self.list.get_counterparty(row).id);
-                    format!("{} of {id:?} {cause}", column.name)
-                },
-            )
+            convert_hundredths(hundredths, column.decimal_place_count, range).map_err(|cause| {
+                let id = truncate_cell(self.list.get_counterparty(row).id);
+                format!("{} of {id:?} {cause}", column.name)
+            })
         };
         hundredths
             .into_iter()
@@ -70,19 +68,18 @@ impl ListFile {
     }
 }
 
-/// Returns the element with `place_count` decimal places, at most 2, for an amount. With `is_rounded`, further
-/// places are rounded half away from zero. The error does not quote the amount.
+/// Returns the element with `place_count` decimal places, at most 2, for an amount.
+/// The error does not quote the amount.
 pub(crate) fn convert_hundredths(
     hundredths: i64,
     place_count: u8,
     range: [i64; 2],
-    is_rounded: bool,
 ) -> Result<i64, String> {
     let unit = 10i64.pow(2 - u32::from(place_count));
-    if hundredths % unit != 0 && !is_rounded {
+    if hundredths % unit != 0 {
         return Err(format!("has more than {place_count} decimal places"));
     }
-    let value = (hundredths + hundredths.signum() * (unit / 2)) / unit;
+    let value = hundredths / unit;
     if !(range[0]..=range[1]).contains(&value) {
         let [minimum, maximum] = range.map(|bound| format_decimal(bound.into(), place_count));
         return Err(format!("is out of range: expected {minimum} to {maximum}"));

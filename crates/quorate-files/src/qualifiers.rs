@@ -10,6 +10,7 @@ use jiff::tz::Offset;
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::FormatCurrencies;
 use crate::options::InputOptions;
+use crate::stated_currencies::{StatedCurrency, is_minor_unit, is_same_text};
 use crate::table::cell::iter_words;
 use crate::table::{
     Cell, Column, ColumnType, MemoryColumn, TableSource, matches_column, read_table_with_headings,
@@ -59,6 +60,7 @@ const ALIAS_COLUMN_COUNT: usize = 2 + CURRENCY_COLUMN.aliases.len() + AS_OF_COLU
 const SECONDS_PER_DAY: i64 = 86_400;
 
 /// The one value of a currency or as-of column.
+#[derive(Clone, Debug)]
 struct Qualifier {
     /// The name or an alias of the column.
     name: &'static str,
@@ -72,16 +74,25 @@ struct Qualifier {
 }
 
 /// The currency and the as-of time of a file, in each of their columns. Empty cells state nothing.
-pub(crate) struct Qualifiers(Vec<Qualifier>, FormatCurrencies);
+#[derive(Clone, Debug)]
+pub(crate) struct Qualifiers {
+    columns: Vec<Qualifier>,
+    format_currencies: FormatCurrencies,
+    stated_currencies: Vec<StatedCurrency>,
+    /// Whether an option has applied or dismissed the unit of a currency like `GBp`.
+    is_minor_unit_accepted: bool,
+}
 
 impl Default for Qualifiers {
     fn default() -> Self {
-        Self(
-            QUALIFIER_COLUMNS
+        Self {
+            columns: QUALIFIER_COLUMNS
                 .map(|column| Qualifier::new(column.name))
                 .into(),
-            FormatCurrencies::default(),
-        )
+            format_currencies: FormatCurrencies::default(),
+            stated_currencies: Vec::new(),
+            is_minor_unit_accepted: false,
+        }
     }
 }
 
@@ -94,24 +105,35 @@ impl Qualifiers {
         currency: &str,
         as_of: &str,
     ) -> Result<(), FileErrorKind> {
-        self.0[0].merge_value(line, currency)?;
-        self.0[1].merge_value(line, as_of)
+        self.columns[0].merge_value(line, currency)?;
+        self.columns[1].merge_value(line, as_of)
     }
 
-    /// Returns the first line that states a currency, and its text.
-    pub(crate) fn get_currency(&self) -> Option<&(usize, String)> {
-        self.0[0].first_value.as_ref()
+    /// Returns the first line and the text of each currency column.
+    pub(crate) fn iter_currencies(&self) -> impl Iterator<Item = &(usize, String)> {
+        (self.columns.iter().filter(|column| column.is_currency))
+            .filter_map(|column| column.first_value.as_ref())
+    }
+
+    /// Records that the currencies have passed the check of units.
+    pub(crate) fn accept_minor_unit(&mut self) {
+        self.is_minor_unit_accepted = true;
+    }
+
+    /// Takes the currencies that the heading of the amounts, titles and notes state.
+    pub(crate) fn set_stated_currencies(&mut self, currencies: Vec<StatedCurrency>) {
+        self.stated_currencies = currencies;
     }
 
     /// Takes the heading of the column whose as-of times [`Self::add_row`] got.
     pub(crate) fn set_as_of_heading(&mut self, heading: &str) {
-        self.0[1].has_date_heading = is_date_heading(heading);
+        self.columns[1].has_date_heading = is_date_heading(heading);
     }
 
     /// Takes the heading of the amounts. If it names their currency, further currencies describe other things.
     pub(crate) fn set_amount_heading(&mut self, heading: &str) {
-        self.0[0].is_in_amount_heading =
-            (self.0[0].first_value.as_ref()).is_some_and(|(_, currency)| {
+        self.columns[0].is_in_amount_heading =
+            (self.columns[0].first_value.as_ref()).is_some_and(|(_, currency)| {
                 iter_words(heading).any(|word| word.eq_ignore_ascii_case(currency))
             });
     }
@@ -121,11 +143,11 @@ impl Qualifiers {
         &mut self,
         currencies: FormatCurrencies,
     ) -> Result<(), LineError> {
-        self.1 = currencies;
-        if self.0[0].first_value.is_some() {
-            self.1.retain_codes();
+        self.format_currencies = currencies;
+        if self.columns[0].first_value.is_some() {
+            self.format_currencies.retain_codes();
         }
-        self.1.check_uniformity()
+        self.format_currencies.check_uniformity()
     }
 
     /// Reads the `ignored_columns` of `source` that have a further heading of a qualifier, and
@@ -138,16 +160,17 @@ impl Qualifiers {
         options: &InputOptions,
         ignored_columns: &mut Vec<String>,
     ) -> Result<(), LineError> {
-        let aliases = (QUALIFIER_COLUMNS.iter().zip(assigned_headings).zip(&self.0))
-            .filter(|((_, heading), qualifier)| {
-                heading.is_none() && !qualifier.is_in_amount_heading
-            })
-            .flat_map(|((column, _), _)| column.aliases)
-            .filter(|alias| {
-                ignored_columns
-                    .iter()
-                    .any(|heading| matches_column(heading, alias))
-            });
+        let aliases = (QUALIFIER_COLUMNS
+            .iter()
+            .zip(assigned_headings)
+            .zip(&self.columns))
+        .filter(|((_, heading), qualifier)| heading.is_none() && !qualifier.is_in_amount_heading)
+        .flat_map(|((column, _), _)| column.aliases)
+        .filter(|alias| {
+            ignored_columns
+                .iter()
+                .any(|heading| matches_column(heading, alias))
+        });
         let mut qualifiers = Vec::from_iter(aliases.map(|alias| Qualifier::new(alias)));
         if qualifiers.is_empty() {
             return Ok(());
@@ -165,7 +188,7 @@ impl Qualifiers {
             (qualifiers.iter_mut().zip(&row.cells[2..]))
                 .try_for_each(|(qualifier, cell)| qualifier.merge_value(row.line, cell.text))
         })?;
-        self.0.extend(qualifiers);
+        self.columns.extend(qualifiers);
         Ok(())
     }
 
@@ -176,12 +199,13 @@ impl Qualifiers {
         as_of: Option<SystemTime>,
     ) -> Result<(), LineError> {
         let as_of = as_of.map(|time| time.try_into().unwrap_or(Timestamp::MAX));
-        for qualifier in &self.0 {
+        for qualifier in &self.columns {
             let Some((line, text)) = &qualifier.first_value else {
                 continue;
             };
             let expected = if qualifier.is_currency {
-                (currency.filter(|currency| !text.eq_ignore_ascii_case(currency)))
+                let is_other_unit = is_minor_unit(text) && !self.is_minor_unit_accepted;
+                (currency.filter(|currency| is_other_unit || !text.eq_ignore_ascii_case(currency)))
                     .map(str::to_owned)
             } else {
                 let times = parse_times(text, qualifier.has_date_heading);
@@ -197,7 +221,10 @@ impl Qualifiers {
                 .attach_line(*line));
             }
         }
-        currency.map_or(Ok(()), |currency| self.1.check_currency(currency))
+        currency.map_or(Ok(()), |currency| {
+            self.format_currencies.check_currency(currency)?;
+            (self.stated_currencies.iter()).try_for_each(|stated| stated.check_currency(currency))
+        })
     }
 }
 
@@ -227,7 +254,7 @@ impl Qualifier {
                 first.len() == 1 && first == other
             })
         };
-        if first_text.eq_ignore_ascii_case(text) || !self.is_currency && is_same_time() {
+        if is_same_text(first_text, text) || !self.is_currency && is_same_time() {
             return Ok(());
         }
         Err(FileErrorKind::MixedValues {
@@ -246,14 +273,9 @@ fn find_qualifier_name(heading: &str) -> Option<&'static str> {
         .find(|name| matches_column(heading, name))
 }
 
-/// Returns whether `heading` is that of a currency or as-of column.
-pub fn is_qualifier_heading(heading: &str) -> bool {
-    find_qualifier_name(heading).is_some()
-}
-
 /// Refuses the further `columns` of a program's data frame if they contradict the `currency` or the
 /// `as_of` time of its job. Errors name the data frame `file_name`.
-pub fn check_qualifier_columns(
+pub(crate) fn check_qualifier_columns(
     file_name: &str,
     columns: &[MemoryColumn],
     currency: Option<&str>,
@@ -272,7 +294,11 @@ pub fn check_qualifier_columns(
             (qualifier.merge_value(line, Cell::new(cell.get_text(), false).text))
                 .map_err(|kind| kind.attach_line(line))?;
         }
-        Qualifiers(vec![qualifier], FormatCurrencies::default()).check_job(currency, as_of)
+        let qualifiers = Qualifiers {
+            columns: vec![qualifier],
+            ..Qualifiers::default()
+        };
+        qualifiers.check_job(currency, as_of)
     };
     (columns.iter().try_for_each(check_column)).map_err(|error| error.attach_file(file_name))
 }
@@ -330,6 +356,15 @@ impl StatedTime {
             Self::SecondOfDay(second) => second == time.as_second().rem_euclid(SECONDS_PER_DAY),
         }
     }
+}
+
+/// Returns whether `text` is a date with a time of day other than midnight.
+pub(crate) fn is_timestamp(text: &str) -> bool {
+    text.contains(':')
+        && matches!(
+            parse_dated_times(text, true)[..],
+            [StatedTime::Second(_), ..]
+        )
 }
 
 /// Returns every reading of `text`. A time without an offset is in UTC.

@@ -10,7 +10,7 @@ use crate::categories::CategoryColumn;
 use crate::counterparties::{CounterpartyList, check_id, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::group_ids::{check_selected_group_ids, is_error_value};
-use crate::list_columns::{ListCell, ListColumns};
+use crate::list_columns::{ListCell, ListColumns, ListCurrencies};
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
 use crate::output::escape_terminal_text;
@@ -69,6 +69,7 @@ pub struct ListFile {
     pub reports: Vec<ResolvedReport>,
     /// The options that the list was read with.
     pub options: ListFileOptions,
+    pub(crate) currencies: ListCurrencies,
 }
 
 impl From<CounterpartyList> for ListFile {
@@ -77,6 +78,7 @@ impl From<CounterpartyList> for ListFile {
             list,
             reports: Vec::new(),
             options: ListFileOptions::default(),
+            currencies: ListCurrencies::default(),
         }
     }
 }
@@ -99,11 +101,19 @@ impl ListFile {
             sheet: options.sheet.clone(),
             column: options.column.clone(),
         };
+        let mut currencies = columns.currencies;
+        currencies.file_name = file_name.to_owned();
         Ok(Self {
             list,
             reports,
             options: named.add_omitted(file_name, &ListFileOptions::default())?,
+            currencies,
         })
+    }
+
+    /// Refuses limits, or the numbers that a program reads, in another currency than the job's `currency`.
+    pub fn check_currency(&self, currency: Option<&str>) -> Result<(), FileError> {
+        currency.map_or(Ok(()), |currency| self.currencies.check_currency(currency))
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::fmt;
 
-use crate::amount::{format_amount, is_numeric};
-use crate::table::cell::{MAX_EXAMINED_BYTES, contains_word, iter_words};
+use crate::amount::{DecimalParser, ExactNumber, Rounding, format_amount, is_numeric};
+use crate::stated_currencies::is_minor_unit;
+use crate::table::Cell;
+use crate::table::cell::{MAX_EXAMINED_BYTES, contains_word, iter_words, restore_accented_words};
 
 /// Words that state a scale wherever they are, with its exponent.
 const UNIT_WORDS: [(&str, i8); 5] = [
@@ -57,8 +59,77 @@ const CURRENCIES: &str = "€ $ £ ¥ ₹ eur euro euros usd us dollar dollars g
     aed sar qar ils try thb myr idr twd rub uah bgn isk kr kč zł sterling ccy currency";
 
 /// A power of ten from 0.01 to 10^9, as its exponent.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Scale(i8);
+
+/// What a cell of a column of scales is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ScaleCell {
+    Unit(Scale),
+    /// A currency or a dash, which leaves the scale to the title.
+    Unstated,
+    /// A number like `1.000`, with its scale if the mark separates thousands.
+    Ambiguous(Scale),
+    /// A number like `-1000`, with the scale of its magnitude.
+    Negative(Scale),
+    OtherNumber,
+    OtherText,
+}
+
+impl ScaleCell {
+    /// Classifies `cell`, which may also be the exponent 0, 3, 6 or 9, or `B`. `parser` may know its decimal mark.
+    pub(crate) fn classify_cell(cell: Cell<'_>, parser: &DecimalParser) -> Self {
+        let parse_number = |number: &ExactNumber| match (&*number.digits, number.exponent) {
+            ("" | "3" | "6" | "9", 0) if !number.is_negative => {
+                Some(Scale(number.digits.parse().unwrap_or(0)))
+            }
+            _ => Scale::from_magnitude(number),
+        };
+        let is_currency_only = || {
+            (split_tokens(&cell.text.to_lowercase()).iter()).all(|token| is_currency(token.text))
+        };
+        match &list_numbers(cell, parser)[..] {
+            [number] => match parse_number(number) {
+                Some(scale) if number.is_negative => Self::Negative(scale),
+                Some(scale) => Self::Unit(scale),
+                None => Self::OtherNumber,
+            },
+            [] => match Scale::parse_text(cell.text) {
+                _ if matches!(cell.text, "" | "-") => Self::Unstated,
+                _ if cell.text == "B" => Self::Unit(Scale(9)),
+                Some(Scale::ONE) if is_currency_only() => Self::Unstated,
+                Some(scale) => Self::Unit(scale),
+                None => Self::OtherText,
+            },
+            numbers => (numbers.iter().filter_map(parse_number))
+                .max_by_key(|scale| scale.0)
+                .map_or(Self::OtherNumber, Self::Ambiguous),
+        }
+    }
+
+    /// Returns the scale that the cell may state.
+    pub(crate) fn get_scale(self) -> Option<Scale> {
+        match self {
+            Self::Unit(scale) | Self::Ambiguous(scale) | Self::Negative(scale) => Some(scale),
+            Self::Unstated => Some(Scale::ONE),
+            Self::OtherNumber | Self::OtherText => None,
+        }
+    }
+}
+
+/// Returns the possible values of `cell`. `(000)` is a word for thousands, and a percentage is no unit.
+fn list_numbers(cell: Cell<'_>, parser: &DecimalParser) -> Vec<ExactNumber> {
+    if cell.text.trim_start_matches('(').starts_with("000") {
+        return Vec::new();
+    }
+    let mut numbers = parser.list_readings(cell);
+    if cell.text.ends_with('%') {
+        numbers
+            .iter_mut()
+            .for_each(|number| number.exponent = isize::MIN);
+    }
+    numbers
+}
 
 impl Scale {
     pub(crate) const ONE: Self = Self(0);
@@ -73,14 +144,34 @@ impl Scale {
         self.0 % 3 == 0 || self.0 == -2
     }
 
+    /// Returns the scale of a value that is displayed in this one after `count` divisions by 1000.
+    pub(crate) fn divide_by_thousands(self, count: usize) -> Option<Self> {
+        let exponent = self.0.checked_sub(i8::try_from(3 * count).ok()?)?;
+        (exponent >= 0 || count == 0).then_some(Self(exponent))
+    }
+
+    fn from_magnitude(number: &ExactNumber) -> Option<Self> {
+        (number.digits == "1" && matches!(number.exponent, -2 | 0..=9))
+            .then_some(Self(number.exponent as i8))
+    }
+
     /// Parses text that is nothing but a scale, such as `1000`, `millions`, `kEUR` or `EUR`.
     pub(crate) fn parse_text(text: &str) -> Option<Self> {
         if text.len() > MAX_EXAMINED_BYTES {
             return None;
         }
+        let parser = DecimalParser::new(Rounding::Exact);
+        match &list_numbers(Cell::new(text, false), &parser)[..] {
+            [] if is_minor_unit(text) => return Some(Self(-2)),
+            [] => {}
+            [number] if !number.is_negative => return Self::from_magnitude(number),
+            _ => return None,
+        }
         let text = normalize_text(text);
-        if let Some(scale) = parse_factor(&text) {
-            return Some(scale);
+        // The tokens lack the sign of `-1000 EUR` and the mark of `x .1`.
+        let lost_prefixes = ["-1", "\u{2212}1", " .1"];
+        if text.starts_with(".1") || lost_prefixes.iter().any(|prefix| text.contains(prefix)) {
+            return None;
         }
         let tokens = split_tokens(&text);
         // The tokens lack the digits of a code like `M2`.
@@ -99,25 +190,20 @@ impl Scale {
         }
     }
 
-    /// Parses a cell of a column of scales, which may also be the exponent 0, 3, 6 or 9, `B` or a dash.
-    pub(crate) fn parse_cell(text: &str) -> Option<Self> {
-        match text {
-            "0" | "3" | "6" | "9" => text.parse().ok().map(Self),
-            "-" => Some(Self::ONE),
-            "B" => Some(Self(9)),
-            _ => Self::parse_text(text),
-        }
+    /// Returns the first of [`Self::list_statements`].
+    pub(crate) fn find_statement(text: &str) -> Option<Self> {
+        Self::list_statements(text).first().copied()
     }
 
-    /// Returns the scale other than 1 that a title, a heading or a note states. A quantity, as in
+    /// Returns the scales other than 1 that a title, a heading or a note states. A quantity, as in
     /// `above EUR 5 million`, states none.
-    pub(crate) fn find_statement(text: &str) -> Option<Self> {
+    pub(crate) fn list_statements(text: &str) -> Vec<Self> {
         if text.len() > MAX_EXAMINED_BYTES {
-            return None;
+            return Vec::new();
         }
         let normalized_text = normalize_text(text);
         let tokens = split_tokens(&normalized_text);
-        tokens.iter().enumerate().find_map(|(index, token)| {
+        let scales = tokens.iter().enumerate().filter_map(|(index, token)| {
             let get_text = |index: usize| tokens.get(index).map_or("", |token| token.text);
             let neighbors = [get_text(index.wrapping_sub(1)), get_text(index + 1)];
             let has_currency = neighbors.into_iter().any(is_currency);
@@ -137,7 +223,7 @@ impl Scale {
                 && (index == 1
                     || text.contains(token.text)
                     || contains_word(AMOUNT_WORDS, get_text(index - 2)));
-            (find_in(&UNIT_WORDS, true).or_else(|| parse_compound(token.text)))
+            (find_in(&UNIT_WORDS, true).or_else(|| Some(split_compound(token.text)?.1)))
                 .or_else(|| {
                     find_in(
                         &NAME_WORDS,
@@ -155,7 +241,9 @@ impl Scale {
                     })
                 })
                 .filter(|_| !token.follows_quantity && !is_code)
-        })
+        });
+        let minor_unit = iter_words(text).any(is_minor_unit).then_some(Self(-2));
+        scales.chain(minor_unit).collect()
     }
 }
 
@@ -168,7 +256,8 @@ impl fmt::Display for Scale {
 
 /// Returns `text` in lower case, with `1e3` and `10^3` written as `1000`.
 fn normalize_text(text: &str) -> String {
-    let mut text = text.to_lowercase().replace("mil millones", "billions");
+    let mut text = restore_symbols(&restore_accented_words(text.to_lowercase()))
+        .replace("mil millones", "billions");
     // `mil` is a million in English, and a thousand in Portuguese and Spanish.
     if iter_words(&text).any(|word| word == "mil")
         && iter_words(&text).any(|word| contains_word("r brl euros en em", word))
@@ -178,28 +267,64 @@ fn normalize_text(text: &str) -> String {
     for prefix in ["1e", "10^"] {
         if text.contains(prefix) {
             for exponent in [3, 6, 9] {
-                text = text.replace(
-                    &format!("{prefix}{exponent}"),
-                    &10u32.pow(exponent).to_string(),
-                );
+                let power = format!("{prefix}{exponent}");
+                if let Some((before, after)) = text.split_once(&power)
+                    && !after.starts_with(|next: char| next.is_ascii_digit())
+                {
+                    text = format!("{before}{}{after}", 10u32.pow(exponent));
+                }
             }
         }
     }
     text
 }
 
+/// Returns lower-case `text` with a space for each invalid byte between digits, and with a currency
+/// symbol for each that is no part of a word, as in `T€`.
+fn restore_symbols(text: &str) -> String {
+    let mut parts = text.split(char::REPLACEMENT_CHARACTER);
+    let mut restored = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        let is_boundary = |character: char| !character.is_alphabetic();
+        let before = restored.rsplit(is_boundary).next().unwrap_or_default();
+        let after = part.split(is_boundary).next().unwrap_or_default();
+        let is_unit = |word| parse_word(word).or(find_word(&AFFIXES, word)).is_some();
+        let character = match (before, after) {
+            _ if restored.ends_with(char::is_numeric) && part.starts_with(char::is_numeric) => ' ',
+            // A byte between spaces is also the French `à`.
+            ("", "") if part.starts_with(' ') && follows_other_word(&restored) => 'à',
+            ("", "") => '€',
+            ("", word) | (word, "") if is_unit(word) => '€',
+            _ => 'é',
+        };
+        restored.push(character);
+        restored.push_str(part);
+    }
+    restored
+}
+
+/// Returns whether `text` ends with a word that neither introduces nor is a scale, and a space.
+fn follows_other_word(text: &str) -> bool {
+    text.ends_with(' ')
+        && iter_words(text).last().is_some_and(|word| {
+            word.starts_with(char::is_alphabetic)
+                && !contains_word(INTRODUCTIONS, word)
+                && parse_word(word).is_none()
+        })
+}
+
 /// A word, a number, a date or a currency symbol.
-struct Token<'a> {
-    text: &'a str,
+pub(crate) struct Token<'a> {
+    pub(crate) text: &'a str,
     /// Whether only spaces separate it from a preceding number that is no year or date.
     follows_quantity: bool,
-    is_in_brackets: bool,
+    pub(crate) is_in_brackets: bool,
     /// Whether punctuation or the end of the text follows.
-    ends_phrase: bool,
+    pub(crate) ends_phrase: bool,
 }
 
 /// Splits lower-case `text`, and omits the words that link a scale to its currency.
-fn split_tokens(text: &str) -> Vec<Token<'_>> {
+pub(crate) fn split_tokens(text: &str) -> Vec<Token<'_>> {
     let (mut tokens, mut offset) = (Vec::new(), 0);
     let (mut follows_quantity, mut is_in_brackets) = (false, false);
     while let Some(first) = text[offset..].chars().next() {
@@ -268,13 +393,16 @@ fn parse_word(word: &str) -> Option<Scale> {
         .find_map(|table| find_word(table, word))
 }
 
-/// Parses a word like `keur` or `usdmm`.
-fn parse_compound(word: &str) -> Option<Scale> {
+/// Splits a word like `keur` or `usdmm` into its currency and its scale.
+pub(crate) fn split_compound(word: &str) -> Option<(&'static str, Scale)> {
     let mut currencies = CURRENCIES.split(' ').filter(|currency| currency.len() > 2);
     currencies.find_map(|currency| {
         let affix = (word.strip_suffix(currency))
             .or_else(|| word.strip_prefix(currency).filter(|&rest| rest != "t"))?;
-        parse_word(affix).or_else(|| find_word(&AFFIXES, affix))
+        Some((
+            currency,
+            parse_word(affix).or_else(|| find_word(&AFFIXES, affix))?,
+        ))
     })
 }
 

@@ -113,6 +113,8 @@ impl JobOptions {
             rounding_unit_hundredths: rounding_unit.unwrap_or(defaults.rounding_unit_hundredths),
             is_floored: self.floor,
         };
+        let list: ListFile = list.into();
+        list.check_currency(self.currency.as_deref())?;
         self.apply_options(JobParameters::new_report(id, list, &options)?)
     }
 
@@ -148,6 +150,7 @@ impl JobOptions {
                 let (sheet, column) = (self.sheet.take(), self.column.take());
                 let named = ListFileOptions { sheet, column };
                 let bound = list.bind_program(&program, &named, &ListFileOptions::default())?;
+                bound.1.check_currency(self.currency.as_deref())?;
                 JobParameters::new_list_program(id, bound)
             }
             None if program.get_list().is_some() => {

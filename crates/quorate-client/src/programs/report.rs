@@ -61,6 +61,7 @@ impl JobParameters {
             list,
             reports,
             options: list_options,
+            ..
         } = list.into();
         let top_count = if options.has_all_totals {
             MAX_COUNTERPARTY_COUNT

@@ -55,7 +55,7 @@ pub(super) struct Mark {
 }
 
 /// The cells with content of one row.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct RowText {
     line: u32,
     id_hash: u64,
@@ -76,7 +76,7 @@ impl RowText {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct MarkCollector {
     /// The last three rows. A label can name a cell of the row before it or after it.
     window: [RowText; 3],

@@ -1,10 +1,15 @@
 //! A bank's exposures, netted per counterparty.
 
+mod arrays;
 mod marks;
 mod other_columns;
 mod reader;
+mod renumbered_copies;
+mod row_checks;
 mod rows;
 mod signs;
+mod statements;
+mod terms;
 mod totals;
 mod units;
 
@@ -14,14 +19,20 @@ use std::time::SystemTime;
 use foldhash::HashMap;
 use zeroize::Zeroize;
 
+pub(crate) use self::arrays::ArrayRows;
 pub(crate) use self::reader::COLUMNS as EXPOSURE_COLUMNS;
+pub(crate) use self::signs::{is_negative_label, is_positive_label};
+pub(crate) use self::terms::{check_value_column, has_scale};
 use self::totals::GroupTotals;
+pub(crate) use self::units::UnitSource;
 use crate::counterparties::{CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError};
 use crate::file_source::FileSource;
 use crate::net_table::{BATCH_SIZE, NetTable};
 use crate::options::InputOptions;
+use crate::output::unescape_formula;
 use crate::qualifiers::Qualifiers;
+use crate::table::cell::trim_padding;
 use crate::table::{
     Column, ColumnType, MAX_ROW_COUNT, MemoryCell, OutsideRow, TableLayout, TableSource, parse_file,
 };
@@ -39,8 +50,11 @@ pub struct Exposures {
     layout: TableLayout,
     outside_rows: Vec<OutsideRow>,
     group_totals: GroupTotals,
+    unit_source: UnitSource,
     is_empty_allowed: bool,
     is_skip_allowed: bool,
+    /// Whether the IDs are values in memory, which no reader has unescaped.
+    is_in_memory: bool,
     source: Option<FileSource>,
 }
 
@@ -65,8 +79,7 @@ impl Exposures {
         source: TableSource<'_>,
         options: &InputOptions,
     ) -> Result<Self, FileError> {
-        let mut exposures =
-            Self::parse_column(file_name, source, options, options.has_control_total())?;
+        let mut exposures = Self::parse_column(file_name, source, options, 2)?;
         if let TableSource::Bytes(bytes) = source {
             exposures.source = Some(FileSource::new(bytes, options));
         }
@@ -78,14 +91,14 @@ impl Exposures {
         self.source.as_ref()
     }
 
-    /// Like [`Self::parse_table`], for a table whose rows the control total of another column may confirm.
+    /// Like [`Self::parse_table`], for amounts that the option `round` rounds to `place_count` decimal places.
     pub(crate) fn parse_column(
         file_name: &str,
         source: TableSource<'_>,
         options: &InputOptions,
-        has_control_total: bool,
+        place_count: u8,
     ) -> Result<Self, FileError> {
-        reader::read_exposures(file_name, source, options, has_control_total)
+        reader::read_exposures(file_name, source, options, place_count)
             .map_err(|error| error.attach_file(file_name))
     }
 
@@ -115,18 +128,7 @@ impl Exposures {
         rows: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<str>, bool)>,
         options: &InputOptions,
     ) -> Result<Self, FileError> {
-        let check_options = || {
-            options.refuse_sheet()?;
-            match options.column {
-                Some(_) => Err(FileErrorKind::InvalidOption(
-                    "column",
-                    "the input has no header".to_owned(),
-                )
-                .into()),
-                None => Ok(()),
-            }
-        };
-        check_options().map_err(|error: LineError| error.attach_file(file_name))?;
+        (options.refuse_headings()).map_err(|kind| LineError::from(kind).attach_file(file_name))?;
         // One further row shows that the limit is exceeded.
         let cells = rows
             .into_iter()
@@ -160,6 +162,19 @@ impl Exposures {
     /// Returns the number of distinct IDs.
     pub fn get_id_count(&self) -> usize {
         self.net_exposures.get_entries().len()
+    }
+
+    /// Returns the distinct IDs, as their first rows spell them.
+    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = &str> {
+        (self.net_exposures.get_entries().iter()).map(|net| self.net_exposures.get_spelling(net))
+    }
+
+    pub(crate) fn has_amounts(&self) -> bool {
+        (self.net_exposures.get_entries().iter()).any(|net| *net.hundredths != 0)
+    }
+
+    pub(crate) fn get_unit_source(&self) -> UnitSource {
+        self.unit_source
     }
 
     /// Returns the sum of all rows in hundredths.
@@ -212,11 +227,44 @@ impl Exposures {
         self.match_list(list, self.is_skip_allowed)
     }
 
+    /// Returns the row of `list` for each of `ids`, which these exposures must have, and the skipped IDs.
+    pub(crate) fn find_list_rows(
+        &self,
+        ids: &[&str],
+        list: &CounterpartyList,
+    ) -> Result<(Vec<Option<u32>>, Vec<String>), FileError> {
+        let (rows, skipped_ids) = self.match_entries(list, self.is_skip_allowed)?;
+        let table = &self.net_exposures;
+        let ids = Vec::from_iter(ids.iter().map(|id| normalize_id(trim_padding(id))));
+        let find_row = |net| rows[table.get_entries().element_offset(net?)?];
+        Ok((
+            table.find_entries(&ids).map(find_row).collect(),
+            skipped_ids,
+        ))
+    }
+
     fn match_list(
         &self,
         list: &CounterpartyList,
         is_skip_allowed: bool,
     ) -> Result<(Vec<i64>, Vec<String>), FileError> {
+        let (rows, skipped_ids) = self.match_entries(list, is_skip_allowed)?;
+        let mut amounts = vec![0; list.len()];
+        for (net, row) in self.net_exposures.get_entries().iter().zip(rows) {
+            if let Some(row) = row {
+                // The reader checked the range.
+                amounts[row as usize] += *net.hundredths as i64;
+            }
+        }
+        Ok((amounts, skipped_ids))
+    }
+
+    /// Returns the row of `list` for each distinct ID, and the skipped IDs.
+    fn match_entries(
+        &self,
+        list: &CounterpartyList,
+        is_skip_allowed: bool,
+    ) -> Result<(Vec<Option<u32>>, Vec<String>), FileError> {
         self.check_outside_rows(
             list.iter_counterparties()
                 .map(|counterparty| counterparty.id),
@@ -229,27 +277,26 @@ impl Exposures {
             .check_list(list)
             .map_err(|error| error.attach_file(&self.file_name))?;
         let table = &self.net_exposures;
-        let mut is_known = vec![false; table.get_entries().len()];
-        let mut amounts = Vec::with_capacity(list.len());
-        while amounts.len() < list.len() {
+        let mut rows = vec![None; table.get_entries().len()];
+        for first_row in (0..list.len() as u32).step_by(BATCH_SIZE) {
             let batch = Vec::from_iter(ids.by_ref().take(BATCH_SIZE));
-            for net in table.find_entries(&batch) {
-                // A stored list can have two Unicode forms of one ID. Only the first gets the amount.
-                let net = net.filter(|net| {
-                    (table.get_entries().element_offset(net))
-                        .is_some_and(|index| !std::mem::replace(&mut is_known[index], true))
-                });
-                // `finish_rows` checked the range.
-                amounts.push(net.map_or(0, |net| *net.hundredths as i64));
+            for (net, row) in table.find_entries(&batch).zip(first_row..) {
+                if let Some(index) = net.and_then(|net| table.get_entries().element_offset(net)) {
+                    // A stored list can have two Unicode forms of one ID. Only the first gets the amount.
+                    rows[index].get_or_insert(row);
+                }
             }
         }
+        if self.is_in_memory {
+            self.match_escaped_ids(list, &mut rows);
+        }
         let mut unknown_ids = Vec::from_iter(
-            (table.get_entries().iter().zip(is_known))
-                .filter(|(_, is_known)| !is_known)
+            (table.get_entries().iter().zip(&rows))
+                .filter(|(_, row)| row.is_none())
                 .map(|(net, _)| (table.get_spelling(net).to_owned(), net.first_line as usize)),
         );
         if is_skip_allowed || unknown_ids.is_empty() {
-            return Ok((amounts, unknown_ids.into_iter().map(|(id, _)| id).collect()));
+            return Ok((rows, unknown_ids.into_iter().map(|(id, _)| id).collect()));
         }
         let (first, line) = unknown_ids.remove(0);
         let kind = match unknown_ids.is_empty() {
@@ -260,6 +307,22 @@ impl Exposures {
             },
         };
         Err(kind.attach_line(line).attach_file(&self.file_name))
+    }
+
+    /// Finds the `rows` of the unlisted IDs that a data frame has kept as CSV output escapes them.
+    fn match_escaped_ids(&self, list: &CounterpartyList, rows: &mut [Option<u32>]) {
+        let mut list_rows = None;
+        for (id, row) in self.iter_ids().zip(rows) {
+            if row.is_none() && id.contains('\'') {
+                let list_rows = list_rows.get_or_insert_with(|| {
+                    let ids = list.iter_counterparties().map(|row| normalize_id(row.id));
+                    HashMap::from_iter(ids.zip(0u32..))
+                });
+                *row = list_rows
+                    .get(&*normalize_id(&unescape_formula(id)))
+                    .copied();
+            }
+        }
     }
 
     /// Refuses a row outside the table that has one of `known_ids` and a number.

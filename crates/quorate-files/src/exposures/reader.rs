@@ -2,14 +2,14 @@
 
 use zeroize::Zeroizing;
 
-use super::marks::{MarkCollector, get_column_bit};
-use super::other_columns::{OtherColumn, OtherColumns};
-use super::rows::{RowRecord, count_copies, hash_cell, hash_id, retain_first_copy};
-use super::signs::{SignReader, check_sign_column};
-use super::totals::{GroupTotals, check_totals};
-use super::units::{check_scale_column, check_statements};
+use super::marks::get_column_bit;
+use super::renumbered_copies::disregard_bookkeeping_columns;
+use super::row_checks::RowChecks;
+use super::rows::{RowRecord, hash_cell, hash_id};
+use super::signs::SignReader;
+use super::terms::TermChecks;
 use super::{AMOUNT_COLUMN, Exposures};
-use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding, split_sign};
+use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding, get_text_sign};
 use crate::counterparties::{ID_COLUMN, MAX_COUNTERPARTY_COUNT, check_id};
 use crate::error::{FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::net_table::NetTable;
@@ -40,183 +40,213 @@ const SIGN_POSITION: usize = 5;
 const ZERO_DASHES: [&str; 4] = ["-", "\u{2013}", "\u{2014}", "\u{2212}"];
 
 /// What the options and the other cells of its row say about an amount.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct AmountTerms {
     scale: Scale,
     is_negated: bool,
 }
 
-/// A row that depends on later rows: its amount is like `1,234`.
+/// A row that depends on later rows: its amount or its scale is like `1,234`.
 struct DeferredRow {
     index: usize,
     id: String,
     amount: Zeroizing<String>,
+    is_number: bool,
+    /// The cell of the scale, if it is the ambiguous one.
+    scale_text: Option<String>,
     terms: AmountTerms,
 }
 
 struct ExposureReader<'a> {
-    options: &'a InputOptions,
     /// The headings that the option `column` assigns.
     headings: [Option<String>; COLUMN_COUNT],
-    scale: Option<Scale>,
     signs: SignReader,
     parser: DecimalParser,
+    /// Each row is rounded to a multiple of this.
+    rounding_unit_hundredths: i64,
     net_exposures: NetTable,
     qualifiers: Qualifiers,
-    rows: Vec<RowRecord>,
     deferred_rows: Vec<DeferredRow>,
-    marks: MarkCollector,
-    other_columns: OtherColumns,
-    /// The line and the text of the first row that only states a scale.
-    scale_note: Option<(usize, String)>,
-    repeated_header_line: Option<usize>,
+    row_checks: RowChecks,
+    term_checks: TermChecks<'a>,
 }
 
+/// The option `round` rounds each row to `place_count` decimal places, at most 2.
 pub(super) fn read_exposures(
     file_name: &str,
     source: TableSource<'_>,
     options: &InputOptions,
-    has_control_total: bool,
+    place_count: u8,
 ) -> Result<Exposures, LineError> {
     let line_count = match source {
         TableSource::Bytes(bytes) => memchr::memchr_iter(b'\n', bytes).count(),
         TableSource::Columns(columns) => columns.first().map_or(0, |(_, cells)| cells.len()),
     };
-    let mut reader = ExposureReader::new(options, line_count.min(MAX_COUNTERPARTY_COUNT))?;
+    let mut reader =
+        ExposureReader::new(options, place_count, line_count.min(MAX_COUNTERPARTY_COUNT))?;
     let mut headings = reader.headings.clone();
     // A column of one of these names may mean something else, so only the option selects it.
     for position in [SCALE_POSITION, SIGN_POSITION] {
         headings[position].get_or_insert_default();
     }
-    let mut summary = read_table_with_headings(source, &COLUMNS, headings, options, |row| {
-        reader.add_row(row)
+    let mut summary =
+        read_table_with_headings(source, &COLUMNS, headings.clone(), options, |row| {
+            reader.add_row(row)
+        })?;
+    let columns = std::mem::take(&mut reader.term_checks.other_columns).attach_headings(&summary);
+    // A unit that no option applies is the likelier cause of a refused amount.
+    let deferred_outcome = reader.add_deferred_rows();
+    reader.read_qualifiers(source, options, &mut summary)?;
+    let ExposureReader {
+        mut net_exposures,
+        mut qualifiers,
+        mut row_checks,
+        term_checks,
+        parser,
+        ..
+    } = reader;
+    let unit = 10i64.pow(term_checks.units.get_file_scale().get_place_count().into());
+    let unit_source = term_checks.check_terms(&mut summary, &columns, &parser, &mut qualifiers)?;
+    deferred_outcome?;
+    disregard_bookkeeping_columns(&mut row_checks.rows, &columns, |visit_cell| {
+        read_table_with_headings(source, &COLUMNS, headings.clone(), options, |row| {
+            (row.visit_ignored_cells)(&mut |index, text| {
+                if !text.is_empty() {
+                    visit_cell(row.line, index, text);
+                }
+            });
+            Ok(())
+        })
+        .map(drop)
     })?;
-    let columns = std::mem::take(&mut reader.other_columns).attach_headings(&summary);
-    reader.check_scale_and_signs(&summary, &columns)?;
-    reader.add_deferred_rows()?;
-    reader.resolve_copies()?;
-    let row_count = reader.rows.len();
-    let group_totals = if has_control_total {
+    match row_checks.resolve_copies(options)? {
+        1 => {}
+        copy_count => net_exposures.divide_amounts(copy_count),
+    }
+    let row_count = row_checks.rows.len();
+    let has_repeated_ids =
+        (net_exposures.get_entries().iter()).any(|net| net.first_line != net.last_line);
+    let group_totals = row_checks.check_rows(options, &columns, has_repeated_ids, unit)?;
+    if options.has_control_total() {
         summary.outside_rows.clear();
-        GroupTotals::default()
-    } else {
-        reader.check_rows(&columns)?
-    };
-    reader.read_qualifiers(source, &mut summary)?;
-    check_net_range(&reader.net_exposures, AMOUNT_LIMIT_HUNDREDTHS)?;
+    }
+    check_net_range(&net_exposures, AMOUNT_LIMIT_HUNDREDTHS)?;
     let exposures = Exposures {
         file_name: file_name.to_owned(),
         row_count,
-        net_exposures: reader.net_exposures,
-        qualifiers: reader.qualifiers,
+        net_exposures,
+        qualifiers,
         layout: summary.layout,
         outside_rows: summary.outside_rows,
         group_totals,
+        unit_source,
         is_empty_allowed: options.allow_empty,
         is_skip_allowed: options.skip_unknown,
+        is_in_memory: matches!(source, TableSource::Columns(_)),
         source: None,
     };
     options.check_control_totals(row_count, exposures.get_total())?;
-    let table = &exposures.net_exposures;
-    exposures.check_outside_rows(
-        table
-            .get_entries()
-            .iter()
-            .map(|net| table.get_spelling(net)),
-    )?;
+    exposures.check_outside_rows(exposures.iter_ids())?;
     Ok(exposures)
 }
 
 impl<'a> ExposureReader<'a> {
-    fn new(options: &'a InputOptions, row_count: usize) -> Result<Self, FileErrorKind> {
+    fn new(
+        options: &'a InputOptions,
+        place_count: u8,
+        row_count: usize,
+    ) -> Result<Self, FileErrorKind> {
+        let (rounding, rounding_unit_hundredths) = match (options.round, place_count) {
+            (false, _) => (Rounding::NoiseOnly, 1),
+            (true, 2..) => (Rounding::HalfAwayFromZero, 1),
+            (true, _) => (Rounding::TowardZero, 10i64.pow(2 - u32::from(place_count))),
+        };
         let reader = Self {
-            options,
             headings: options.parse_headings(&COLUMNS)?,
-            scale: options.parse_scale()?,
             signs: SignReader::new(options.negative.as_deref()),
-            parser: DecimalParser::new(if options.round {
-                Rounding::HalfAwayFromZero
-            } else {
-                Rounding::NoiseOnly
-            }),
+            parser: DecimalParser::new(rounding),
+            rounding_unit_hundredths,
             net_exposures: NetTable::with_capacity(row_count, row_count * USUAL_ID_BYTES),
             qualifiers: Qualifiers::default(),
-            rows: Vec::with_capacity(row_count),
             deferred_rows: Vec::new(),
-            marks: MarkCollector::default(),
-            other_columns: OtherColumns::default(),
-            scale_note: None,
-            repeated_header_line: None,
+            row_checks: RowChecks {
+                rows: Vec::with_capacity(row_count),
+                ..RowChecks::default()
+            },
+            term_checks: TermChecks::new(options)?,
         };
-        let (name, cause) = if reader.scale.is_some() && reader.reads_column(SCALE_POSITION) {
-            ("scale", "it excludes --column scale=HEADING")
-        } else if options.negative.is_some() && !reader.reads_column(SIGN_POSITION) {
-            ("negative", "it requires --column sign=HEADING")
-        } else {
-            return Ok(reader);
-        };
-        Err(FileErrorKind::InvalidOption(name, cause.to_owned()))
-    }
-
-    fn reads_column(&self, position: usize) -> bool {
-        self.headings[position]
-            .as_ref()
-            .is_some_and(|heading| !heading.is_empty())
+        let sign_heading = reader.headings[SIGN_POSITION].as_deref();
+        if options.negative.is_some() && sign_heading.is_none_or(str::is_empty) {
+            let cause = "it requires --column sign=HEADING".to_owned();
+            return Err(FileErrorKind::InvalidOption("negative", cause));
+        }
+        Ok(reader)
     }
 
     fn add_row(&mut self, row: &Row<'_, COLUMN_COUNT>) -> Result<(), FileErrorKind> {
         let (line, [id, amount, currency, as_of, scale, sign]) = (row.line, row.cells);
         if let Some(text) = row.find_scale_note(amount) {
-            self.scale_note.get_or_insert((line, text));
+            self.term_checks.notes.add_note(line, &text);
             return Ok(());
         }
         if self.is_header(row) {
-            self.repeated_header_line.get_or_insert(line);
+            self.row_checks.repeated_header_line.get_or_insert(line);
             return Ok(());
         }
-        let index = self.rows.len();
+        self.term_checks.notes.start_row();
+        let index = self.row_checks.rows.len();
         check_limit("the number of rows", index + 1, MAX_ROW_COUNT)?;
         check_id(ID_COLUMN.name, id.text)?;
         self.qualifiers.add_row(line, currency.text, as_of.text)?;
-        let terms = AmountTerms {
-            scale: match scale.text {
-                "" => self.scale.unwrap_or_default(),
-                text => Scale::parse_cell(text)
-                    .ok_or_else(|| FileErrorKind::UnknownScale(truncate_cell(text)))?,
-            },
-            is_negated: self.signs.is_negative(sign.text)?,
-        };
-        self.rows.push(RowRecord {
+        let (mut terms, mut scale_text) = (AmountTerms::default(), None);
+        let text_sign = get_text_sign(amount.text);
+        // A closed position may have a placeholder as its scale or its sign.
+        if text_sign != 0 {
+            match self.term_checks.units.read_scale(line, scale, None)? {
+                Some(scale) => terms.scale = scale,
+                None => scale_text = Some(scale.text.to_owned()),
+            }
+            terms.is_negated = self.signs.is_negative(sign.text)?;
+        }
+        self.row_checks.rows.push(RowRecord {
             line: line as u32,
             id_hash: hash_id(id.text),
             content_hash: 0,
             filled_columns: 0,
             hundredths: Zeroizing::new(0),
         });
-        let amount_sign = match self.add_amount(index, id.text, amount, terms) {
-            Err(FileErrorKind::Amount {
-                cause: AmountError::Ambiguous,
-                ..
-            }) => {
-                self.deferred_rows.push(DeferredRow {
-                    index,
-                    id: id.text.to_owned(),
-                    amount: amount.text.to_owned().into(),
-                    terms,
-                });
-                split_sign(amount.text).0
-            }
-            outcome => outcome.map(|()| self.rows[index].hundredths.signum())?,
-        };
-        let record = &mut self.rows[index];
-        self.marks.start_row(record.line, id.text, record.id_hash);
+        let is_deferred = scale_text.is_some()
+            || match self.add_amount(index, id.text, amount, terms) {
+                Err(FileErrorKind::Amount {
+                    cause: AmountError::Ambiguous,
+                    ..
+                }) => true,
+                outcome => outcome.map(|()| false)?,
+            };
+        let RowChecks { rows, marks, .. } = &mut self.row_checks;
+        let record = &mut rows[index];
+        let mut amount_sign = record.hundredths.signum();
+        if is_deferred {
+            self.parser.record_mark(line, amount);
+            self.deferred_rows.push(DeferredRow {
+                index,
+                id: id.text.to_owned(),
+                amount: amount.text.to_owned().into(),
+                is_number: amount.is_number,
+                scale_text,
+                terms,
+            });
+            amount_sign = text_sign;
+        }
+        let other_columns = &mut self.term_checks.other_columns;
+        other_columns.start_row(amount_sign);
+        marks.start_row(record.line, id.text, record.id_hash);
         (row.visit_ignored_cells)(&mut |column_index, text| {
             if !text.is_empty() {
                 record.content_hash ^= hash_cell(column_index, text);
                 record.filled_columns |= get_column_bit(column_index);
-                self.marks.add_cell(column_index, text);
-                self.other_columns
-                    .add_cell(line, column_index, text, amount_sign);
+                marks.add_cell(column_index, text);
+                other_columns.add_cell(line, column_index, text, amount_sign);
             }
         });
         Ok(())
@@ -240,24 +270,29 @@ impl<'a> ExposureReader<'a> {
         amount: Cell<'_>,
         terms: AmountTerms,
     ) -> Result<(), FileErrorKind> {
-        let line = self.rows[index].line as usize;
-        let hundredths = match self
-            .parser
-            .parse_cell(line, amount, terms.scale.get_place_count())
-        {
-            Ok(..0) if terms.is_negated => return Err(FileErrorKind::DoubleNegation),
-            Ok(hundredths) if terms.is_negated => -hundredths,
-            Ok(hundredths) => hundredths,
-            Err(_) if ZERO_DASHES.contains(&amount.text) => 0,
-            Err(_) if amount.text.is_empty() => {
-                return Err(FileErrorKind::EmptyCell(AMOUNT_COLUMN.name));
-            }
-            Err(cause) => {
-                let text = truncate_cell(amount.text);
-                return Err(FileErrorKind::Amount { text, cause });
-            }
-        };
-        *self.rows[index].hundredths = hundredths;
+        let record = &mut self.row_checks.rows[index];
+        let line = record.line as usize;
+        let mut hundredths =
+            match self
+                .parser
+                .parse_cell(line, amount, terms.scale.get_place_count())
+            {
+                Ok(..0) if terms.is_negated => return Err(FileErrorKind::DoubleNegation),
+                Ok(hundredths) if terms.is_negated => -hundredths,
+                Ok(hundredths) => hundredths,
+                Err(_) if ZERO_DASHES.contains(&amount.text) => 0,
+                Err(_) if amount.text.is_empty() => {
+                    return Err(FileErrorKind::EmptyCell(AMOUNT_COLUMN.name));
+                }
+                Err(cause) => {
+                    let text = truncate_cell(amount.text);
+                    return Err(FileErrorKind::Amount { text, cause });
+                }
+            };
+        if let unit @ 2.. = self.rounding_unit_hundredths {
+            hundredths = hundredths.saturating_add(hundredths.signum() * (unit / 2)) / unit * unit;
+        }
+        *record.hundredths = hundredths;
         self.net_exposures.push_row(line, id, hundredths);
         check_limit(
             "the number of counterparties",
@@ -267,97 +302,36 @@ impl<'a> ExposureReader<'a> {
     }
 
     fn add_deferred_rows(&mut self) -> Result<(), LineError> {
-        for row in std::mem::take(&mut self.deferred_rows) {
-            self.add_amount(row.index, &row.id, Cell::new(&row.amount, false), row.terms)
-                .map_err(|kind| kind.attach_line(self.rows[row.index].line as usize))?;
+        for mut row in std::mem::take(&mut self.deferred_rows) {
+            let line = self.row_checks.rows[row.index].line as usize;
+            if let Some(text) = &row.scale_text {
+                let (units, cell) = (&mut self.term_checks.units, Cell::new(text, false));
+                let scale = units.read_scale(line, cell, Some(&self.parser));
+                row.terms.scale =
+                    (scale.map_err(|kind| kind.attach_line(line))?).unwrap_or_default();
+            }
+            let amount = Cell::new(&row.amount, row.is_number);
+            self.add_amount(row.index, &row.id, amount, row.terms)
+                .map_err(|kind| kind.attach_line(line))?;
         }
         self.net_exposures.merge_rows();
         Ok(())
     }
 
-    /// Refuses a stated scale or sign that no option applies or dismisses. A control total does
-    /// neither, since it may be in the file's own unit.
-    fn check_scale_and_signs(
-        &mut self,
-        summary: &TableSummary<COLUMN_COUNT>,
-        columns: &[OtherColumn],
-    ) -> Result<(), LineError> {
-        if self.headings[SCALE_POSITION].is_none() {
-            let scale = self.scale.unwrap_or_default();
-            columns
-                .iter()
-                .try_for_each(|column| check_scale_column(column, scale))?;
-        }
-        if self.scale.is_none() && !self.reads_column(SCALE_POSITION) {
-            let notes = [
-                self.scale_note.take(),
-                self.qualifiers.get_currency().cloned(),
-            ];
-            check_statements(summary, columns, notes.into_iter().flatten())?;
-        }
-        if self.headings[SIGN_POSITION].is_none() {
-            columns.iter().try_for_each(check_sign_column)?;
-        }
-        Ok(())
-    }
-
-    /// Applies the option `copies`.
-    fn resolve_copies(&mut self) -> Result<(), FileErrorKind> {
-        let Some(copy_count) = self.options.copies.filter(|&count| count != 1) else {
-            return Ok(());
-        };
-        if copy_count == 0 || !count_copies(&self.rows).is_multiple_of(copy_count) {
-            let cause = format!("the rows are not {copy_count} identical copies of an export");
-            return Err(FileErrorKind::InvalidOption("copies", cause));
-        }
-        retain_first_copy(&mut self.rows, copy_count);
-        self.net_exposures.divide_amounts(copy_count);
-        Ok(())
-    }
-
-    /// Refuses the evidence that some rows repeat or total others.
-    fn check_rows(&mut self, columns: &[OtherColumn]) -> Result<GroupTotals, LineError> {
-        self.rows.retain(|row| *row.hundredths != 0);
-        if self.options.copies.is_none() {
-            // One row that occurs twice is one coincidence.
-            let copy_count = count_copies(&self.rows);
-            if (2..self.rows.len()).contains(&copy_count) {
-                return Err(FileErrorKind::RepeatedRows(copy_count).into());
-            }
-            if let Some(line) = self.repeated_header_line {
-                return Err(FileErrorKind::RepeatedHeader.attach_line(line));
-            }
-        }
-        let marks = std::mem::take(&mut self.marks).into_marks(&self.rows, columns);
-        let has_repeated_ids = self
-            .net_exposures
-            .get_entries()
-            .iter()
-            .any(|net| net.first_line != net.last_line);
-        check_totals(
-            &self.rows,
-            has_repeated_ids,
-            marks,
-            self.scale.unwrap_or_default(),
-        )
-    }
-
     fn read_qualifiers(
         &mut self,
         source: TableSource<'_>,
+        options: &InputOptions,
         summary: &mut TableSummary<COLUMN_COUNT>,
     ) -> Result<(), LineError> {
         let [id, amount, currency, as_of, ..] = self.headings.clone();
-        self.qualifiers.set_amount_heading(&summary.headings[1]);
-        if currency.as_deref() != Some("") {
-            (self.qualifiers)
-                .set_format_currencies(std::mem::take(&mut summary.format_currencies))?;
-        }
+        (self.qualifiers)
+            .set_amount_heading(options.amount_name.as_ref().unwrap_or(&summary.headings[1]));
         self.qualifiers.read_further_columns(
             source,
             &[ID_COLUMN, AMOUNT_COLUMN, CURRENCY_COLUMN, AS_OF_COLUMN],
             [id, amount, currency, as_of],
-            self.options,
+            options,
             &mut summary.layout.ignored_columns,
         )?;
         self.qualifiers.set_as_of_heading(&summary.headings[3]);

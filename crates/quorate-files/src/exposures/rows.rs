@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 use crate::counterparties::normalize_id;
 use crate::table::cell::MAX_EXAMINED_BYTES;
 
+#[derive(Clone)]
 pub(super) struct RowRecord {
     pub(super) line: u32,
     pub(super) id_hash: u64,
@@ -39,8 +40,19 @@ impl RowRecord {
 
 /// Returns the largest number of identical copies that the nonzero `rows` consist of, which is 0 without any.
 pub(super) fn count_copies(rows: &[RowRecord]) -> usize {
+    count_equal_parts(rows, RowRecord::hash_row)
+}
+
+/// Like [`count_copies`], for only the IDs and the amounts.
+pub(super) fn count_pair_copies(rows: &[RowRecord]) -> usize {
+    count_equal_parts(rows, |row| {
+        FixedState::default().hash_one((row.id_hash, *row.hundredths))
+    })
+}
+
+fn count_equal_parts(rows: &[RowRecord], hash_row: impl Fn(&RowRecord) -> u64) -> usize {
     let nonzero_rows = rows.iter().filter(|row| *row.hundredths != 0);
-    let mut hashes = Vec::from_iter(nonzero_rows.map(RowRecord::hash_row));
+    let mut hashes = Vec::from_iter(nonzero_rows.map(hash_row));
     // One row without a copy, as the first usually is, spares the sorting.
     if hashes
         .split_first()

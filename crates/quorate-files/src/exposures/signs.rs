@@ -4,11 +4,19 @@
 
 use super::other_columns::{ColumnValue, OtherColumn};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
-use crate::table::cell::{contains_word, iter_words, normalize_heading};
+use crate::group_ids::is_placeholder;
+use crate::table::AmountFormats;
+use crate::table::cell::{
+    contains_word, iter_words, normalize_heading, restore_accented_words, trim_decimal_zeros,
+};
 
-const PLUS_SIGNS: &str = "+ (+) +1 1 1.0 plus pos positive";
-const MINUS_SIGNS: &str = "- (-) − – -1 -1.0 minus neg negative";
+const PLUS_SIGNS: &str = "+ (+) +1 1 plus pos positive";
+const MINUS_SIGNS: &str = "- (-) − – -1 minus neg negative";
 const LONG_POSITIONS: &str = "l long";
+const CLOSED_POSITIONS: &str = "0 zero flat closed";
+
+/// The values of a flag that is not set, and of one that is.
+const FLAGS: [&str; 2] = ["n no f false 0", "y yes t true x 1"];
 
 /// A sign only under [`SIGN_HEADINGS`], since it also stands for `performing`.
 const PLUS_INITIAL: &str = "p";
@@ -35,6 +43,9 @@ const GERMAN_HEADINGS: &str = "sh shkz shkzg sollhaben";
 /// Words of the headings under which single letters and digits can be signs.
 const INDICATOR_HEADINGS: &str = "side direction position indicator ind flag posting entry balance kennzeichen multiplier factor";
 
+/// Those of them under which letters and digits are signs also beside another value.
+const SIDE_HEADINGS: &str = "side direction posting multiplier";
+
 /// Further words that may precede or follow the name of a sign.
 const AFFIXES: &str = "amount amt exposure code mark kz";
 
@@ -45,6 +56,9 @@ const TYPE_HEADINGS: &str = "type typ nature txn transaction amount amt";
 const EXPLICIT_HEADINGS: &str = "sign amountsign amtsign exposuresign vorzeichen segno drcr debitcredit \
     creditdebit sollhaben afbij negative isnegative";
 
+/// Those of them under which a set flag is a minus sign.
+const FLAG_HEADINGS: &str = "negative isnegative";
+
 /// Words of the headings under which `+`, `C` or `short` is no sign.
 const OTHER_HEADINGS: &str = "rating grade notch modifier outlook trend watch term tenor maturity duration horizon card product";
 
@@ -52,7 +66,7 @@ const OTHER_HEADINGS: &str = "rating grade notch modifier outlook trend watch te
 pub(super) fn check_sign_column(column: &OtherColumn) -> Result<(), LineError> {
     let heading = normalize_heading(&column.heading);
     let has_word = |words| iter_words(&heading).any(|word| contains_word(words, word));
-    if column.has_more_values || has_word(OTHER_HEADINGS) {
+    if has_word(OTHER_HEADINGS) {
         return Ok(());
     }
     let name = String::from_iter(iter_words(&heading));
@@ -79,6 +93,10 @@ pub(super) fn check_sign_column(column: &OtherColumn) -> Result<(), LineError> {
         |value: &ColumnValue| value.has_positive_amount && value.has_negative_amount;
     let has_negative_amount = values.clone().any(|value| value.has_negative_amount);
     let build_error = |text: &str, line| {
+        // The suggested options would be refused for the encoding.
+        if text.contains(char::REPLACEMENT_CHARACTER) {
+            return FileErrorKind::InvalidEncoding("the column of signs").attach_line(line);
+        }
         let (heading, text) = (column.heading.clone(), truncate_cell(text));
         FileErrorKind::SignColumn { heading, text }.attach_line(line)
     };
@@ -88,10 +106,30 @@ pub(super) fn check_sign_column(column: &OtherColumn) -> Result<(), LineError> {
         };
         let is_positive = |value: &ColumnValue| is_spelling(positive, &value.text);
         let value = values.clone().find(is_negative)?;
-        let has_only_signs = values
-            .clone()
-            .all(|value| is_positive(value) || is_negative(&value));
-        let is_ambiguous = is_spelling("c k h s -1 -1.0 neg negative", &value.text);
+        let is_sign = |value: &ColumnValue| is_positive(value) || is_negative(&value);
+        let is_ledger_word = is_spelling(NOTATIONS[1][1], &value.text);
+        // In a row without an amount, `medium` still shows that a column of any name has terms.
+        let is_other = |value: &ColumnValue| {
+            let is_closed = has_indicator_heading
+                || has_type_heading
+                || is_ledger_word
+                || is_placeholder(&value.text)
+                || is_spelling(CLOSED_POSITIONS, &value.text);
+            value.is_significant() || !is_closed
+        };
+        let other_count = (values.clone())
+            .filter(|value| !is_sign(value) && is_other(value))
+            .count()
+            + column.further_row_count;
+        let is_ambiguous = is_spelling("c k h s -1 neg negative", &value.text);
+        // `long` and `short` beside `medium` are terms, and `C` and `D` beside `A` and `B` are grades.
+        let tolerates_others = match is_ambiguous {
+            true => has_word(SIDE_HEADINGS) && other_count == 1,
+            false => has_indicator_heading || is_ledger_word,
+        };
+        let has_majority = column.has_majority(is_sign);
+        let has_only_signs =
+            other_count == 0 || tolerates_others && has_majority && values.clone().any(is_positive);
         let is_stated = match values.clone().any(is_positive) {
             _ if *positive == PLUS_INITIAL => false,
             // The value of a trade has its own sign, whether the trade is long or short.
@@ -104,14 +142,34 @@ pub(super) fn check_sign_column(column: &OtherColumn) -> Result<(), LineError> {
             // A lone dash is also a placeholder.
             false => has_indicator_heading && !is_ambiguous && value.text.chars().count() > 1,
         };
-        (has_sign_heading || has_only_signs && is_stated).then_some((value, negative))
+        let is_named = has_sign_heading && (column.further_row_count == 0 || has_majority);
+        (is_named || has_only_signs && is_stated).then_some((value, negative))
     });
     let Some((value, negative)) = negative_value else {
+        let flagged_value = (values.clone())
+            .find(|value| is_spelling(FLAGS[1], &value.text) && value.has_positive_amount)
+            .filter(|_| contains_word(FLAG_HEADINGS, &name));
         let is_applied = has_negative_amount && !values.clone().any(has_both_signs);
-        return match &column.values[..] {
-            [_, value] if contains_word(EXPLICIT_HEADINGS, &name) && !is_applied => {
+        let is_explicit = contains_word(EXPLICIT_HEADINGS, &name) && column.further_row_count == 0;
+        let significant_values = Vec::from_iter(values.filter(|value| value.is_significant()));
+        let value = match (&column.values[..], &significant_values[..]) {
+            ([_, value], _) => Some(value),
+            (_, [_, value] | [_, value, _]) => Some(*value),
+            // The empty cells are the other value.
+            (_, [value]) if value.row_count < column.table_row_count => {
+                Some(*value).filter(|value| {
+                    !is_spelling(FLAGS[0], &value.text)
+                        && !(NOTATIONS.iter())
+                            .any(|[positive, _]| is_spelling(positive, &value.text))
+                })
+            }
+            _ => None,
+        };
+        return match (value.filter(|_| is_explicit && !is_applied), flagged_value) {
+            (Some(value), _) if column.values.len() > 1 || flagged_value.is_none() => {
                 Err(build_error("VALUE", value.first_line))
             }
+            (_, Some(value)) => Err(build_error(&value.text, value.first_line)),
             _ => Ok(()),
         };
     };
@@ -130,13 +188,51 @@ pub(super) fn check_sign_column(column: &OtherColumn) -> Result<(), LineError> {
     Err(build_error(&value.text, value.first_line))
 }
 
+/// Refuses a cell format that displays a positive amount as a negative one.
+pub(super) fn refuse_format_sign(formats: &AmountFormats) -> Result<(), LineError> {
+    (formats.negation.clone()).map_or(Ok(()), |(line, code)| {
+        Err(FileErrorKind::FormatSign(code).attach_line(line))
+    })
+}
+
+/// Returns whether the `text` after the digits of a number format marks a debit or a long position.
+pub(crate) fn is_positive_label(text: &str) -> bool {
+    is_spelling("d s", text.trim()) || has_sign_word(text, 0)
+}
+
+/// Returns whether the `text` after the digits of a number format marks a credit or a short position.
+pub(crate) fn is_negative_label(text: &str) -> bool {
+    is_spelling("c h", text.trim()) || has_sign_word(text, 1)
+}
+
+/// `side` is the index in each of [`NOTATIONS`].
+fn has_sign_word(text: &str, side: usize) -> bool {
+    (iter_words(text).filter(|word| word.chars().count() > 1))
+        .any(|word| (NOTATIONS.iter()).any(|notation| is_spelling(notation[side], word)))
+}
+
 fn is_spelling(spellings: &str, text: &str) -> bool {
-    contains_word(spellings, text.to_lowercase().trim_end_matches('.'))
+    contains_word(spellings, normalize_sign(text).trim_end_matches('.'))
+}
+
+/// Returns `text` in lower case, with `1` for `1.0` and `1,00`.
+fn normalize_sign(text: &str) -> String {
+    let text = restore_accented_words(text.to_lowercase());
+    if !text.ends_with('0') {
+        return text;
+    }
+    trim_decimal_zeros(&text.replace(',', ".")).to_owned()
+}
+
+/// Returns whether two values are spellings of one sign, as `C` and `CR` are.
+fn is_same_sign(first: &str, second: &str) -> bool {
+    (NOTATIONS.iter().flatten().chain(&FLAGS))
+        .any(|spellings| is_spelling(spellings, first) && is_spelling(spellings, second))
 }
 
 /// Reads the column that the option `column` assigns to `sign`.
 pub(super) struct SignReader {
-    /// The option `negative` in lower case. Without it, the column has plus and minus signs.
+    /// The normalized option `negative`. Without it, the column has plus and minus signs.
     negative_text: Option<String>,
     /// The first other value. A third one may be another spelling of either.
     positive_text: Option<String>,
@@ -145,7 +241,7 @@ pub(super) struct SignReader {
 impl SignReader {
     pub(super) fn new(negative_text: Option<&str>) -> Self {
         Self {
-            negative_text: negative_text.map(|text| text.trim().to_lowercase()),
+            negative_text: negative_text.map(|text| normalize_sign(text.trim())),
             positive_text: None,
         }
     }
@@ -156,10 +252,14 @@ impl SignReader {
         if text.is_empty() {
             return Ok(false);
         }
-        let value = text.to_lowercase();
+        let value = normalize_sign(text);
         match &self.negative_text {
             Some(negative_text) if *negative_text == value => Ok(true),
-            Some(_) if *self.positive_text.get_or_insert_with(|| value.clone()) == value => {
+            Some(_) if self.positive_text.as_ref() == Some(&value) => Ok(false),
+            Some(negative_text)
+                if self.positive_text.is_none() && !is_same_sign(negative_text, &value) =>
+            {
+                self.positive_text = Some(value);
                 Ok(false)
             }
             None if contains_word(MINUS_SIGNS, &value) => Ok(true),

@@ -10,7 +10,6 @@ use super::marks::{Mark, MarkKind};
 use super::rows::{RowRecord, hash_id};
 use crate::counterparties::CounterpartyList;
 use crate::error::{FileErrorKind, LineError};
-use crate::scale::Scale;
 
 /// Without a label, fewer sums than this are coincidences.
 const MIN_UNLABELLED_COUNT: usize = 3;
@@ -25,6 +24,8 @@ const MAX_BLOCK_LENGTH: usize = 1024;
 struct TotalRow {
     line: u32,
     id_hash: u64,
+    /// The index among the rows.
+    index: usize,
     summand_count: usize,
     /// Whether all summands have the ID of this row.
     is_within_counterparty: bool,
@@ -58,13 +59,15 @@ impl GroupTotals {
 }
 
 /// Refuses the subtotal of a counterparty among the nonzero `rows`, and returns the other totals.
+/// `unit` is the amount 1 as the file writes it. A control total confirms rows whose sum is not 0.
 pub(super) fn check_totals(
     rows: &[RowRecord],
     has_repeated_ids: bool,
     marks: impl Iterator<Item = Mark>,
-    scale: Scale,
+    unit: i64,
+    has_control_total: bool,
 ) -> Result<GroupTotals, LineError> {
-    let search = TotalSearch::new(rows, has_repeated_ids, scale);
+    let search = TotalSearch::new(rows, has_repeated_ids, unit);
     let mut totals = Vec::new();
     for mark in marks {
         totals.extend(search.find_marked_totals(&mark));
@@ -74,6 +77,14 @@ pub(super) fn check_totals(
     for is_reversed in [false, true] {
         totals.extend(search.find_counterparty_totals(is_reversed));
         totals.extend(search.find_block_totals(is_reversed));
+    }
+    if has_control_total
+        && search
+            .sum_rows(&HashSet::from_iter(totals.iter().map(|row| row.index)))
+            .sum
+            != 0
+    {
+        return Ok(GroupTotals::default());
     }
     totals.sort_by_key(|row| (!row.is_marked, row.line));
     match totals.iter().find(|row| row.is_within_counterparty) {
@@ -109,12 +120,12 @@ struct TotalSearch<'a> {
 }
 
 impl<'a> TotalSearch<'a> {
-    fn new(rows: &'a [RowRecord], has_repeated_ids: bool, scale: Scale) -> Self {
+    fn new(rows: &'a [RowRecord], has_repeated_ids: bool, unit: i64) -> Self {
         let mut keys = Vec::from_iter(rows.iter().map(|row| row.id_hash).zip(0..));
         if has_repeated_ids {
             keys.sort_unstable();
         }
-        let mut precision = 10i64.pow(scale.get_place_count().into());
+        let mut precision = unit;
         for row in rows {
             while precision > 1 && *row.hundredths % precision != 0 {
                 precision /= 10;
@@ -167,6 +178,7 @@ impl<'a> TotalSearch<'a> {
         TotalRow {
             line,
             id_hash,
+            index,
             summand_count,
             is_within_counterparty,
             is_marked: false,

@@ -2,11 +2,16 @@
 //!
 //! A title may be about another column, so the reader never multiplies by itself.
 
-use super::other_columns::OtherColumn;
+use super::other_columns::{ColumnValue, OtherColumn};
+use super::statements::{Scope, Statement};
+use crate::amount::{DecimalParser, Rounding};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
-use crate::scale::{AMOUNT_WORDS, Scale};
-use crate::table::cell::{contains_word, iter_words, normalize_heading};
-use crate::table::{RowLocation, TableSummary, matches_column};
+use crate::group_ids::is_placeholder;
+use crate::options::InputOptions;
+use crate::scale::{AMOUNT_WORDS, Scale, ScaleCell};
+use crate::stated_currencies::is_minor_unit;
+use crate::table::cell::{contains_word, iter_words, normalize_heading, trim_decimal_zeros};
+use crate::table::{AmountFormats, Cell, matches_column};
 
 /// The words of a heading that name a scale.
 const SCALE_HEADINGS: &str = "unit units uom scale scaling multiplier mult factor magnitude \
@@ -15,93 +20,199 @@ const SCALE_HEADINGS: &str = "unit units uom scale scaling multiplier mult facto
 /// The headings under which a number may also be a code, a quantity or the size of a bond.
 const QUANTITY_HEADINGS: [&str; 3] = ["unit", "units", "denomination"];
 
-/// Refuses the first text outside the data that states a scale. `notes` has further texts with their lines.
-pub(super) fn check_statements<const N: usize>(
-    summary: &TableSummary<N>,
-    columns: &[OtherColumn],
-    notes: impl Iterator<Item = (usize, String)>,
-) -> Result<(), LineError> {
-    let titles = summary.outside_rows.iter().filter_map(|row| {
-        let texts = Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str()));
-        let is_property = texts.len() == 2 && is_scale_heading(texts[0]);
-        let texts = match row.location {
-            RowLocation::InHeader => return None,
-            _ if is_property => vec![texts.join(": ")],
-            // A longer row of another sheet belongs to another table.
-            RowLocation::OtherSheet(_) if texts.len() > 1 => return None,
-            _ => Vec::from_iter(
-                texts
-                    .iter()
-                    .map(|&text| text.to_owned())
-                    .chain([texts.join(",")]),
-            ),
-        };
-        // A comma splits `40,000` in a title into two cells.
-        let is_fragment = |text: &String| row.cells.len() > 1 && text.starts_with("000");
-        let texts = Vec::from_iter(texts.into_iter().filter(|text| !is_fragment(text)));
-        Some(texts.into_iter().map(|text| (Some(row.line), text)))
-    });
-    let margin_notes = columns.iter().flat_map(|column| {
-        let is_note = column.values.is_empty()
-            && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {
-                contains_word(AMOUNT_WORDS, word) || Scale::parse_text(word).is_some()
-            });
-        let cells = (column.values.iter().filter(|_| column.heading.is_empty()))
-            .map(|value| (Some(value.first_line), value.text.clone()));
-        cells.chain(is_note.then(|| (None, column.heading.clone())))
-    });
-    let names = [Some(&summary.headings[1]), summary.layout.sheet.as_ref()];
-    let mut texts = (names.into_iter().flatten().map(|text| (None, text.clone())))
-        .chain(titles.flatten())
-        .chain(margin_notes)
-        .chain(notes.map(|(line, text)| (Some(line), text)));
-    texts.try_for_each(|(line, text)| {
-        let Some(scale) = Scale::find_statement(&text) else {
-            return Ok(());
-        };
-        let kind = FileErrorKind::StatedScale {
-            text: truncate_cell(&text),
-            factor: scale.to_string(),
-        };
-        Err(match line {
-            Some(line) => kind.attach_line(line),
-            None => kind.into(),
-        })
-    })
+/// Where a file states the scale that the option `scale` applies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum UnitSource {
+    Nowhere,
+    /// In the heading or the cell formats, which say nothing about another column.
+    Column,
+    Table,
 }
 
-/// Refuses a `column` that gives a row another scale than the `applied_scale`.
+/// Gives each row the scale that the options assign to it.
+pub(super) struct UnitReader {
+    /// The option `scale`.
+    scale: Option<Scale>,
+    /// The heading that the option `column` assigns to `scale`.
+    heading: Option<String>,
+    /// Knows the decimal mark of that column.
+    parser: DecimalParser,
+    /// The scales that the rows with an amount state, and whether one states none.
+    row_scales: Vec<Scale>,
+    has_unstated_row: bool,
+}
+
+impl UnitReader {
+    pub(super) fn new(options: &InputOptions) -> Result<Self, FileErrorKind> {
+        let reader = Self {
+            scale: options.parse_scale()?,
+            heading: options.find_heading("scale"),
+            parser: DecimalParser::new(Rounding::Exact),
+            row_scales: Vec::new(),
+            has_unstated_row: false,
+        };
+        if reader.scale.is_some() && reader.reads_column() {
+            let cause = "it excludes --column scale=HEADING".to_owned();
+            return Err(FileErrorKind::InvalidOption("scale", cause));
+        }
+        Ok(reader)
+    }
+
+    fn reads_column(&self) -> bool {
+        (self.heading.as_ref()).is_some_and(|heading| !heading.is_empty())
+    }
+
+    /// Returns the option `scale`, or 1.
+    pub(super) fn get_file_scale(&self) -> Scale {
+        self.scale.unwrap_or_default()
+    }
+
+    /// Returns the scale of a row with a nonzero amount and this `cell`. A cell like `1.000` needs the
+    /// `final_parser` of all amounts, and gives `None` without it.
+    #[inline]
+    pub(super) fn read_scale(
+        &mut self,
+        line: usize,
+        cell: Cell<'_>,
+        final_parser: Option<&DecimalParser>,
+    ) -> Result<Option<Scale>, FileErrorKind> {
+        if cell.text.is_empty() {
+            self.has_unstated_row = true;
+            return Ok(Some(self.get_file_scale()));
+        }
+        self.parser.record_mark(line, cell);
+        let parser = final_parser.filter(|_| !self.parser.has_proven_mark());
+        match ScaleCell::classify_cell(cell, parser.unwrap_or(&self.parser)) {
+            ScaleCell::Unit(scale) => {
+                if !self.row_scales.contains(&scale) {
+                    self.row_scales.push(scale);
+                }
+                Ok(Some(scale))
+            }
+            ScaleCell::Unstated => {
+                self.has_unstated_row = true;
+                Ok(Some(Scale::ONE))
+            }
+            ScaleCell::Ambiguous(_) if final_parser.is_none() => Ok(None),
+            ScaleCell::Ambiguous(_) => Err(FileErrorKind::AmbiguousScale(truncate_cell(cell.text))),
+            _ => Err(FileErrorKind::UnknownScale(truncate_cell(cell.text))),
+        }
+    }
+
+    /// Returns the scale that the other columns may state, unless an option has answered them.
+    pub(super) fn find_column_scale(&self) -> Option<Scale> {
+        let has_only_currencies =
+            self.reads_column() && self.has_unstated_row && self.row_scales.is_empty();
+        (self.heading.is_none() || has_only_currencies).then(|| self.get_file_scale())
+    }
+
+    /// Refuses the first of `statements` whose scale the options neither apply nor dismiss.
+    pub(super) fn check_statements(
+        &self,
+        statements: &[Statement],
+        formats: &AmountFormats,
+    ) -> Result<UnitSource, LineError> {
+        let has_no_amounts = self.row_scales.is_empty() && !self.has_unstated_row;
+        if self.scale == Some(Scale::ONE) || self.reads_column() && has_no_amounts {
+            return Ok(UnitSource::Table);
+        }
+        let is_applied = |statement: &&Statement| {
+            statement.scales.iter().any(|scale| match self.scale {
+                Some(applied) => applied == *scale,
+                None => !self.has_unstated_row && self.row_scales.contains(scale),
+            })
+        };
+        let applied_scopes =
+            (statements.iter().filter(is_applied)).map(|statement| statement.scope);
+        let is_applied_in = |scope| applied_scopes.clone().any(|other| other == scope);
+        let has_heading = is_applied_in(Scope::Heading);
+        let is_confirmed = applied_scopes.clone().next().is_some()
+            || self.row_scales.iter().any(|&scale| scale != Scale::ONE);
+        let is_overridden = |statement: &Statement| match statement.scope {
+            Scope::Table => has_heading,
+            Scope::AnySubject => is_confirmed,
+            Scope::Heading | Scope::Format | Scope::Rows => false,
+        };
+        let statement = statements.iter().find(|statement| {
+            !statement.scales.is_empty() && !is_applied(statement) && !is_overridden(statement)
+        });
+        if let Some(Statement {
+            line, text, scales, ..
+        }) = statement
+        {
+            let (text, factor) = (truncate_cell(text), scales[0].to_string());
+            let kind = match self.scale.is_some() || self.reads_column() {
+                true => FileErrorKind::ContradictedScale { text, factor },
+                false => FileErrorKind::StatedScale { text, factor },
+            };
+            return Err(LineError { line: *line, kind });
+        }
+        let mut scopes = applied_scopes.clone();
+        if self.scale.is_none()
+            || scopes.any(|scope| !matches!(scope, Scope::Heading | Scope::Format))
+        {
+            return Ok(UnitSource::Table);
+        }
+        match formats.plain_line {
+            _ if !is_confirmed => Ok(UnitSource::Nowhere),
+            Some(line) if !has_heading => Err(FileErrorKind::PartialScale.attach_line(line)),
+            _ => Ok(UnitSource::Column),
+        }
+    }
+}
+
+/// Refuses a `column` that gives a row another scale than the `applied_scale`. `parser` has read the
+/// amounts, which are under `amount_heading`.
 pub(super) fn check_scale_column(
     column: &OtherColumn,
+    amount_heading: &str,
     applied_scale: Scale,
+    parser: &DecimalParser,
 ) -> Result<(), LineError> {
-    let mut scales = column
-        .values
+    let classify_value =
+        |value: &ColumnValue| ScaleCell::classify_cell(Cell::new(&value.text, false), parser);
+    let get_scale = |value: &ColumnValue| classify_value(value).get_scale();
+    let has_quantity_heading = QUANTITY_HEADINGS
         .iter()
-        .map(|value| Scale::parse_cell(&value.text));
+        .any(|name| matches_column(&column.heading, name));
+    // A placeholder is an empty cell. So is other text in a row without an amount, unless it may be a business unit.
+    let values = Vec::from_iter(column.values.iter().filter(|value| {
+        classify_value(value) != ScaleCell::OtherText
+            || value.is_significant()
+            || has_quantity_heading && !is_placeholder(&value.text)
+    }));
     // A currency alone leaves the scale to the title. One text without a heading is a note.
-    if scales.clone().all(|scale| scale == Some(Scale::ONE))
+    if (values.iter()).all(|value| get_scale(value) == Some(Scale::ONE))
         || column.heading.is_empty() && column.values.len() == 1
     {
         return Ok(());
     }
-    let has_only_scales = !column.has_more_values && scales.all(|scale| scale.is_some());
-    let has_scale_heading = is_scale_heading(&column.heading);
-    let has_quantities = QUANTITY_HEADINGS
-        .iter()
-        .any(|name| matches_column(&column.heading, name))
-        && column.values.iter().any(|value| {
-            matches!(value.text.parse(), Ok(2..1000u32))
-                || Scale::parse_cell(&value.text).is_some_and(|scale| !scale.is_customary())
+    let has_only_scales =
+        column.further_row_count == 0 && values.iter().all(|value| get_scale(value).is_some());
+    let has_mostly_scales = has_only_scales
+        || column.has_majority(|value| get_scale(value).is_some())
+            && (values.iter()).all(|value| classify_value(value) != ScaleCell::OtherNumber);
+    let has_scale_heading = is_scale_heading(&column.heading, amount_heading);
+    let has_quantities = has_quantity_heading
+        && values.iter().any(|value| {
+            matches!(trim_decimal_zeros(&value.text).parse(), Ok(2..1000u32))
+                || get_scale(value).is_some_and(|scale| !scale.is_customary())
         });
-    let value = column.values.iter().find(|value| {
+    let value = values.iter().find(|value| {
         let is_word = value.text.contains(char::is_alphabetic);
-        // `M` or `10` may name a desk, and `millions` under `limit_unit` describes another column.
+        // `M` or `10` may name a desk, `millions` under `limit_unit` describes another column, and
+        // `GBp` may be the currency of a price.
         let is_stated = match Scale::find_statement(&value.text).filter(|_| is_word) {
-            Some(_) => has_scale_heading || has_only_scales && !has_other_subject(&column.heading),
-            None => has_scale_heading && has_only_scales && !has_quantities,
+            Some(_) if is_minor_unit(&value.text) => has_scale_heading,
+            Some(_) => {
+                has_scale_heading || has_mostly_scales && !has_other_subject(&column.heading)
+            }
+            None if is_word || has_quantity_heading => {
+                has_scale_heading && has_only_scales && !has_quantities
+            }
+            None => has_scale_heading && has_mostly_scales,
         };
-        is_stated && Scale::parse_cell(&value.text).is_some_and(|scale| scale != applied_scale)
+        is_stated && get_scale(value).is_some_and(|scale| scale != applied_scale)
     });
     value.map_or(Ok(()), |value| {
         Err(FileErrorKind::ScaleColumn {
@@ -124,10 +235,14 @@ fn has_other_subject(heading: &str) -> bool {
         && !iter_words(&heading).all(is_known)
 }
 
-/// Returns whether `heading` is like `amount_unit` or `reported_in`, and unlike `business_unit`.
-fn is_scale_heading(heading: &str) -> bool {
-    let heading = normalize_heading(heading);
+/// Returns whether `heading` is like `amount_unit` or `reported_in`, or like `limit_unit` for the
+/// `amount_heading` `limit`, and unlike `business_unit`.
+pub(super) fn is_scale_heading(heading: &str, amount_heading: &str) -> bool {
+    let [heading, amount_heading] = [heading, amount_heading].map(normalize_heading);
     let is_scale_word = |word| contains_word(SCALE_HEADINGS, word);
+    let is_subject = |word| {
+        contains_word(AMOUNT_WORDS, word) || iter_words(&amount_heading).any(|own| own == word)
+    };
     (iter_words(&heading).any(is_scale_word) || iter_words(&heading).last() == Some("in"))
-        && iter_words(&heading).all(|word| is_scale_word(word) || contains_word(AMOUNT_WORDS, word))
+        && iter_words(&heading).all(|word| is_scale_word(word) || is_subject(word))
 }

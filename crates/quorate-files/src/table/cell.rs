@@ -63,6 +63,9 @@ const SUBTOTAL_LABELS: &[&str] = &[
     "소계",
 ];
 
+/// The words for units and signs that a file in a Western European code page has with an invalid byte.
+const ACCENTED_WORDS: [&str; 5] = ["débit", "crédit", "unité", "échelle", "milhões"];
+
 /// The trimmed text of a cell.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Cell<'a> {
@@ -155,7 +158,18 @@ pub(crate) fn normalize_heading(heading: &str) -> String {
         }
         text.push(character);
     }
-    text.to_lowercase().replace("uo m", "uom")
+    restore_accented_words(text.to_lowercase()).replace("uo m", "uom")
+}
+
+/// Returns lower-case `text` with each of [`ACCENTED_WORDS`] whose accented letter is an invalid byte.
+pub(crate) fn restore_accented_words(text: String) -> String {
+    if !text.contains(char::REPLACEMENT_CHARACTER) {
+        return text;
+    }
+    ACCENTED_WORDS.iter().fold(text, |text, word| {
+        let invalid_word = word.replace(|letter: char| !letter.is_ascii(), "\u{fffd}");
+        text.replace(&invalid_word, word)
+    })
 }
 
 /// Returns whether `text` is one of the lower-case `words`, ignoring its letter case.

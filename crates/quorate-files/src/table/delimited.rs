@@ -75,7 +75,7 @@ pub(super) fn read_text<const N: usize>(
             alignment.check_record(&record)?;
         }
         max_cell_count = max_cell_count.max(record.get_cell_count());
-        // Invalid bytes in the other columns are harmless.
+        // The checks of the other columns recognize their words despite invalid bytes.
         let is_invalid = |cell: &Cell| cell.text.contains(char::REPLACEMENT_CHARACTER);
         if has_invalid_bytes && let Some(position) = row.cells.iter().position(is_invalid) {
             return Err(

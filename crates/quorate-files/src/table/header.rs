@@ -4,6 +4,7 @@ use super::cell::{MAX_EXAMINED_BYTES, iter_words};
 use super::{TableLayout, TableSummary};
 use crate::amount::is_numeric;
 use crate::error::{FileErrorKind, LineError, check_limit, truncate_cell};
+use crate::options::InputOptions;
 use crate::scale::Scale;
 
 /// The header must be among this many first rows with content.
@@ -132,6 +133,8 @@ pub(super) struct Schema<'a, const N: usize> {
     headings: [Option<String>; N],
     /// Whether a control total settles the doubts about rows.
     pub(super) has_control_total: bool,
+    /// Whether there is a control total, even one of 0.
+    pub(super) has_expected_total: bool,
 }
 
 pub(super) struct Header<const N: usize> {
@@ -149,12 +152,13 @@ impl<'a, const N: usize> Schema<'a, N> {
     pub(super) fn new(
         columns: &'a [Column; N],
         headings: [Option<String>; N],
-        has_control_total: bool,
+        options: &InputOptions,
     ) -> Self {
         Self {
             columns,
             headings,
-            has_control_total,
+            has_control_total: options.has_control_total(),
+            has_expected_total: options.expect_total.is_some(),
         }
     }
 
@@ -294,7 +298,7 @@ impl<const N: usize> Header<N> {
             ignored_indices,
             headings: self.headings,
             outside_rows,
-            format_currencies: Default::default(),
+            formats: Default::default(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use zeroize::Zeroize;
 
-use super::cell::trim_padding;
+use super::cell::{trim_decimal_zeros, trim_padding};
 use super::header::Schema;
 use super::{Cell, Column, ColumnType, Row, TableSummary};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
@@ -17,13 +17,19 @@ pub enum MemoryCell {
     Text(String),
     /// The digits of a number, with a decimal point and no grouping.
     Number(String),
+    /// The name of a type such as an enumeration, and the text that its value stands for. It may state a
+    /// unit or a sign, but is no ID or amount.
+    Label(&'static str, String),
     /// The name of any other type. Only a column that is ignored may have such a cell.
     Unsupported(String),
 }
 
 impl Zeroize for MemoryCell {
     fn zeroize(&mut self) {
-        let (Self::Text(text) | Self::Number(text) | Self::Unsupported(text)) = self;
+        let (Self::Text(text)
+        | Self::Number(text)
+        | Self::Label(_, text)
+        | Self::Unsupported(text)) = self;
         text.zeroize();
     }
 }
@@ -31,7 +37,10 @@ impl Zeroize for MemoryCell {
 impl MemoryCell {
     /// Returns the text, the digits or the name of the type.
     pub fn get_text(&self) -> &str {
-        let (Self::Text(text) | Self::Number(text) | Self::Unsupported(text)) = self;
+        let (Self::Text(text)
+        | Self::Number(text)
+        | Self::Label(_, text)
+        | Self::Unsupported(text)) = self;
         text
     }
 
@@ -48,6 +57,13 @@ impl MemoryCell {
                 })
             }
             Self::Number(text) => Ok(Cell::new(text, true)),
+            Self::Label(_, text) if column.column_type == ColumnType::Text => {
+                Ok(Cell::new(text, false))
+            }
+            Self::Label(type_name, _) => Err(FileErrorKind::UnsupportedType {
+                column: column.name,
+                type_name: (*type_name).to_owned(),
+            }),
             Self::Unsupported(type_name) => Err(FileErrorKind::UnsupportedType {
                 column: column.name,
                 type_name: truncate_cell(type_name),
@@ -91,9 +107,15 @@ pub(super) fn read_columns<const N: usize>(
             cells,
             visit_ignored_cells: &|visit_cell| {
                 for &(index, _) in &header.ignored_columns {
-                    if let Some(MemoryCell::Text(text) | MemoryCell::Number(text)) = get_cell(index)
-                    {
-                        visit_cell(index, trim_padding(text));
+                    match get_cell(index) {
+                        Some(MemoryCell::Text(text) | MemoryCell::Label(_, text)) => {
+                            visit_cell(index, trim_padding(text))
+                        }
+                        // `1.000` would be ambiguous as text.
+                        Some(MemoryCell::Number(text)) => {
+                            visit_cell(index, trim_decimal_zeros(text))
+                        }
+                        Some(MemoryCell::Unsupported(_)) | None => {}
                     }
                 }
             },

@@ -23,8 +23,8 @@ use self::header::Schema;
 pub use self::header::matches_column;
 pub(crate) use self::header::{Column, ColumnType, OutsideRow, RowLocation};
 pub use self::memory::{MemoryCell, MemoryColumn};
+pub(crate) use self::workbook::AmountFormats;
 use crate::error::{FileError, FileErrorKind, LineError, check_limit};
-use crate::format_currencies::FormatCurrencies;
 use crate::options::InputOptions;
 use crate::output::unescape_formula;
 use crate::scale::Scale;
@@ -64,6 +64,19 @@ pub struct TableLayout {
     pub skipped_total_count: usize,
 }
 
+impl TableLayout {
+    /// Adds the layout of a further sheet of the same workbook.
+    pub(crate) fn add_sheet(&mut self, other: &Self) {
+        if let Some((names, name)) = self.sheet.as_mut().zip(other.sheet.as_ref()) {
+            names.extend([", ", name]);
+            self.ignored_sheets.retain(|ignored| ignored != name);
+        }
+        self.ignored_columns
+            .extend_from_slice(&other.ignored_columns);
+        self.skipped_total_count += other.skipped_total_count;
+    }
+}
+
 fn is_zero(count: &usize) -> bool {
     *count == 0
 }
@@ -79,7 +92,7 @@ pub(crate) struct TableSummary<const N: usize> {
     pub(crate) headings: [String; N],
     /// The rows above the header and the first rows of other sheets, which must not be data.
     pub(crate) outside_rows: Vec<OutsideRow>,
-    pub(crate) format_currencies: FormatCurrencies,
+    pub(crate) formats: AmountFormats,
 }
 
 /// A data row.
@@ -193,7 +206,9 @@ pub(crate) fn read_table_with_headings<const N: usize>(
     options: &InputOptions,
     mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), FileErrorKind>,
 ) -> Result<TableSummary<N>, LineError> {
-    let schema = Schema::new(columns, headings, options.has_control_total());
+    let schema = Schema::new(columns, headings, options);
+    // Only a file has the apostrophes of CSV output.
+    let is_file = matches!(source, TableSource::Bytes(_));
     let visit_row = |row: &Row<'_, N>| {
         let longest_bytes = row
             .cells
@@ -205,7 +220,7 @@ pub(crate) fn read_table_with_headings<const N: usize>(
             MAX_CELL_BYTES,
         )
         .and_then(
-            |()| match row.cells.iter().any(|cell| cell.text.contains('\'')) {
+            |()| match is_file && row.cells.iter().any(|cell| cell.text.contains('\'')) {
                 true => visit_unescaped_row(row, columns, &mut visit_row),
                 false => visit_row(row),
             },

@@ -98,8 +98,30 @@ fn a_formula_is_refused_if_the_workbook_says_that_its_values_are_outdated() {
 }
 
 #[test]
+fn a_saved_value_that_contradicts_its_operands_is_refused() {
+    let refusal = "is not the result of its formula";
+    let cases = [
+        ("A|=C2*D2->7|1|5", "line 2: the saved value of B2 "),
+        ("A|=C2->7|=D2*2->7|5", "line 2: the saved value of C2 "),
+        ("A|=SUM(C2:D2)->7|1|5", refusal),
+        ("A|=ROUND(MAX(0,C2-D2)*50%,2)->3.5|9|5", refusal),
+        ("A|=C2*$D$2->6|2|3\nB|=C3*$D$2->10|5", "line 3"),
+        ("A|=-(C2+D2)*2->-12|1|5", "[A -12.00]"),
+        ("A|=ROUND(C2*D2,2)->2.68|2.675|1", "[A 2.68]"),
+        ("A|=ROUND(C2/D2,-1)->30|100|3", "[A 30.00]"),
+        ("A|=C2/D2->33.33|100|3", "[A 33.33]"),
+        ("A|=MIN(C2,D2)->4|4", "[A 4.00]"),
+        ("A|=C2^2+D2->14|3|5", "[A 14.00]"),
+        ("A|=IF(C2>1,C2,D2)->5|1|5", "[A 5.00]"),
+    ];
+    assert_cases(&cases, |rows| {
+        read_amounts(build_formula_workbook(rows, ""), json!({}))
+    });
+}
+
+#[test]
 fn a_control_total_refuses_an_outdated_value_that_the_workbook_does_not_reveal() {
-    let bytes = build_formula_workbook("A|=C2*D2->7|1|5", "");
+    let bytes = build_formula_workbook("A|=C2*[1]Rates!A1->7|1|5", "");
     assert_eq!(
         read_amounts(&bytes, json!({"expect_total": "7"})),
         "[A 7.00]"

@@ -18,12 +18,3 @@ fn a_unit_in_unknown_words_is_refused() {
     let amounts = read_amounts("Tuhandetes\ncounterparty_id,exposure\nA,5\n", json!({}));
     assert_ne!(amounts, "[A 5.00]", "the unit is lost");
 }
-
-/// The same rows are two loans of 5 to A and two of 7 to B.
-#[test]
-#[should_panic(expected = "the export counts twice")]
-fn a_doubled_export_with_row_numbers_is_refused() {
-    let text = "row,counterparty_id,exposure\n1,A,5\n2,B,7\n3,A,5\n4,B,7\n";
-    let amounts = read_amounts(text, json!({}));
-    assert_ne!(amounts, "[A 10.00, B 14.00]", "the export counts twice");
-}

@@ -63,3 +63,39 @@ fn the_suggested_option_works_if_a_zero_row_has_no_copy() {
         "[A 200.00, B 7.50]"
     );
 }
+
+#[test]
+fn a_doubled_export_with_row_numbers_is_refused() {
+    let build_rows = |label: &str| {
+        let rows = ["A,1", "B,2", "C,3", "G7,4", "7,50"];
+        String::from_iter(rows.map(|row| format!("{row},{label}\n")))
+    };
+    let two_runs = build_rows("first") + &build_rows("second");
+    let refusal = "pass --copies 2 ";
+    assert_csv_cases(&[
+        ("exposure,row\nA,5,1\nB,7,2\nA,5,3\nB,7,4\n", refusal),
+        ("exposure,row\nA,5,1\nA,5,3\nB,7,2\nB,7,4\n", refusal),
+        (
+            "exposure,loaded\nA,5,2027-01-06 17:00\nB,7,2027-01-06 17:00\nA,5,2027-01-06 17:05\nB,7,2027-01-06 17:05\n",
+            refusal,
+        ),
+        (&format!("exposure,batch\n{two_runs}"), refusal),
+        (&format!("exposure,tranche\n{two_runs}"), "[A 2.00,"),
+        (
+            "exposure,loan_no\nA,5,1\nA,5,2\nB,7,3\nB,7,4\n",
+            "[A 10.00,",
+        ),
+        ("exposure,desk\nA,5,1\nA,5,2\nB,7,1\nB,7,2\n", "[A 10.00,"),
+        (
+            "exposure,row,desk\nA,5,1,x\nA,5,2,y\nB,7,3,x\nB,7,4,y\n",
+            "[A 10.00,",
+        ),
+        ("exposure,row\nA,5,1\nA,5,2\n", "[A 10.00]"),
+    ]);
+    let text = "row,counterparty_id,loan_no,exposure\n1,A,8,5\n2,B,9,7\n3,A,8,5\n4,B,9,7\n";
+    assert_eq!(read_amounts(text, json!({"copies": 2})), "[A 5.00, B 7.00]");
+    assert_eq!(
+        read_amounts(text, json!({"copies": 1})),
+        "[A 10.00, B 14.00]"
+    );
+}

@@ -47,7 +47,8 @@ fn a_stated_unit_is_refused_wherever_it_is_and_the_option_settles_it() {
                         refusal.contains(&format!("pass --scale {factor} ")),
                         "{file}: {refusal}"
                     );
-                    let options = json!({"column": column, "scale": factor});
+                    // Some of the texts also state another currency.
+                    let options = json!({"column": format!("{column},currency="), "scale": factor});
                     assert_eq!(read_amounts(&bytes, options), expected, "{file}");
                 }
             }

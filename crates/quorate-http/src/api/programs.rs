@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use quorate_client::{AuditDocument, JobDescription, JobOptions, ValueReader};
 use quorate_files::{InputOptions, ProgramResult};
 use serde::Serialize;
+use tokio::sync::watch;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -107,20 +108,25 @@ async fn submit_arrays(
     let read_job = async { Ok(client.get_job_as_of(&id, as_of, deadline).await?) };
     let (upload, job) = tokio::try_join!(state.read_upload(&client, deadline, request), read_job)?;
     let owned_client = client.clone();
+    // A late input is read again for a later occurrence, whose list may lack other IDs.
+    let (skipped_sender, skipped_ids) = watch::channel(Vec::new());
     let parse_values = move || {
         job.require_custom_program()?;
         let file = upload.parse_input_file(options)?;
-        let reader =
-            ValueReader::new(move |job| Ok(owned_client.read_program_values(job, &file)?.0));
+        let reader = ValueReader::new(move |job| {
+            let (values, _) = owned_client.read_program_values(job, &file)?;
+            skipped_sender.send_replace(values.skipped_ids.clone());
+            Ok(values)
+        });
         Ok((reader.read_values(&job)?, reader, job, upload.into_permit()))
     };
     let (values, reader, job, _permit) =
         state.run_blocking(&client, deadline, parse_values).await?;
     let source = query.find_proof_source(&values)?;
-    let skipped_ids = values.skipped_ids.clone();
     let receipt = (state.submissions)
         .submit_input(&client, &job, values, query.build_options(reader), deadline)
         .await?;
+    let skipped_ids = skipped_ids.borrow().clone();
     Ok(Json(SavedArrays {
         job_id: receipt.job.get_id().to_string(),
         is_late: receipt.record.missed_occurrence.is_some(),

@@ -52,6 +52,7 @@ impl InputArguments {
             expect_total: self.expect_total.clone(),
             allow_empty: self.allow_empty,
             skip_unknown: self.skip_unknown,
+            amount_name: None,
         }
     }
 }

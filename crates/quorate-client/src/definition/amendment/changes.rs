@@ -109,6 +109,7 @@ impl AmendmentOptions {
                 ("sheet" | "column" | "counterparties", Some(list)) => {
                     let [named, kept] = self.get_list_options(job);
                     let bound = list.bind_program(program, &named, &kept)?;
+                    bound.1.check_currency(old.currency.as_deref())?;
                     JobParameters::new_list_program(old.id.clone(), bound)
                 }
                 ("sheet" | "column", None) => {
@@ -249,6 +250,7 @@ impl AmendmentOptions {
     ) -> Result<ListFile, ClientError> {
         let [named, kept] = self.get_list_options(job);
         let file = ListFile::parse_amended_table(file_name, source, &named, &kept, definitions)?;
+        file.check_currency(job.instance.get_specification().currency.as_deref())?;
         if (job.instance.get_specification().kept_options.column).is_none()
             && self.column.is_none()
             && file.suggests_other_headings(source, job.require_counterparties()?)

@@ -1,20 +1,23 @@
 //! Rows of an xlsx workbook, from the selected sheet or the one sheet that has the header.
 //!
-//! A cell has its saved value, and no formula is evaluated. `journal/workbook-reader.md` says why no
+//! A cell has its saved value, and no formula is evaluated in its place. `journal/workbook-reader.md` says why no
 //! library reads the format.
 
 mod arrays;
+mod format_labels;
 mod formula;
 mod number_format;
 mod operand_totals;
 mod package;
 mod references;
 mod rows;
+mod saved_values;
 mod sheet;
 mod surplus;
 mod tokens;
 mod xml;
 
+pub(crate) use self::format_labels::AmountFormats;
 use self::package::{Package, SheetEntry, Workbook};
 use self::rows::SheetTable;
 use self::sheet::{Origin, SheetReader};
@@ -22,7 +25,6 @@ use self::surplus::SurplusCheck;
 use super::header::{Header, HeaderSearch, RowLocation, Schema};
 use super::{Row, TableSummary};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
-use crate::format_currencies::FormatCurrencies;
 
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
 
@@ -45,7 +47,7 @@ pub(super) fn read_sheets<const N: usize>(
         (None::<(&SheetEntry, _)>, Vec::new(), 0);
     let is_readable = |sheet: &SheetEntry| !sheet.is_hidden || sheet_name.is_some();
     let mut search = HeaderSearch::default();
-    let mut format_currencies = FormatCurrencies::default();
+    let mut formats = AmountFormats::default();
     for sheet in select_sheets(workbook, sheet_name)? {
         let sheet_text = &package.read_part(&sheet.path)?;
         let mut reader = SheetReader::new(sheet_text, workbook)?;
@@ -78,7 +80,7 @@ pub(super) fn read_sheets<const N: usize>(
             };
             let mut surplus = SurplusCheck::new(schema, &header);
             skipped_total_count =
-                table.read_rows(reader, &mut surplus, &mut format_currencies, &mut visit_row)?;
+                table.read_rows(reader, &mut surplus, &mut formats, &mut visit_row)?;
             for row in surplus.finish_rows()? {
                 row.reserve_memory(&mut search.size_bytes)?;
                 outside_rows.push(row);
@@ -96,7 +98,7 @@ pub(super) fn read_sheets<const N: usize>(
     summary.layout.ignored_sheets = names.filter(|name| *name != sheet.name).collect();
     summary.layout.sheet = Some(sheet.name.clone());
     summary.layout.skipped_total_count = skipped_total_count;
-    summary.format_currencies = format_currencies;
+    summary.formats = formats;
     Ok(summary)
 }
 

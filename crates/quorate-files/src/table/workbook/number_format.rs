@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 
+use super::format_labels::FormatLabels;
 use super::xml::XmlReader;
 use crate::error::FileErrorKind;
-use crate::format_currencies::find_format_currency;
 
 /// Stand for a digit in a [`DigitPattern`]: `0`, and `#` or `?`. XML cannot contain them.
 const DIGIT_PLACEHOLDER: char = '\0';
@@ -184,8 +184,8 @@ fn fill_placeholder(character: char, digits: &mut impl Iterator<Item = char>) ->
 #[derive(Default)]
 pub(super) struct Styles {
     custom_formats: HashMap<u32, NumberFormat>,
-    /// The currency that a format displays, by the ID of the format.
-    currencies: HashMap<u32, String>,
+    /// What a format says about an amount, by the ID of the format.
+    labels: HashMap<u32, FormatLabels>,
     format_ids: Vec<u32>,
 }
 
@@ -206,8 +206,7 @@ impl Styles {
                 if child.get_name() == "xf" {
                     styles.format_ids.push(id);
                 } else if let Some(code) = child.get_attribute("formatCode")? {
-                    (styles.currencies)
-                        .extend(find_format_currency(&code).map(|label| (id, label)));
+                    styles.labels.insert(id, FormatLabels::parse_code(&code));
                     styles
                         .custom_formats
                         .insert(id, NumberFormat::parse_code(&code));
@@ -218,9 +217,8 @@ impl Styles {
         Ok(styles)
     }
 
-    pub(super) fn get_currency(&self, style_index: usize) -> Option<&str> {
-        let id = self.format_ids.get(style_index)?;
-        self.currencies.get(id).map(String::as_str)
+    pub(super) fn get_labels(&self, style_index: usize) -> Option<&FormatLabels> {
+        self.labels.get(self.format_ids.get(style_index)?)
     }
 
     pub(super) fn get_format(&self, style_index: usize) -> &NumberFormat {

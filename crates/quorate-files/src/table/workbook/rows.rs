@@ -5,16 +5,17 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 
+use super::format_labels::AmountFormats;
 use super::formula::{Aggregation, find_column_dependency, parse_corners};
 use super::operand_totals::{SummedRows, find_operand_total};
 use super::package::{SheetEntry, Workbook};
 use super::references::{FormulaResolver, format_position};
+use super::saved_values::find_outdated_cell;
 use super::sheet::{Origin, SheetCell, SheetReader};
 use super::surplus::SurplusCheck;
 use super::xml::XmlReader;
 use crate::counterparties::normalize_id;
 use crate::error::{FileErrorKind, LineError, truncate_cell};
-use crate::format_currencies::FormatCurrencies;
 use crate::table::cell::{has_total_word, is_total_label};
 use crate::table::header::{Header, HeaderSearch, Schema};
 use crate::table::{Cell, ColumnType, Row};
@@ -115,7 +116,7 @@ impl<const N: usize> SheetTable<'_, N> {
         &self,
         mut reader: SheetReader<'_>,
         surplus: &mut SurplusCheck,
-        format_currencies: &mut FormatCurrencies,
+        formats: &mut AmountFormats,
         mut visit_row: impl FnMut(&Row<'_, N>) -> Result<(), LineError>,
     ) -> Result<usize, LineError> {
         let mut merged_ranges = read_merged_ranges(self.sheet_text, self.header)?;
@@ -128,6 +129,8 @@ impl<const N: usize> SheetTable<'_, N> {
         let mut group_spellings = HashMap::default();
         let amount_position = (self.schema.columns.iter())
             .position(|column| column.column_type == ColumnType::Summand);
+        let (mut value_resolver, mut outdated_cell) = (FormulaResolver::new(self.workbook), None);
+        let number_position = self.schema.find_number_column();
         let (mut has_nonzero_amount_formula, mut zero_amount_formula_line) = (false, None);
         let mut summed_rows = SummedRows::new(self.header.line, self.header.indices[0]);
         while let Some(line) = reader.read_row(&mut cells)? {
@@ -188,9 +191,25 @@ impl<const N: usize> SheetTable<'_, N> {
                 if cell.origin == Origin::ZeroFormula {
                     zero_amount_formula_line.get_or_insert(line);
                 }
-                let label = (cell.style_index.filter(|_| amount != 0.0))
-                    .and_then(|index| self.workbook.styles.get_currency(index));
-                label.inspect(|label| format_currencies.add_label(line, label));
+            }
+            if let Some(cell) = number_position.and_then(|position| selected[position])
+                && let Some(style_index) = cell.style_index
+                && let Some(amount) = cell.text.parse().ok().filter(|&amount: &f64| amount != 0.0)
+            {
+                formats.add_amount(line, amount, self.workbook.styles.get_labels(style_index));
+            }
+            if let Some(cell) = number_position.and_then(|position| selected[position])
+                && cell.formula.is_some()
+                && outdated_cell.is_none()
+                && !self.schema.has_control_total
+            {
+                let (row, position) = (
+                    (&cells[..], &reader.first_numbers),
+                    (cell.column_index, line),
+                );
+                outdated_cell = find_outdated_cell(&mut value_resolver, self.sheet, row, position)
+                    .map_err(|kind| kind.attach_line(line))?
+                    .map(|index| (index, line));
             }
             let mut values: [Value; N] = std::array::from_fn(|_| Value::default());
             for (position, column) in self.schema.columns.iter().enumerate() {
@@ -253,9 +272,13 @@ impl<const N: usize> SheetTable<'_, N> {
         // calculates a formula like `TODAY()`, so another column proves nothing about the amounts.
         if let Some(line) = zero_amount_formula_line
             && !has_nonzero_amount_formula
-            && !self.schema.has_control_total
+            && !self.schema.has_expected_total
         {
             return Err(FileErrorKind::ZeroFormulas.attach_line(line));
+        }
+        if let Some(position) = outdated_cell {
+            let kind = FileErrorKind::OutdatedFormula(format_position(position));
+            return Err(kind.attach_line(position.1));
         }
         match zero_formula_error {
             Some(error) if !has_nonzero_formula => Err(error),

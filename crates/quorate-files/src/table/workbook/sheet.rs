@@ -11,12 +11,13 @@ use super::build_workbook_error;
 use super::formula::{parse_corners, parse_reference};
 use super::number_format::NumberFormat;
 use super::package::{Calculation, Workbook};
-use super::references::Formula;
+use super::references::{Formula, Position};
 use super::xml::{Element, XmlReader, decode_text};
 use crate::amount::{SIGNIFICANT_DIGIT_COUNT, is_numeric, round_significant_digits};
 use crate::error::{FileErrorKind, check_limit, truncate_cell};
 use crate::group_ids::is_error_value;
 use crate::table::cell::{trim_decimal_zeros, trim_padding};
+use crate::table::header::MAX_HEADER_ROW;
 use crate::table::{Column, ColumnType};
 
 const MAX_COLUMN_COUNT: usize = 16_384;
@@ -71,6 +72,12 @@ impl<'a> SheetCell<'a> {
     /// Returns whether the cell is saved as a number.
     pub(super) fn is_typed_number(&self) -> bool {
         matches!(self.value_type, ValueType::Number(_))
+    }
+
+    /// Returns the saved value of a cell that is saved as a calculated number.
+    pub(super) fn get_number(&self) -> Option<f64> {
+        (self.text.parse().ok())
+            .filter(|_| self.is_typed_number() && self.origin != Origin::UncalculatedFormula)
     }
 
     /// Returns the text of the cell as a value of `column`, and whether it is a number.
@@ -173,6 +180,8 @@ pub(super) struct SheetReader<'a> {
     /// Each formula that several cells share, by its index.
     shared_formulas: HashMap<u32, Formula>,
     arrays: ArrayRanges,
+    /// The numbers that have been read in the first rows, where a sheet has parameters such as a rate.
+    pub(super) first_numbers: HashMap<Position, f64>,
 }
 
 impl<'a> SheetReader<'a> {
@@ -194,6 +203,7 @@ impl<'a> SheetReader<'a> {
             line: 0,
             shared_formulas: HashMap::default(),
             arrays: ArrayRanges::default(),
+            first_numbers: HashMap::default(),
         })
     }
 
@@ -227,6 +237,10 @@ impl<'a> SheetReader<'a> {
                 (next_index, self.line) = (index + 1, line);
                 check_limit("the number of columns", next_index, MAX_COLUMN_COUNT)?;
                 let cell = self.read_cell(&element, index)?;
+                if line <= MAX_HEADER_ROW {
+                    (self.first_numbers)
+                        .extend(cell.get_number().map(|number| ((index, line), number)));
+                }
                 if !cell.text.is_empty() || cell.origin == Origin::UncalculatedFormula {
                     cells.push(cell);
                 }

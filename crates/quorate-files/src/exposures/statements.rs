@@ -1,0 +1,184 @@
+//! The texts outside the data that may state the unit or the currency of the amounts.
+
+use foldhash::HashSet;
+
+use super::other_columns::OtherColumn;
+use super::units::is_scale_heading;
+use crate::scale::{AMOUNT_WORDS, Scale};
+use crate::stated_currencies::{
+    StatedCurrency, is_currency_heading, list_heading_currencies, list_stated_currencies,
+};
+use crate::table::cell::{contains_word, iter_words};
+use crate::table::{OutsideRow, RowLocation, TableSummary};
+
+/// The words by which a text refers to all amounts of its table.
+const GENERAL_WORDS: &str = "amount amounts exposure exposures values figures";
+
+/// What a [`Statement`] is about.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Scope {
+    /// It is the heading of the amounts.
+    Heading,
+    /// It is the cell format of some amounts.
+    Format,
+    /// It is a cell of some rows, or a note above them.
+    Rows,
+    /// It is about all amounts, as `Amounts in EUR m` is.
+    Table,
+    /// It may be about something else, as `Limits in EUR m` is.
+    AnySubject,
+}
+
+impl Scope {
+    /// Returns whether no other statement can override one of this scope.
+    pub(super) fn is_specific(self) -> bool {
+        matches!(self, Self::Heading | Self::Format | Self::Rows)
+    }
+
+    fn classify_text(text: &str) -> Self {
+        let has_general_word =
+            iter_words(&text.to_lowercase()).any(|word| contains_word(GENERAL_WORDS, word));
+        match has_general_word || Scale::parse_text(text).is_some() {
+            true => Self::Table,
+            false => Self::AnySubject,
+        }
+    }
+}
+
+pub(super) struct Statement {
+    pub(super) line: Option<usize>,
+    pub(super) text: String,
+    pub(super) scope: Scope,
+    /// The scales other than 1 that it states.
+    pub(super) scales: Vec<Scale>,
+    /// The codes and symbols that it names, if it states a currency.
+    currencies: Vec<String>,
+}
+
+impl Statement {
+    pub(super) fn new(line: Option<usize>, text: &str, scope: Scope) -> Self {
+        Self {
+            line,
+            text: text.to_owned(),
+            scope,
+            scales: Scale::list_statements(text),
+            currencies: match scope {
+                Scope::Heading => list_heading_currencies(text),
+                _ => list_stated_currencies(text),
+            },
+        }
+    }
+
+    fn from_title(line: Option<usize>, text: &str) -> Self {
+        Self::new(line, text, Scope::classify_text(text))
+    }
+
+    pub(super) fn into_currency(self) -> Option<StatedCurrency> {
+        (!self.currencies.is_empty()).then_some(StatedCurrency {
+            line: self.line,
+            text: self.text,
+            labels: self.currencies,
+        })
+    }
+}
+
+/// The rows of a table that only state a scale. Of those with the same meaning it keeps the first.
+#[derive(Default)]
+pub(super) struct Notes {
+    statements: Vec<Statement>,
+    meanings: HashSet<(Scope, Vec<Scale>, Vec<String>)>,
+    /// The number of `statements` that precede a data row.
+    section_count: usize,
+}
+
+impl Notes {
+    pub(super) fn add_note(&mut self, line: usize, text: &str) {
+        let note = Statement::from_title(Some(line), text);
+        if (self.meanings).insert((note.scope, note.scales.clone(), note.currencies.clone())) {
+            self.statements.push(note);
+        }
+    }
+
+    /// Takes the ID of a list's row without a number, which is a note only if it refers to the amounts.
+    pub(super) fn add_list_footnote(&mut self, line: usize, text: &str) {
+        if Scale::find_statement(text).is_some() && Scope::classify_text(text) == Scope::Table {
+            self.add_note(line, text);
+        }
+    }
+
+    /// Records that a data row follows the notes so far.
+    #[inline]
+    pub(super) fn start_row(&mut self) {
+        self.section_count = self.statements.len();
+    }
+}
+
+/// Returns the texts that state a scale or a currency, starting with the `heading` of the amounts.
+pub(super) fn list_statements<const N: usize>(
+    summary: &TableSummary<N>,
+    heading: &str,
+    columns: &[OtherColumn],
+    mut notes: Notes,
+) -> Vec<Statement> {
+    let titles = (summary.outside_rows.iter())
+        .flat_map(|row| list_row_statements(row, summary.column_indices[1]));
+    let margin_notes = columns.iter().flat_map(|column| {
+        let is_note = column.values.is_empty()
+            && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {
+                contains_word(AMOUNT_WORDS, word) || Scale::parse_text(word).is_some()
+            });
+        let cells = (column.values.iter().filter(|_| column.heading.is_empty()))
+            .map(|value| Statement::from_title(Some(value.first_line), &value.text));
+        cells.chain(is_note.then(|| Statement::new(None, &column.heading, Scope::AnySubject)))
+    });
+    let formats = summary.formats.units.iter().map(|unit| Statement {
+        scales: vec![unit.scale],
+        ..Statement::new(Some(unit.line), &unit.text, Scope::Format)
+    });
+    for note in &mut notes.statements[..notes.section_count] {
+        note.scope = Scope::Rows;
+    }
+    let sheet_name = summary.layout.sheet.as_ref();
+    std::iter::once(Statement::new(None, heading, Scope::Heading))
+        .chain(sheet_name.map(|name| Statement::from_title(None, name)))
+        .chain(titles)
+        .chain(margin_notes)
+        .chain(notes.statements)
+        .chain(formats)
+        .filter(|statement| !statement.scales.is_empty() || !statement.currencies.is_empty())
+        .collect()
+}
+
+/// Returns each cell of `row`, and the whole row. The amounts are in the column `amount_index`.
+fn list_row_statements(row: &OutsideRow, amount_index: Option<usize>) -> Vec<Statement> {
+    let (line, texts) = (
+        Some(row.line),
+        Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str())),
+    );
+    match (&row.location, &texts[..]) {
+        (RowLocation::InHeader, _) => return Vec::new(),
+        (_, [name, _]) if is_scale_heading(name, "") || is_currency_heading(name) => {
+            return vec![Statement::from_title(line, &texts.join(": "))];
+        }
+        (_, [text]) => return vec![Statement::from_title(line, text)],
+        // A longer row of another sheet belongs to another table.
+        (RowLocation::OtherSheet(_), _) => return Vec::new(),
+        _ => {}
+    }
+    // A comma splits `40,000` in a title into two cells.
+    let cells = (row.cells.iter()).filter(|(_, text)| !text.starts_with("000"));
+    let mut statements = Vec::from_iter(cells.map(|(index, text)| {
+        let mut statement = Statement::from_title(line, text);
+        // The cells of such a row may each be about their own column.
+        if Some(*index) != amount_index {
+            statement.currencies.clear();
+            if Scale::parse_text(text).is_some() {
+                statement.scope = Scope::AnySubject;
+            }
+        }
+        statement
+    }));
+    let text = texts.join(",");
+    statements.extend((!text.starts_with("000")).then(|| Statement::from_title(line, &text)));
+    statements
+}

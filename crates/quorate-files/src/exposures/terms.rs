@@ -1,0 +1,143 @@
+//! The checks of the unit, the sign and the currency that a table states for a column of numbers.
+//! Every reader of amounts runs them.
+
+use super::other_columns::{OtherColumn, OtherColumns};
+use super::signs::{check_sign_column, refuse_format_sign};
+use super::statements::{Notes, Scope, Statement, list_statements};
+use super::units::{UnitReader, UnitSource, check_scale_column};
+use crate::amount::{DecimalParser, Rounding, get_text_sign};
+use crate::error::{FileErrorKind, LineError};
+use crate::options::InputOptions;
+use crate::qualifiers::Qualifiers;
+use crate::scale::Scale;
+use crate::stated_currencies::list_heading_currencies;
+use crate::table::{Column, TableSource, TableSummary, read_table_with_headings};
+
+/// What the rows of a table say about its amounts.
+pub(super) struct TermChecks<'a> {
+    options: &'a InputOptions,
+    pub(super) units: UnitReader,
+    pub(super) notes: Notes,
+    pub(super) other_columns: OtherColumns,
+}
+
+impl<'a> TermChecks<'a> {
+    pub(super) fn new(options: &'a InputOptions) -> Result<Self, FileErrorKind> {
+        Ok(Self {
+            options,
+            units: UnitReader::new(options)?,
+            notes: Notes::default(),
+            other_columns: OtherColumns::default(),
+        })
+    }
+
+    /// Refuses a stated unit or sign that no option applies or dismisses, and adds the stated currencies
+    /// to `qualifiers`. A control total answers none of them, since it may be in the file's own terms.
+    /// The amounts are the second column of `summary`, and `parser` has read them.
+    pub(super) fn check_terms<const N: usize>(
+        self,
+        summary: &mut TableSummary<N>,
+        columns: &[OtherColumn],
+        parser: &DecimalParser,
+        qualifiers: &mut Qualifiers,
+    ) -> Result<UnitSource, LineError> {
+        let heading = (self.options.amount_name.as_ref()).unwrap_or(&summary.headings[1]);
+        if let Some(scale) = self.units.find_column_scale() {
+            (columns.iter())
+                .try_for_each(|column| check_scale_column(column, heading, scale, parser))?;
+        }
+        let mut statements = list_statements(summary, heading, columns, self.notes);
+        statements.extend(
+            (qualifiers.iter_currencies())
+                .map(|(line, text)| Statement::new(Some(*line), text, Scope::Rows)),
+        );
+        let unit_source = (self.units).check_statements(&statements, &summary.formats)?;
+        qualifiers.accept_minor_unit();
+        if self.options.find_heading("sign").is_none() {
+            columns.iter().try_for_each(check_sign_column)?;
+            refuse_format_sign(&summary.formats)?;
+        }
+        if !self.options.is_dismissed("currency") {
+            qualifiers.set_format_currencies(std::mem::take(&mut summary.formats.currencies))?;
+            // The heading is about these amounts, and a title may be about others.
+            let has_heading = !list_heading_currencies(heading).is_empty();
+            let currencies = (statements.into_iter())
+                .filter(|statement| !has_heading || statement.scope.is_specific())
+                .filter_map(Statement::into_currency);
+            qualifiers.set_stated_currencies(currencies.collect());
+        }
+        Ok(unit_source)
+    }
+}
+
+/// Checks numbers to which no option applies a unit or a sign: those of a list, a scalar or a positional
+/// file. `columns` are the key, the numbers, the currency and the as-of time. `unit_option` is the option
+/// that dismisses a stated unit. The cells of a row count only if `is_selected` holds for its line.
+///
+/// The inner error is a mix of currencies or times, which matters only if the job has one.
+pub(crate) fn check_value_column(
+    source: TableSource<'_>,
+    columns: &[Column; 4],
+    mut headings: [Option<String>; 4],
+    options: &InputOptions,
+    unit_option: &'static str,
+    is_selected: impl Fn(usize) -> bool,
+) -> Result<Result<Qualifiers, LineError>, LineError> {
+    if (headings[1].as_deref()).is_some_and(|text| !list_heading_currencies(text).is_empty()) {
+        headings[2].get_or_insert_default();
+    }
+    let mut checks = TermChecks::new(options)?;
+    let (mut qualifiers, mut mix) = (Qualifiers::default(), Ok(()));
+    let mut parser = DecimalParser::new(Rounding::Exact);
+    let mut summary =
+        read_table_with_headings(source, columns, headings.clone(), options, |row| {
+            let (line, [key, value, currency, as_of]) = (row.line, row.cells);
+            if value.text.is_empty() && key.text.contains(' ') {
+                checks.notes.add_list_footnote(line, key.text);
+            }
+            parser.record_mark(line, value);
+            if !is_selected(line) {
+                return Ok(());
+            }
+            if mix.is_ok() && !value.text.is_empty() {
+                mix = (qualifiers.add_row(line, currency.text, as_of.text))
+                    .map_err(|kind| kind.attach_line(line));
+            }
+            let sign = get_text_sign(value.text);
+            checks.other_columns.start_row(sign);
+            (row.visit_ignored_cells)(&mut |index, text| {
+                if !text.is_empty() {
+                    checks.other_columns.add_cell(line, index, text, sign);
+                }
+            });
+            Ok(())
+        })?;
+    let other_columns = std::mem::take(&mut checks.other_columns).attach_headings(&summary);
+    qualifiers.set_as_of_heading(&summary.headings[3]);
+    let ignored_columns = &mut summary.layout.ignored_columns;
+    mix = mix.and_then(|()| {
+        qualifiers.read_further_columns(source, columns, headings, options, ignored_columns)
+    });
+    let outcome = checks.check_terms(&mut summary, &other_columns, &parser, &mut qualifiers);
+    if let Err(mut error) = outcome {
+        let (text, term, option) = match &error.kind {
+            FileErrorKind::StatedScale { text, .. } => (text, "unit", unit_option),
+            FileErrorKind::ScaleColumn { text, .. } => (text, "unit", "--column scale="),
+            FileErrorKind::SignColumn { heading, .. } => (heading, "sign", "--column sign="),
+            FileErrorKind::FormatCurrency { .. } => return Ok(Err(error)),
+            _ => return Err(error),
+        };
+        let text = text.clone();
+        error.kind = FileErrorKind::UnappliedTerm { text, term, option };
+        return Err(error);
+    }
+    Ok(mix.map(|()| qualifiers))
+}
+
+/// Returns whether `options` multiply amounts by a unit.
+pub(crate) fn has_scale(options: &InputOptions) -> Result<bool, FileErrorKind> {
+    Ok(
+        (options.find_heading("scale")).is_some_and(|heading| !heading.is_empty())
+            || (options.parse_scale()?).is_some_and(|scale| scale != Scale::ONE),
+    )
+}
