@@ -46,6 +46,10 @@ pub const UNCHECKED_FILES_KEY: [u8; 2] = [b'u', 1];
 /// The key of the empty record that exists from `party accept-data-loss` until the next register sync.
 pub const ACCEPTED_LOSS_KEY: [u8; 2] = [b'u', 2];
 
+/// The key of the empty record with which `party accept-data-loss` makes an epoch seal without waiting for its
+/// certified successor. The lost records may have had the seal, so the successor may be running.
+pub const FORCED_SEAL_KEY: [u8; 2] = [b'u', 3];
+
 impl StoredState {
     /// Returns whether a file may be incomplete, or older than the records that describe it.
     pub fn has_unchecked_files(&self) -> bool {

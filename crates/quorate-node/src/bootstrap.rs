@@ -1,4 +1,4 @@
-//! Declares a party's storage complete without a recovery from its peers.
+//! Declares the storage of a party of a new cluster complete.
 
 use std::fs;
 use std::path::Path;
@@ -8,11 +8,10 @@ use quorate_api::names::get_party_name;
 use quorate_api::request::{Request, RequestBody, Response, ResponseBody};
 use quorate_transport::membership::{ConfigError, Membership};
 use quorate_transport::{ClientEndpoint, ClientEvent, Dialing};
-use quorate_types::ids::PartyId;
+use quorate_types::ids::{Digest, PartyId};
 
 use crate::config::NO_PARTY_CAUSE;
-use crate::layout::derive_owner;
-use crate::storage::{IntactReason, Storage, StorageConfig};
+use crate::storage::{IntactReason, Storage, StorageConfig, StoreOwner, write_durably};
 use crate::{NodeConfig, NodeError};
 
 /// Replaces the extension of `party.toml` in the name of the file that records a bootstrap.
@@ -25,10 +24,9 @@ struct StoppedParty {
     party: PartyId,
 }
 
-/// Declares the records of the stopped party that the file at `config_path` configures complete,
-/// so that its peers may recover from them.
-pub fn declare_storage_intact(config_path: &Path, reason: IntactReason) -> Result<(), NodeError> {
-    StoppedParty::load_files(config_path)?.declare_intact(reason)
+/// Records that the party of the file at `config_path` has never voted. The caller has just generated its keys.
+pub fn create_first_store(config_path: &Path) -> Result<(), NodeError> {
+    StoppedParty::load_files(config_path)?.declare_intact()
 }
 
 /// Records that the party has never voted, unless there is evidence of a lost volume: the marker of an
@@ -42,16 +40,20 @@ pub async fn bootstrap_party(config_path: &Path, timeout: Duration) -> Result<()
         return Err(ConfigError::new(config_path, cause).into());
     }
     let marker_path = config_path.with_extension(MARKER_EXTENSION);
-    let marker = format!("{}\n", roster.get_epoch());
-    if fs::read_to_string(&marker_path).is_ok_and(|text| text == marker)
-        && !party.storage.state_file.exists()
+    // Release 0.4.0 did not sync the marker, so a power loss may have emptied it.
+    let is_own_marker = |text: String| {
+        (text.trim().parse::<Digest>().ok()).is_none_or(|epoch| epoch == roster.get_epoch())
+    };
+    if fs::read_to_string(&marker_path).is_ok_and(is_own_marker)
+        && !fs::metadata(&party.storage.state_file).is_ok_and(|metadata| metadata.len() > 0)
     {
         let evidence = format!("{} records an earlier bootstrap", marker_path.display());
         return Err(NodeError::LostVolume(evidence));
     }
     (tokio::time::timeout(timeout, party.check_peers()).await).unwrap_or(Ok(()))?;
-    party.declare_intact(IntactReason::NewCluster)?;
-    if let Err(error) = fs::write(&marker_path, marker) {
+    party.declare_intact()?;
+    let marker = format!("{}\n", roster.get_epoch());
+    if let Err(error) = write_durably(&marker_path, marker.as_bytes()) {
         tracing::warn!(%error, "cannot record the bootstrap, so only a running peer can refuse a second one");
     }
     Ok(())
@@ -59,20 +61,24 @@ pub async fn bootstrap_party(config_path: &Path, timeout: Duration) -> Result<()
 
 impl StoppedParty {
     fn load_files(config_path: &Path) -> Result<Self, NodeError> {
-        let (config, files) = NodeConfig::load_file(config_path)?;
-        let chain = (config.storage).load_chain(files.roster_file.roster.clone())?;
+        let (config, files, chain) = NodeConfig::load_file(config_path)?;
         let membership = files.build_membership(chain.get_roster())?;
         Ok(Self {
-            storage: config.storage.select_epoch(&membership.roster),
+            storage: config.storage,
             party: (membership.roster.get_party(membership.member))
                 .ok_or_else(|| ConfigError::new(config_path, NO_PARTY_CAUSE))?,
             membership,
         })
     }
 
-    fn declare_intact(&self, reason: IntactReason) -> Result<(), NodeError> {
-        let owner = derive_owner(&self.membership.roster, self.party);
-        Ok(Storage::declare_intact(&self.storage, owner, reason)?)
+    fn declare_intact(&self) -> Result<(), NodeError> {
+        let (roster, reason) = (&self.membership.roster, IntactReason::NewCluster);
+        self.storage.verify_known_epochs(roster)?;
+        Ok(Storage::declare_intact(
+            &self.storage,
+            StoreOwner::new(roster, self.party),
+            reason,
+        )?)
     }
 
     /// Waits for the status of every peer, and fails at the first that has seen this party run.

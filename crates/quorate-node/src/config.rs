@@ -7,9 +7,11 @@ use std::path::{Path, PathBuf};
 use quorate_engine::engine::EngineConfig;
 use quorate_math::SharingParameters;
 use quorate_protocol::directory::DirectoryConfig;
+use quorate_protocol::host::Chain;
 use quorate_transport::membership::{ConfigError, MemberFiles, MembershipConfig, read_toml_file};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeError;
 use crate::storage::StorageConfig;
 
 pub(crate) const NO_PARTY_CAUSE: &str =
@@ -43,8 +45,8 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    /// Reads and validates the file at `path` and the files that it names.
-    pub(crate) fn load_file(path: &Path) -> Result<(Self, MemberFiles), ConfigError> {
+    /// Reads and validates the file at `path` and the files that it names, including the stored chain.
+    pub(crate) fn load_file(path: &Path) -> Result<(Self, MemberFiles, Chain), NodeError> {
         let mut config: Self = read_toml_file(path)?;
         let base_directory = path.parent().unwrap_or(path);
         let storage = &mut config.storage;
@@ -55,14 +57,21 @@ impl NodeConfig {
             *relative_path = base_directory.join(&relative_path);
         }
         let files = config.membership.load_files(base_directory)?;
-        // After a change of the parties, the nearest valid size applies.
-        let roster = &files.roster_file.roster;
+        let chain = (config.storage).load_chain(files.roster_file.roster.clone())?;
+        let roster = chain.get_roster();
+        if let Err(cause) = files.validate_address_names(roster) {
+            tracing::warn!("{cause}: the address applies once a change adds that party");
+        }
+        // After a change of the parties, and to a party that joins, the nearest valid size applies.
+        let is_first_party = roster.get_epoch_version() == 0
+            && (files.build_membership(roster))
+                .is_ok_and(|own| roster.get_party(own.member).is_some());
         validate_committee_size(
-            (config.engine.committee_size).filter(|_| roster.get_epoch_version() == 0),
+            (config.engine.committee_size).filter(|_| is_first_party),
             roster.get_parameters(),
         )
         .map_err(|cause| ConfigError::new(path, cause))?;
-        Ok((config, files))
+        Ok((config, files, chain))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use quorate_transport::TransportError;
 use quorate_transport::membership::ConfigError;
@@ -16,6 +17,19 @@ pub enum NodeError {
         "{0}, so a bootstrap is refused. Start the party without one: it recovers any lost data from its peers"
     )]
     LostVolume(String),
+    /// Accepting a loss of data would replace a restored backup by an empty store.
+    #[error(
+        "{} has a backup from before the change of the parties at roster version {successor_version}, whose previous epoch has retired. Run the command at banks with a later backup, or delete data_directory to give this one up. To continue from the earlier backups, all parties of that epoch and of the next one stop, delete {} and data_directory, restore their backups and their keys of both epochs, and start again with a roster.toml that has version {successor_version} and no later change of the parties",
+        path.display(), chain_path.display()
+    )]
+    RetiredBackup {
+        /// The directory of the restored store.
+        path: PathBuf,
+        /// The roster version that has ended its epoch.
+        successor_version: u32,
+        /// The file with the certificate of the retirement.
+        chain_path: PathBuf,
+    },
     /// The configuration, the roster or the key is unusable.
     #[error(transparent)]
     Config(#[from] ConfigError),

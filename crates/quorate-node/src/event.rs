@@ -18,6 +18,8 @@ pub(crate) enum Event {
     /// A frame of a handover, from this party of the link.
     Handover((LinkId, PartyId), LinkFrame, InboundFrame),
     Chain(ChainUpdate),
+    /// The outcome of a [`crate::store_task::StoreTask`] is available.
+    StoreTaskEnded,
     /// The answer is `None` before a party has started.
     Inspect(oneshot::Sender<Option<Snapshot>>),
     Shutdown,

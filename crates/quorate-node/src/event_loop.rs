@@ -137,6 +137,7 @@ impl EventLoop {
                 self.host.handle_link_frame(now, sender, message)
             }
             Event::Chain(update) => self.host.handle_chain_update(update),
+            Event::StoreTaskEnded => self.update_layout(),
             Event::Inspect(reply) => drop(reply.send(self.take_snapshot())),
             Event::Shutdown => return ControlFlow::Break(()),
         }
@@ -169,7 +170,7 @@ impl EventLoop {
         }
     }
 
-    /// Describes the party of the latest epoch.
+    /// Describes the party of the latest epoch, and the stores of all epochs.
     fn take_snapshot(&self) -> Option<Snapshot> {
         let party = self.host.iter_parties().next_back()?;
         let io = &self.layout.epochs[&party.get_roster().get_epoch()];
@@ -182,6 +183,13 @@ impl EventLoop {
             is_bbr_enabled: io.endpoint.get_congestion_control_error().is_none(),
             traffic: io.endpoint.get_traffic(),
             storage: io.storage.get_statistics(),
+            earlier_stores: (self.layout.epochs.values())
+                .filter(|other| other.epoch != io.epoch)
+                .map(|other| other.storage.get_statistics())
+                .collect(),
+            closed_stores: self.layout.closed_stores.clone(),
+            is_recovering: self.host.is_recovering(),
+            is_erasure_pending: self.layout.is_erasure_pending(self.host.get_chain()),
             queued_event_count: self.receiver.len(),
             event_loop_time: self.busy_time,
             compute_time: Duration::from_micros(self.tasks.compute_time_us.load(Ordering::Relaxed)),

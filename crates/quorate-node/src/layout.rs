@@ -1,16 +1,16 @@
 //! Keeps the stores, endpoints and files of the process equal to what its [`Host`] needs.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::thread::JoinHandle;
+use std::sync::mpsc::Receiver;
 
 use quorate_component::storage::{DiskCondition, StoredState};
 use quorate_protocol::host::{Chain, Host, LinkFrame, LinkId, Role};
 use quorate_transport::membership::MemberFiles;
 use quorate_transport::{
-    ChainReader, ChainServer, DownloadLimiter, Listener, PartyEndpoint, fetch_chain,
+    ChainReader, ChainReceiver, ChainServer, DownloadLimiter, Listener, PartyEndpoint, fetch_chain,
 };
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
@@ -21,17 +21,26 @@ use crate::epoch::EpochIo;
 use crate::event::{Event, EventSender};
 use crate::handover_link::LinkEndpoint;
 use crate::listener::bind_listener;
-use crate::member_files::{admit_own_client, erase_replaced_key, reload_identities};
-use crate::storage::{Storage, StorageConfig};
+use crate::member_files::{admit_own_client, find_member_name, reload_identities};
+use crate::storage::{PartyStores, Storage, StorageError, StorageStatistics, encode_chain};
+use crate::store_task::{Erasure, StoreOutcome, StoreTask};
 
-/// The epochs that a chain has, and how many of them have retired.
-type ChainState = (Digest, usize);
+/// What a [`StoreTask`] establishes if it succeeds.
+#[derive(Clone, Default)]
+struct DiskState {
+    /// The content of the chain files, and the epoch versions of the stores that have one.
+    chain_files: (Vec<u8>, Vec<u32>),
+    /// The number of retired epochs whose stores and keys are erased.
+    erased_count: usize,
+}
 
 /// Everything that the process has opened.
 pub(crate) struct Layout {
     pub epochs: BTreeMap<Digest, EpochIo>,
+    /// The statistics of the stores of retired epochs.
+    pub closed_stores: Vec<Arc<StorageStatistics>>,
     files: MemberFiles,
-    storage: StorageConfig,
+    stores: PartyStores,
     listen_address: SocketAddr,
     sender: EventSender,
     links: BTreeMap<LinkId, LinkEndpoint>,
@@ -39,56 +48,85 @@ pub(crate) struct Layout {
     listener: Option<Listener>,
     /// With the chain that it serves.
     chain_server: Option<(ChainServer, Chain)>,
+    chain_receiver: Option<ChainReceiver>,
     download_limiter: Arc<DownloadLimiter>,
-    stored_state: Option<ChainState>,
-    erased_state: Option<ChainState>,
-    erasure: Option<JoinHandle<Result<ChainState, NodeError>>>,
-}
-
-/// Returns the digest that names the party and its epoch in its files.
-pub(crate) fn derive_owner(roster: &Roster, party: PartyId) -> Digest {
-    Digest::from_value("quorate v1 storage owner", &(roster.get_epoch(), party))
+    disk_state: DiskState,
+    task: Option<(Receiver<StoreOutcome>, DiskState)>,
+    has_kept_restored_store: bool,
+    /// The epochs with a link whose store could be created.
+    probed_epochs: BTreeSet<Digest>,
 }
 
 impl Layout {
     pub(crate) fn new(
         files: MemberFiles,
-        storage: StorageConfig,
+        stores: PartyStores,
         listen_address: SocketAddr,
         sender: EventSender,
     ) -> Self {
         Self {
             epochs: BTreeMap::new(),
+            closed_stores: Vec::new(),
             files,
-            storage,
+            stores,
             listen_address,
             sender,
             links: BTreeMap::new(),
             listener: None,
             chain_server: None,
+            chain_receiver: None,
             download_limiter: Arc::default(),
-            stored_state: None,
-            erased_state: None,
-            erasure: None,
+            disk_state: DiskState::default(),
+            task: None,
+            has_kept_restored_store: false,
+            probed_epochs: BTreeSet::new(),
         }
+    }
+
+    /// Waits for the stores of a starting process. An error that need not keep it from serving, or from learning
+    /// the chain, is left to [`Self::apply_host`].
+    pub(crate) fn open_first_stores(
+        &mut self,
+        host: &mut Host,
+        clock: &Clock,
+    ) -> Result<(), NodeError> {
+        let roster = host.get_chain().get_roster();
+        if let Some(name) = find_member_name(&self.files, roster) {
+            self.stores.verify_member(roster, &name)?;
+        }
+        self.start_task(host)?;
+        if let Some(Ok(mut outcome)) = self.task.as_ref().map(|(receiver, _)| receiver.recv()) {
+            let has_store = !outcome.opened_stores.is_empty();
+            match outcome.opening_error.take() {
+                None | Some(StorageError::UnknownEpoch { .. }) => {}
+                Some(error) if has_store && error.is_disk_full() => {}
+                Some(error) => return Err(error.into()),
+            }
+            outcome.other_error = None;
+            self.finish_task(outcome, host, clock)?;
+        }
+        self.update_links(host)
     }
 
     /// Opens, closes and erases what `host` requires. Until it returns true, the caller repeats the call.
     pub(crate) fn apply_host(&mut self, host: &mut Host, clock: &Clock) -> Result<bool, NodeError> {
         let key_outcome = reload_identities(&mut self.files, host);
-        for role in Vec::from_iter(host.iter_roles().cloned()) {
-            if !self.epochs.contains_key(&role.roster.get_epoch()) {
-                let stored = role
-                    .roster
-                    .build_display_names()
-                    .run_in_scope(|| self.open_epoch(&role))?;
-                host.handle_opened_store(clock.read_time(), role.roster.get_epoch(), stored);
-            }
-        }
+        // After an error, the next task waits for the next call.
+        let task_outcome = match self.task.as_ref().map(|(receiver, _)| receiver.try_recv()) {
+            Some(Ok(outcome)) => self.finish_task(outcome, host, clock),
+            _ => Ok(()),
+        };
+        let task_outcome = task_outcome.and_then(|()| self.start_task(host));
         let link_outcome = self.update_links(host);
         self.publish_chain(host.get_chain().clone())?;
-        let has_ended = link_outcome.and(self.erase_retired_epochs(host.get_chain()))?;
-        Ok(key_outcome.map(|()| has_ended)?)
+        task_outcome.and(link_outcome)?;
+        key_outcome?;
+        Ok(self.task.is_none() && !self.is_erasure_pending(host.get_chain()))
+    }
+
+    /// Returns whether the store of a retired epoch of `chain`, or a replaced key, may still exist.
+    pub(crate) fn is_erasure_pending(&self, chain: &Chain) -> bool {
+        self.disk_state.erased_count < chain.iter_retired_epochs().count()
     }
 
     pub(crate) fn send_frame(&self, link: LinkId, receivers: PartySet, frame: &LinkFrame) {
@@ -132,13 +170,12 @@ impl Layout {
         Ok(self.listener.insert(listener).clone())
     }
 
-    fn open_epoch(&mut self, role: &Role) -> Result<StoredState, NodeError> {
+    fn start_epoch(
+        &mut self,
+        role: &Role,
+        (storage, stored): (Storage, &StoredState),
+    ) -> Result<(), NodeError> {
         let (roster, epoch) = (&role.roster, role.roster.get_epoch());
-        let (config, sender) = (self.storage.select_epoch(roster), self.sender.clone());
-        let (storage, stored) =
-            Storage::open_directory(&config, derive_owner(roster, role.party), move |event| {
-                sender.send_storage_event(epoch, event);
-            })?;
         tracing::info!(
             party = %role.party,
             version = env!("CARGO_PKG_VERSION"),
@@ -176,21 +213,20 @@ impl Layout {
             storage,
         };
         self.epochs.insert(epoch, io);
-        Ok(stored)
+        Ok(())
     }
 
     fn update_links(&mut self, host: &Host) -> Result<(), NodeError> {
         let links = host.list_links().into_iter();
         let links = BTreeMap::from_iter(links.map(|link| (link.id, link)));
         self.links.retain(|key, _| links.contains_key(key));
-        let mut outcome = Ok(());
+        (self.probed_epochs).retain(|&epoch| {
+            links
+                .values()
+                .any(|link| link.role.roster.get_epoch() == epoch)
+        });
         for (key, link) in links {
-            // A proposed party that could not create its store must not count as ready.
-            if !self.links.contains_key(&key)
-                && !self.epochs.contains_key(&link.role.roster.get_epoch())
-                && let Err(error) = self.storage.probe_epoch_directories()
-            {
-                outcome = Err(error.into());
+            if self.needs_probe(&link.role) {
                 continue;
             }
             let listener = self.get_listener(&link.role)?;
@@ -205,7 +241,13 @@ impl Layout {
                 );
             }
         }
-        outcome
+        Ok(())
+    }
+
+    /// A proposed party that could not create its store must not count as ready.
+    fn needs_probe(&self, role: &Role) -> bool {
+        let epoch = role.roster.get_epoch();
+        !self.epochs.contains_key(&epoch) && !self.probed_epochs.contains(&epoch)
     }
 
     /// Serves `chain`, unless it is served already: replacing the server ends its transfers.
@@ -215,6 +257,15 @@ impl Layout {
         {
             admit_own_client(&self.files, &chain);
             let key = self.files.identities[0].get_signing_key().clone();
+            let sender = self.sender.clone();
+            let handle_chain =
+                move |roster| sender.send_event(Event::Chain(Chain::new(roster).build_update(0)));
+            self.chain_receiver = Some(ChainReceiver::start_receiving(
+                listener,
+                key.clone(),
+                chain.get_roster(),
+                handle_chain,
+            )?);
             let (party_chain, client_chain) =
                 (chain.clone(), Chain::new(chain.get_effective_roster()));
             let server = ChainServer::start_serving(
@@ -234,51 +285,77 @@ impl Layout {
         Ok(())
     }
 
-    /// Stores `chain`, and then erases the stores and the key of its retired epochs. Returns whether that has ended.
-    fn erase_retired_epochs(&mut self, chain: &Chain) -> Result<bool, NodeError> {
-        let state = (
-            chain.get_roster().get_epoch(),
-            chain.iter_retired_epochs().count(),
+    /// Starts the disk operations that `host` requires, unless earlier ones are in progress.
+    fn start_task(&mut self, host: &Host) -> Result<(), NodeError> {
+        if self.task.is_some() {
+            return Ok(());
+        }
+        let chain = host.get_chain();
+        let closed = (chain.iter_retired_epochs())
+            .filter_map(|roster| self.epochs.remove(&roster.get_epoch()));
+        let closed_stores = Vec::from_iter(closed.map(|io| io.storage));
+        (self.closed_stores).extend(closed_stores.iter().map(Storage::get_statistics));
+        let (open_roles, opened_roles): (Vec<_>, Vec<_>) = (host.iter_roles().cloned())
+            .partition(|role| self.epochs.contains_key(&role.roster.get_epoch()));
+        let versions = Vec::from_iter(
+            open_roles
+                .iter()
+                .map(|role| role.roster.get_epoch_version()),
         );
-        if chain.get_roster().get_epoch_version() > 0 && self.stored_state != Some(state) {
-            self.storage.store_chain(chain)?;
-            self.stored_state = Some(state);
+        let state = DiskState {
+            chain_files: (encode_chain(chain), versions.clone()),
+            erased_count: chain.iter_retired_epochs().count(),
+        };
+        let has_recovered = host.iter_roles().next().is_none() || host.is_in_contact();
+        let erasure = match has_recovered {
+            true => Some(Erasure::AllStores),
+            false if self.has_kept_restored_store => None,
+            false => Some(Erasure::ExceptRestoredStores),
+        };
+        let mut probed_roles = Vec::from_iter(host.list_links().into_iter().map(|link| link.role));
+        probed_roles.retain(|role| self.needs_probe(role));
+        probed_roles.dedup_by_key(|role| role.roster.get_epoch());
+        let task = StoreTask {
+            stores: self.stores.clone(),
+            files: self.files.clone(),
+            chain: chain.clone(),
+            closed_stores,
+            chain_versions: (chain.get_roster().get_version() > 0
+                && state.chain_files != self.disk_state.chain_files)
+                .then_some(versions),
+            erasure: erasure.filter(|_| self.is_erasure_pending(chain)),
+            opened_roles,
+            probed_roles,
+        };
+        if !task.is_empty() {
+            self.task = Some((task.start_thread(self.sender.clone())?, state));
         }
-        if let Some(Ok(outcome)) = self
-            .erasure
-            .take_if(|thread| thread.is_finished())
-            .map(JoinHandle::join)
-        {
-            self.erased_state = Some(outcome?);
-        }
-        let has_ended = state.1 == 0 || self.erased_state == Some(state);
-        if !has_ended && self.erasure.is_none() {
-            let closed = chain
-                .iter_retired_epochs()
-                .filter_map(|roster| self.epochs.remove(&roster.get_epoch()));
-            let stores = Vec::from_iter(closed.map(|io| io.storage));
-            let (config, files, chain) = (self.storage.clone(), self.files.clone(), chain.clone());
-            self.erasure = Some(std::thread::Builder::new().name("erasure".into()).spawn(
-                move || {
-                    for store in stores {
-                        drop(store);
-                        tracing::info!("the previous epoch has retired, and its store is erased");
-                    }
-                    erase_files(&config, &files, &chain).map(|()| state)
-                },
-            )?);
-        }
-        Ok(has_ended)
+        Ok(())
     }
-}
 
-fn erase_files(
-    config: &StorageConfig,
-    files: &MemberFiles,
-    chain: &Chain,
-) -> Result<(), NodeError> {
-    chain
-        .iter_retired_epochs()
-        .try_for_each(|roster| config.erase_epoch(&roster))?;
-    Ok(erase_replaced_key(files, chain)?)
+    fn finish_task(
+        &mut self,
+        outcome: StoreOutcome,
+        host: &mut Host,
+        clock: &Clock,
+    ) -> Result<(), NodeError> {
+        let state = self.task.take().map(|(_, state)| state).unwrap_or_default();
+        if outcome.is_chain_stored {
+            self.disk_state.chain_files = state.chain_files;
+        }
+        if outcome.is_erased {
+            self.disk_state.erased_count = state.erased_count;
+        }
+        self.has_kept_restored_store =
+            !outcome.is_erased && (self.has_kept_restored_store || outcome.has_kept_restored_store);
+        self.probed_epochs.extend(outcome.probed_epochs);
+        for (role, storage, stored) in outcome.opened_stores {
+            let names = role.roster.build_display_names();
+            names.run_in_scope(|| self.start_epoch(&role, (storage, &stored)))?;
+            host.handle_opened_store(clock.read_time(), role.roster.get_epoch(), stored);
+        }
+        (outcome.opening_error.map(NodeError::from))
+            .or(outcome.other_error)
+            .map_or(Ok(()), Err)
+    }
 }

@@ -6,6 +6,7 @@
 mod bootstrap;
 mod clock;
 mod config;
+mod data_loss;
 mod epoch;
 mod error;
 mod event;
@@ -20,9 +21,11 @@ mod pool;
 mod process;
 mod startup;
 pub mod storage;
+mod store_task;
 
-pub use bootstrap::{bootstrap_party, declare_storage_intact};
+pub use bootstrap::{bootstrap_party, create_first_store};
 pub use config::{NodeConfig, validate_committee_size};
+pub use data_loss::accept_data_loss;
 pub use error::NodeError;
 pub use process::{disable_core_dumps, disable_huge_pages};
 pub use startup::run_party;

@@ -47,6 +47,15 @@ fn is_key_missing(files: &MemberFiles, roster: &Roster) -> bool {
     member.is_some_and(|member| roster.get_party(member).is_some()) && !has_party(files, roster)
 }
 
+/// Returns the name of the member that has one of the keys of `files` in any version of `roster`.
+pub(crate) fn find_member_name(files: &MemberFiles, roster: &Roster) -> Option<String> {
+    std::iter::successors(Some(roster.clone()), Roster::get_parent).find_map(|version| {
+        let member = (files.identities.iter())
+            .find_map(|identity| version.find_by_keys(&identity.get_public_keys()))?;
+        version.get_name(member).map(str::to_owned)
+    })
+}
+
 fn has_party(files: &MemberFiles, roster: &Roster) -> bool {
     (files.identities.iter())
         .any(|identity| (roster.find_party_by_keys(&identity.get_public_keys())).is_some())

@@ -30,6 +30,14 @@ pub(crate) struct Snapshot {
     pub is_bbr_enabled: bool,
     pub traffic: Traffic,
     pub storage: Arc<StorageStatistics>,
+    /// The other open stores.
+    pub earlier_stores: Vec<Arc<StorageStatistics>>,
+    /// They stay in the counters, which must not decrease.
+    pub closed_stores: Vec<Arc<StorageStatistics>>,
+    /// Whether a store counts as damaged although its state file does not say so.
+    pub is_recovering: bool,
+    /// Whether the store of a retired epoch, or a replaced key, may still exist.
+    pub is_erasure_pending: bool,
     pub queued_event_count: usize,
     pub event_loop_time: Duration,
     pub compute_time: Duration,
@@ -39,7 +47,12 @@ impl Snapshot {
     /// Returns the body of `/metrics`.
     pub(crate) fn encode_metrics(&self) -> Result<String, fmt::Error> {
         let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed) as f64;
-        let storage = &self.storage;
+        let iter_open_stores = || self.earlier_stores.iter().chain([&self.storage]);
+        let sum_counters = |get_counter: fn(&StorageStatistics) -> &AtomicU64| {
+            (iter_open_stores().chain(&self.closed_stores))
+                .map(|store| load(get_counter(store)))
+                .sum::<f64>()
+        };
         let mut registry = Registry::with_prefix("quorate");
         for (name, help, value) in [
             (
@@ -60,27 +73,27 @@ impl Snapshot {
             (
                 "disk_written_bytes",
                 "Bytes written to disk",
-                load(&storage.written_bytes),
+                sum_counters(|store| &store.written_bytes),
             ),
             (
                 "record_commits",
                 "Group commits of the record log",
-                load(&storage.commit_count),
+                sum_counters(|store| &store.commit_count),
             ),
             (
                 "failed_writes",
                 "Disk writes that were refused or failed",
-                load(&storage.failed_write_count),
+                sum_counters(|store| &store.failed_write_count),
             ),
             (
                 "failed_reads",
                 "Disk reads that failed and are repeated",
-                load(&storage.failed_read_count),
+                sum_counters(|store| &store.failed_read_count),
             ),
             (
                 "corrupted_blobs",
                 "Blobs with an invalid checksum",
-                load(&storage.corrupted_blob_count),
+                sum_counters(|store| &store.corrupted_blob_count),
             ),
             (
                 "event_loop_seconds",
@@ -95,12 +108,15 @@ impl Snapshot {
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }
-        let is_damaged = storage.is_damaged.load(Ordering::Relaxed);
+        let is_damaged = self.is_recovering
+            || iter_open_stores().any(|store| store.is_damaged.load(Ordering::Relaxed));
         for (name, help, value) in [
             (
                 "blob_bytes",
                 "Size of all stored blobs",
-                load(&storage.blob_bytes),
+                iter_open_stores()
+                    .map(|store| load(&store.blob_bytes))
+                    .sum(),
             ),
             (
                 "is_disk_damaged",
@@ -110,7 +126,9 @@ impl Snapshot {
             (
                 "is_disk_writable",
                 "0 while the disk is full or failing",
-                storage.health.get_error().is_none().into(),
+                iter_open_stores()
+                    .all(|store| store.health.get_error().is_none())
+                    .into(),
             ),
             (
                 "is_fenced",
@@ -159,8 +177,9 @@ impl Snapshot {
             ),
             (
                 "is_changing_parties",
-                "1 from the seal of a roster epoch until its retirement",
-                (self.party.is_sealed || self.party.has_predecessor).into(),
+                "1 from the seal of a roster epoch until its store is erased",
+                (self.party.is_sealed || self.party.has_predecessor || self.is_erasure_pending)
+                    .into(),
             ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
@@ -279,7 +298,11 @@ mod tests {
     use super::*;
 
     fn encode_example() -> String {
-        let snapshot = Snapshot {
+        build_example().encode_metrics().unwrap()
+    }
+
+    fn build_example() -> Snapshot {
+        Snapshot {
             party: PartyStatistics {
                 faulty_parties: PartySet::from_iter([quorate_types::ids::PartyId(1)]),
                 forwarded_bytes: 4711,
@@ -296,11 +319,39 @@ mod tests {
             is_bbr_enabled: true,
             traffic: Traffic::default(),
             storage: Arc::default(),
+            earlier_stores: Vec::new(),
+            closed_stores: Vec::new(),
+            is_recovering: false,
+            is_erasure_pending: false,
             queued_event_count: 0,
             event_loop_time: Duration::ZERO,
             compute_time: Duration::ZERO,
+        }
+    }
+
+    #[test]
+    fn the_disk_metrics_cover_the_stores_of_all_epochs() {
+        let store = Arc::new(StorageStatistics {
+            corrupted_blob_count: 1.into(),
+            blob_bytes: 10.into(),
+            is_damaged: true.into(),
+            ..StorageStatistics::default()
+        });
+        let snapshot = Snapshot {
+            earlier_stores: vec![store.clone()],
+            closed_stores: vec![store],
+            is_erasure_pending: true,
+            ..build_example()
         };
-        snapshot.encode_metrics().unwrap()
+        let text = snapshot.encode_metrics().unwrap();
+        for line in [
+            "corrupted_blobs_total 2.0",
+            "blob_bytes 10.0",
+            "is_disk_damaged 1.0",
+            "is_changing_parties 1.0",
+        ] {
+            assert!(text.contains(&format!("\nquorate_{line}\n")), "{text}");
+        }
     }
 
     #[test]

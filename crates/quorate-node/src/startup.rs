@@ -22,6 +22,7 @@ use crate::event_loop::EventLoop;
 use crate::layout::Layout;
 use crate::listener::bind_listener;
 use crate::pool::ComputePool;
+use crate::storage::PartyStores;
 use crate::{NodeConfig, NodeError, monitoring, process};
 
 /// Bounds the time for which busy connections delay the event loop on their thread.
@@ -31,10 +32,7 @@ const TASK_POLLS_PER_EVENT_LOOP_POLL: u32 = 24;
 ///
 /// It takes over the process: it installs signal handlers, and a panic on any thread aborts.
 pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
-    let (config, files) = NodeConfig::load_file(config_path)?;
-    let chain = config
-        .storage
-        .load_chain(files.roster_file.roster.clone())?;
+    let (config, files, chain) = NodeConfig::load_file(config_path)?;
     if (files.build_membership(chain.get_roster()))
         .is_ok_and(|own| own.roster.get_bank(own.member).is_none())
     {
@@ -60,9 +58,10 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     let mut host = Host::new(settings, chain, files.identities.clone(), || {
         Entropy::System
     });
-    let mut layout = Layout::new(files, config.storage, config.listen_address, sender.clone());
-    layout.apply_host(&mut host, &clock)?;
-    if layout.epochs.is_empty() {
+    let stores = PartyStores::lock_files(&config.storage)?;
+    let mut layout = Layout::new(files, stores, config.listen_address, sender.clone());
+    layout.open_first_stores(&mut host, &clock)?;
+    if host.iter_roles().next().is_none() {
         tracing::warn!("the key runs no party in the roster: waiting for a change that adds one");
     }
     if let Some(address) = config.metrics_address {

@@ -7,6 +7,7 @@
 //! `docs/transport.md` describes the wire format, the timeouts and the limits.
 
 mod chain;
+mod chain_upload;
 mod channel;
 mod client;
 mod config;
@@ -28,6 +29,7 @@ mod ticker;
 mod tls;
 
 pub use chain::{ChainReader, ChainServer, DownloadLimiter, FetchError, fetch_chain};
+pub use chain_upload::{ChainReceiver, upload_chain};
 pub use channel::Traffic;
 pub use client::{ClientEndpoint, ClientEvent, Dialing};
 pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};

@@ -124,10 +124,12 @@ impl MembershipConfig {
     /// Reads and cross-checks the files. Relative paths start at `base_directory`.
     pub fn load_membership(&self, base_directory: &Path) -> Result<Membership, ConfigError> {
         let files = self.load_files(base_directory)?;
+        (files.validate_address_names(&files.roster_file.roster))
+            .map_err(|cause| ConfigError::new(&files.roster_path, cause))?;
         files.build_membership(&files.roster_file.roster)
     }
 
-    /// Like [`Self::load_membership`], but the key need not be in the roster.
+    /// Like [`Self::load_membership`], but the key and the names of the addresses need not be in the roster.
     pub fn load_files(&self, base_directory: &Path) -> Result<MemberFiles, ConfigError> {
         let identities = match (&self.identity_file, &self.identity_command) {
             (Some(path), None) => read_identity_files(&base_directory.join(path))?,
@@ -250,13 +252,19 @@ impl MemberFiles {
 
     fn validate_addresses(&self) -> Result<(), String> {
         let roster = &self.roster_file.roster;
-        let mut addresses = self.collect_addresses(roster);
+        let addresses = self.collect_addresses(roster);
         for bank in roster.iter_party_members() {
             let address = addresses.get(&bank.name);
             parse_address(
                 address.ok_or_else(|| format!("addresses has no entry for {}", bank.name))?,
             )?;
         }
+        Ok(())
+    }
+
+    /// Fails if an address names a member that runs no party in any epoch of `roster`.
+    pub fn validate_address_names(&self, roster: &Roster) -> Result<(), String> {
+        let mut addresses = self.collect_addresses(roster);
         for epoch in roster.iter_epochs() {
             (epoch.iter_party_members()).for_each(|member| drop(addresses.remove(&member.name)));
         }

@@ -56,6 +56,7 @@ use self::log::DecisionLog;
 pub use self::message::Message;
 use self::quorums::Quorums;
 use self::records::RecordName;
+pub use self::records::has_stored_decisions;
 use self::removal::Removals;
 pub use self::removal::{RemovalKind, RemovalRules, RemovalStatement};
 use self::retirement::Retirement;

@@ -78,6 +78,17 @@ pub(super) fn encode_log(
     records
 }
 
+/// Returns whether `stored` has a decision, an archive entry or a tombstone.
+pub fn has_stored_decisions(stored: &StoredState) -> bool {
+    let mut records = (stored.records).range(vec![RECORD_PREFIX]..vec![RECORD_PREFIX + 1]);
+    records.any(|(_, record)| {
+        matches!(
+            postcard::from_bytes(record),
+            Ok(Record::Entry { .. } | Record::CertifiedEntry { .. })
+        )
+    })
+}
+
 fn encode_name(name: &RecordName) -> RecordKey {
     encode_value(&(RECORD_PREFIX, FORMAT_VERSION, name))
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_transport::membership::Membership;
-use quorate_transport::{ChainReader, DownloadLimiter, FetchError, TransportConfig, fetch_chain};
+use quorate_transport::{
+    ChainReader, DownloadLimiter, FetchError, TransportConfig, fetch_chain, upload_chain,
+};
 use quorate_types::identity::PublicKeys;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::roster::{Roster, RosterLink};
@@ -110,7 +112,7 @@ impl ChainFetcher {
         let was_current = self.current_parties.lock().contains(party);
         let mut receiver = self.chain.subscribe();
         let answer = tokio::select! {
-            answer = fetch_answer(self.transport.clone(), party, &self.roster, &self.limiter) => answer,
+            answer = self.exchange_chains(party) => answer,
             // Another party has supplied the chain.
             _ = receiver.changed() => return false,
         };
@@ -123,6 +125,25 @@ impl ChainFetcher {
             Err(error) => error == FetchError::Refused,
         };
         is_confirmed && !self.is_outdated()
+    }
+
+    /// Fetches the answer of `party`, after passing it the versions that it lacks. Only a client may still have
+    /// those that follow the backups of all parties.
+    async fn exchange_chains(&self, party: PartyId) -> Result<Bytes, FetchError> {
+        let fetch = || fetch_answer(self.transport.clone(), party, &self.roster, &self.limiter);
+        let answer = fetch().await;
+        let may_be_behind = match &answer {
+            Ok(answer) => decode_links(&self.roster, answer).is_none(),
+            Err(error) => *error == FetchError::Refused && self.roster.get_version() > 0,
+        };
+        if !may_be_behind {
+            return answer;
+        }
+        match upload_chain(self.transport.clone(), party, &self.roster).await {
+            // The party applies the links later, so a refusal now would prove nothing.
+            Some(version) if version < self.roster.get_version() => Err(FetchError::Unanswered),
+            _ => fetch().await,
+        }
     }
 
     fn adopt_answer(&self, party: PartyId, answer: &[u8]) {

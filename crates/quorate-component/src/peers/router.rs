@@ -350,6 +350,19 @@ impl Router {
         }
     }
 
+    /// Returns the latest version of the roster that a responsive peer has reported.
+    pub fn find_latest_roster_version(&self) -> Option<u32> {
+        (self.get_responsive_peers().iter())
+            .filter_map(|peer| {
+                self.peers[peer.to_index()]
+                    .report
+                    .as_ref()?
+                    .0
+                    .roster_version
+            })
+            .max()
+    }
+
     /// Reads the clock of `sender` from its own heartbeat, which may have been forwarded.
     pub fn read_clock(&mut self, now: Timestamp, sender: PartyId, reports: &[LinkReport]) {
         let Some(report) = reports.first() else {

@@ -3,7 +3,7 @@
 //! A write syncs a temporary file and its directory at once, and then renames the file without a further
 //! sync. A start repeats the renames that a crash has undone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
@@ -63,17 +63,20 @@ impl BlobFiles {
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, BTreeSet<BlobName>, SnapshotListing), StorageError> {
         let (mut names, mut change_times) = (BTreeSet::new(), Vec::new());
+        let mut has_renamed_files = false;
         let get_directory = |name| config.data_directory.join(split_name(name).0);
         let watches = BLOB_KINDS
             .map(|to_name| DirectoryWatch::new(get_directory(to_name(Digest::default()))));
         for (to_name, watch) in BLOB_KINDS.into_iter().zip(&watches) {
             let directory = get_directory(to_name(Digest::default()));
             files::create_directory(&directory).with_path(&directory)?;
-            finish_interrupted_writes(&directory, to_name)?;
+            let earlier_times = finish_interrupted_writes(&directory, to_name)?;
             for (digest, size_bytes, changed_at) in list_blobs(&directory).with_path(&directory)? {
                 names.insert(to_name(digest));
                 if let BlobName::Checkpoint(name) = to_name(digest) {
-                    change_times.push((name, changed_at));
+                    let earlier_time = earlier_times.get(&digest).copied();
+                    has_renamed_files |= earlier_time.is_some();
+                    change_times.push((name, earlier_time.unwrap_or(changed_at)));
                 }
                 statistics
                     .blob_bytes
@@ -86,6 +89,7 @@ impl BlobFiles {
         let listing = SnapshotListing {
             directory: DirectoryId::new(&fs::metadata(&directory).with_path(&directory)?),
             change_times,
+            has_renamed_files,
         };
         Ok((
             Self {
@@ -413,37 +417,52 @@ fn split_name(name: BlobName) -> (&'static str, Digest) {
     }
 }
 
+/// Returns the names of the directories of a store that hold blobs.
+pub(super) fn list_directory_names() -> [&'static str; 3] {
+    BLOB_KINDS.map(|to_name| split_name(to_name(Digest::default())).0)
+}
+
+/// Returns whether `path` has the name of a blob, or of a temporary file of one.
+pub(super) fn is_blob_file(path: &Path) -> bool {
+    let is_digest =
+        |name: &std::ffi::OsStr| blake3::Hash::from_hex(name.as_encoded_bytes()).is_ok();
+    path.file_prefix().is_some_and(is_digest)
+        && (path.extension()).is_none_or(|extension| extension == files::TEMPORARY_EXTENSION)
+}
+
 /// Renames the whole temporary files in the order of their writes, and removes the others.
+/// Returns the change time that each renamed file had before.
 fn finish_interrupted_writes(
     directory: &Path,
     to_name: fn(Digest) -> BlobName,
-) -> Result<(), StorageError> {
+) -> Result<BTreeMap<Digest, Duration>, StorageError> {
     let parse_stem = |path: &Path| {
         let (digest, sequence) = path.file_stem()?.to_str()?.split_once('.')?;
         let digest = Digest(blake3::Hash::from_hex(digest).ok()?.into());
         Some((sequence.parse::<u64>().ok()?, digest))
     };
-    let mut writes = BTreeSet::new();
+    let (mut writes, mut change_times) = (BTreeSet::new(), BTreeMap::new());
     for entry in fs::read_dir(directory).with_path(directory)? {
         let path = entry.with_path(directory)?.path();
-        if path.extension() == Some(files::TEMPORARY_EXTENSION.as_ref()) {
+        if is_blob_file(&path) && path.extension().is_some() {
             writes.insert((parse_stem(&path), path));
         }
     }
     for (write, path) in writes {
-        let finish_write = || match write {
+        let mut finish_write = || match write {
             Some((_, digest))
                 if verify_content(to_name(digest), &fs::read(&path)?.into()).is_some() =>
             {
                 // A killed process may have left the content in the page cache only.
                 fs::File::open(&path)?.sync_all()?;
+                change_times.insert(digest, get_change_time(&fs::metadata(&path)?));
                 fs::rename(&path, directory.join(digest.to_string()))
             }
             _ => fs::remove_file(&path),
         };
         finish_write().with_path(&path)?;
     }
-    Ok(())
+    Ok(change_times)
 }
 
 /// Returns the name, the size and the change time of each file.

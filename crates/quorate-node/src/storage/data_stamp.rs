@@ -33,8 +33,10 @@ impl DirectoryId {
 /// What a start finds in the directory of the snapshots.
 pub(super) struct SnapshotListing {
     pub directory: DirectoryId,
-    /// The name of each file, and its change time since the Unix epoch.
+    /// The name of each file, and its change time since the Unix epoch before this start.
     pub change_times: Vec<(PlanDigest, Duration)>,
+    /// Whether this start has completed an interrupted write, which sets the file's change time.
+    pub has_renamed_files: bool,
 }
 
 /// The directory of the snapshots at the last commit, and the wall time of that commit.

@@ -1,49 +1,140 @@
-//! The files of the stores of several roster epochs, and the file of their chain.
+//! The files of one party in all roster epochs: their directories, their lock, and the files of their chain.
 
-use std::fs;
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use quorate_protocol::host::{Chain, ChainUpdate};
 use quorate_types::ids::encode_value;
 use quorate_types::roster::Roster;
 
-use super::{StorageConfig, StorageError, WithPath, files};
+use super::owner::derive_member_owner;
+use super::record_store::LOG_FILE_NAME;
+use super::{StorageConfig, StorageError, StoreOwner, WithPath, files, state_slots};
 
 /// In the data directory, it has the directories of all epochs but the first.
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
-/// What a store has in its directory. An operator may keep other files in that of the first epoch.
-const STORE_ENTRY_NAMES: [&str; 5] = [
-    "records.log",
-    "records.tmp",
-    "content",
-    "checkpoints",
-    "results",
-];
-/// The first byte of the chain file.
+/// The copy of the chain file in the directory of a store, and so in its backups.
+pub(super) const CHAIN_FILE_NAME: &str = "roster.chain";
+/// The first byte of a chain file.
 const CHAIN_FORMAT_VERSION: u8 = 1;
+
+/// The stores of one party. No other process opens or erases them while this or one of them is open.
+#[derive(Clone)]
+pub(crate) struct PartyStores {
+    pub(super) config: StorageConfig,
+    _state_file_lock: Arc<File>,
+}
 
 impl StorageConfig {
     /// Returns the configuration of the store for the epoch of `roster`.
     pub fn select_epoch(&self, roster: &Roster) -> Self {
-        let name = match roster.get_epoch_version() {
-            0 => return self.clone(),
-            version => version.to_string(),
-        };
-        Self {
-            data_directory: self.data_directory.join(EPOCHS_DIRECTORY_NAME).join(&name),
-            state_file: self.state_file.with_added_extension(name),
-            ..self.clone()
+        self.select_version(roster.get_epoch_version())
+    }
+
+    pub(super) fn select_version(&self, epoch_version: u32) -> Self {
+        let mut config = self.clone();
+        if epoch_version > 0 {
+            (config.data_directory).extend([EPOCHS_DIRECTORY_NAME, &epoch_version.to_string()]);
+        }
+        config
+    }
+
+    /// Returns the path of the record log of the epoch that starts at `epoch_version`.
+    pub(crate) fn get_log_path(&self, epoch_version: u32) -> PathBuf {
+        (self.select_version(epoch_version).data_directory).join(LOG_FILE_NAME)
+    }
+
+    /// Returns the first roster versions of the epochs that have a record log, in ascending order.
+    pub(crate) fn list_stored_epochs(&self) -> Result<Vec<u32>, StorageError> {
+        let (path, mut versions) = (self.data_directory.join(EPOCHS_DIRECTORY_NAME), vec![0]);
+        if path.is_dir() {
+            for entry in fs::read_dir(&path).with_path(&path)? {
+                let name = entry.with_path(&path)?.file_name();
+                versions.extend(name.to_str().and_then(|name| name.parse::<u32>().ok()));
+            }
+        }
+        versions.retain(|&version| self.get_log_path(version).exists());
+        versions.sort_unstable();
+        Ok(versions)
+    }
+
+    /// Fails if the data directory has the store of an epoch that starts after the version of `roster`.
+    pub(crate) fn verify_known_epochs(&self, roster: &Roster) -> Result<(), StorageError> {
+        match self.list_stored_epochs()?.pop() {
+            Some(version) if version > roster.get_version() => Err(StorageError::UnknownEpoch {
+                path: self.select_version(version).data_directory,
+                known_version: roster.get_version(),
+            }),
+            _ => Ok(()),
         }
     }
 
-    /// Writes and deletes a file in each directory in which a later epoch creates entries.
-    pub(crate) fn probe_epoch_directories(&self) -> Result<(), StorageError> {
-        let data_path = self
-            .data_directory
-            .join(EPOCHS_DIRECTORY_NAME)
-            .join("probe");
-        for path in [data_path, self.state_file.with_added_extension("probe")] {
+    /// Extends `roster` by the chain files. They have their own signatures, so an invalid one is ignored.
+    pub(crate) fn load_chain(&self, roster: Roster) -> Result<Chain, StorageError> {
+        let mut chain = Chain::new(roster);
+        for path in self.list_chain_paths(self.list_stored_epochs()?) {
+            let data = match fs::read(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                outcome => outcome.with_path(&path)?,
+            };
+            if let Ok((CHAIN_FORMAT_VERSION, update)) =
+                postcard::from_bytes::<(u8, ChainUpdate)>(&data)
+            {
+                chain.apply_update(update);
+            }
+        }
+        Ok(chain)
+    }
+
+    /// Returns the path of the chain file that survives the loss of the data directory.
+    pub(crate) fn get_chain_path(&self) -> PathBuf {
+        self.state_file.with_added_extension("chain")
+    }
+
+    fn list_chain_paths(&self, epoch_versions: impl IntoIterator<Item = u32>) -> Vec<PathBuf> {
+        let copies = (epoch_versions.into_iter())
+            .map(|version| self.get_log_path(version).with_file_name(CHAIN_FILE_NAME));
+        std::iter::once(self.get_chain_path())
+            .chain(copies)
+            .collect()
+    }
+}
+
+impl PartyStores {
+    /// Locks the state file, and creates it and the data directory if they are missing.
+    pub(crate) fn lock_files(config: &StorageConfig) -> Result<Self, StorageError> {
+        let (directory, path) = (&config.data_directory, &config.state_file);
+        files::create_directory(directory).with_path(directory)?;
+        let file = files::open_private_file(path).with_path(path)?;
+        files::lock_file(&file, path)?;
+        let canonical_directory = directory.canonicalize().with_path(directory)?;
+        if (path.canonicalize().with_path(path)?).starts_with(canonical_directory) {
+            return Err(StorageError::StateInsideData(path.clone()));
+        }
+        Ok(Self {
+            config: config.clone(),
+            _state_file_lock: file.into(),
+        })
+    }
+
+    pub(crate) fn get_config(&self) -> &StorageConfig {
+        &self.config
+    }
+
+    /// Fails if the state file has content of another cluster than that of `roster`, or of another member than `name`.
+    pub(crate) fn verify_member(&self, roster: &Roster, name: &str) -> Result<(), StorageError> {
+        let member = derive_member_owner(roster, name);
+        state_slots::read_slots(&self.config.state_file, member).map(drop)
+    }
+
+    /// Checks that the store of `owner` could be created, by writing and deleting a file in each directory that needs a new entry.
+    pub(crate) fn probe_store(&self, owner: StoreOwner) -> Result<(), StorageError> {
+        state_slots::read_slots(&self.config.state_file, owner.member)?;
+        let data_path = (self.config.data_directory.join(EPOCHS_DIRECTORY_NAME)).join("probe");
+        let state_path = self.config.state_file.with_added_extension("probe");
+        for path in [data_path, state_path] {
             std::path::absolute(&path)
                 .and_then(|path| files::create_directory(path.parent().unwrap_or(&path)))
                 .and_then(|()| files::replace_file(&path, &[&[0]]))
@@ -53,58 +144,22 @@ impl StorageConfig {
         Ok(())
     }
 
-    /// Durably deletes the closed store for the epoch of `roster`, if it exists.
-    pub(crate) fn erase_epoch(&self, roster: &Roster) -> Result<(), StorageError> {
-        let store = self.select_epoch(roster);
-        let mut paths = match roster.get_epoch_version() {
-            0 => STORE_ENTRY_NAMES
-                .map(|name| store.data_directory.join(name))
-                .to_vec(),
-            _ => vec![store.data_directory],
-        };
-        paths.push(store.state_file);
-        paths
+    /// Stores `chain` beside the state file, and in the open stores of the epochs that start at `epoch_versions`.
+    pub(crate) fn store_chain(
+        &self,
+        chain: &Chain,
+        epoch_versions: &[u32],
+    ) -> Result<(), StorageError> {
+        // Each file is attempted, since they may be on different volumes.
+        let data = encode_chain(chain);
+        (self.config.list_chain_paths(epoch_versions.iter().copied()))
             .iter()
-            .try_for_each(|path| remove_entry(path).with_path(path))
-    }
-
-    /// Extends `roster` by the chain file. That has its own signatures, so an invalid one is ignored.
-    pub(crate) fn load_chain(&self, roster: Roster) -> Result<Chain, StorageError> {
-        let (mut chain, path) = (Chain::new(roster), self.get_chain_path());
-        let data = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(chain),
-            outcome => outcome.with_path(&path)?,
-        };
-        if let Ok((CHAIN_FORMAT_VERSION, update)) = postcard::from_bytes::<(u8, ChainUpdate)>(&data)
-        {
-            chain.apply_update(update);
-        }
-        Ok(chain)
-    }
-
-    pub(crate) fn store_chain(&self, chain: &Chain) -> Result<(), StorageError> {
-        let (path, data) = (
-            self.get_chain_path(),
-            encode_value(&(CHAIN_FORMAT_VERSION, chain.build_update(0))),
-        );
-        (files::replace_file(&path, &[&data]).and_then(|_| files::sync_parent(&path)))
-            .with_path(&path)
-    }
-
-    fn get_chain_path(&self) -> PathBuf {
-        self.state_file.with_added_extension("chain")
+            .map(|path| files::write_durably(path, &data).with_path(path))
+            .fold(Ok(()), Result::and)
     }
 }
 
-fn remove_entry(path: &Path) -> io::Result<()> {
-    // A directory of blobs may be a link to another volume, or its mount point.
-    let outcome = match fs::canonicalize(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        Ok(target) if target.is_dir() => fs::remove_dir_all(target),
-        target => fs::remove_file(target?),
-    };
-    match outcome {
-        Err(error) if error.kind() != ErrorKind::ResourceBusy => Err(error),
-        _ => files::sync_parent(path),
-    }
+/// Returns the content of a chain file.
+pub(crate) fn encode_chain(chain: &Chain) -> Vec<u8> {
+    encode_value(&(CHAIN_FORMAT_VERSION, chain.build_update(0)))
 }

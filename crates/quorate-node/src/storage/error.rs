@@ -32,6 +32,17 @@ pub enum StorageError {
         /// Its version.
         version: u32,
     },
+    /// The data is from after a change of the parties that the roster lacks.
+    #[error(
+        "{} belongs to an epoch after version {known_version} of the roster, the last one that this party knows. Replace roster.toml with that of a member that has the later versions",
+        path.display()
+    )]
+    UnknownEpoch {
+        /// The directory of the store.
+        path: PathBuf,
+        /// The last known version of the roster.
+        known_version: u32,
+    },
     /// A restored backup would include the state file and could not be detected.
     #[error("state_file {} must be outside data_directory", .0.display())]
     StateInsideData(PathBuf),
@@ -41,6 +52,13 @@ pub enum StorageError {
         .0.display()
     )]
     AlreadyUsed(PathBuf),
+}
+
+impl StorageError {
+    /// Returns whether the volume lacks space or inodes.
+    pub(crate) fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if to_write_error(cause) == WriteError::DiskFull)
+    }
 }
 
 /// Attaches a path to an I/O error.

@@ -95,3 +95,11 @@ pub(super) fn replace_file(path: &Path, pieces: &[&[u8]]) -> io::Result<File> {
         let _ = fs::remove_file(&temporary_path);
     })
 }
+
+/// Atomically and durably makes `data` the content of `path`. It needs no free space if the file has that content.
+pub(crate) fn write_durably(path: &Path, data: &[u8]) -> io::Result<()> {
+    if !fs::read(path).is_ok_and(|content| content == data) {
+        replace_file(path, &[data])?;
+    }
+    sync_parent(path)
+}

@@ -80,7 +80,7 @@ mod tests {
         encode_frame(
             &mut header,
             &mut FIRST_KEY.clone(),
-            &(4u32, Digest::default()),
+            &(FORMAT_VERSION + 1, Digest::default()),
         );
         let result = decode_header(
             &mut &header[..],
@@ -89,7 +89,7 @@ mod tests {
         );
         assert!(matches!(
             result,
-            Err(StorageError::UnsupportedVersion { version: 4, .. })
+            Err(StorageError::UnsupportedVersion { version, .. }) if version == FORMAT_VERSION + 1
         ));
     }
 }

@@ -7,14 +7,17 @@ mod compaction;
 mod data_stamp;
 mod directory_watch;
 mod epochs;
+mod erasure;
 mod error;
 mod files;
 mod frame;
 mod health;
+mod owner;
 mod record_log;
 mod record_store;
 mod record_writer;
 mod state_file;
+mod state_slots;
 mod sync_pool;
 #[cfg(test)]
 mod tests;
@@ -27,16 +30,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use blob_files::BlobFiles;
 use blob_queue::{BlobOperation, BlobQueue};
 use bytes::Bytes;
+pub(crate) use epochs::{PartyStores, encode_chain};
 pub use error::StorageError;
 pub(crate) use error::WithPath;
 pub use files::create_directory;
-pub(crate) use files::lock_file;
+pub(crate) use files::{lock_file, write_durably};
 pub use health::DiskHealth;
+pub use owner::StoreOwner;
 use quorate_component::storage::{
-    ACCEPTED_LOSS_KEY, BlobName, ReadResult, RecordKey, StoredState, UNCHECKED_FILES_KEY,
-    WriteError, WriteId,
+    ACCEPTED_LOSS_KEY, BlobName, DiskCondition, FORCED_SEAL_KEY, ReadResult, RecordKey,
+    StoredState, UNCHECKED_FILES_KEY, WriteError, WriteId,
 };
-use quorate_types::ids::Digest;
 pub use record_log::read_records;
 use record_store::RecordStore;
 use record_writer::{RecordCommand, RecordWriter};
@@ -44,7 +48,7 @@ use serde::{Deserialize, Serialize};
 
 /// The version of the record log and of the state file. It stands for all data of a party, so it must
 /// rise whenever an earlier release would misread a record or a blob, and thus delete it as unused.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 /// Where a party stores its data, and how much. The `[storage]` table of `party.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +56,7 @@ pub const FORMAT_VERSION: u32 = 3;
 pub struct StorageConfig {
     /// Holds the records and the blobs.
     pub data_directory: PathBuf,
-    /// Holds the incarnation and the write counter. It must not be part of a backup of
+    /// Holds the incarnation and the write counter of each live epoch. It must not be part of a backup of
     /// `data_directory`.
     pub state_file: PathBuf,
     /// A blob is refused if it would leave less free space than this, so that records still fit.
@@ -79,6 +83,8 @@ pub enum IntactReason {
     NewCluster,
     /// Too few disks are intact for a recovery, and the loss of what they lack is accepted.
     AcceptedDataLoss,
+    /// The same for an epoch with a certified successor, which may have started after the backup.
+    AcceptedDataLossBeforeRetirement,
 }
 
 /// The completion of a storage operation.
@@ -122,18 +128,33 @@ pub struct Storage {
     blobs: Arc<BlobQueue>,
     statistics: Arc<StorageStatistics>,
     _directory_lock: File,
+    _stores: PartyStores,
 }
 
 impl Storage {
     /// Locks and loads the storage, and durably takes a new incarnation.
     ///
-    /// `owner` identifies the cluster and the party; files of another owner are refused.
+    /// `owner` selects the epoch, and files of another owner are refused.
     /// `handle_event` is called on the storage threads and must not block.
     pub fn open_directory(
         config: &StorageConfig,
-        owner: Digest,
+        owner: impl Into<StoreOwner>,
         handle_event: impl Fn(StorageEvent) + Send + Sync + 'static,
     ) -> Result<(Self, StoredState), StorageError> {
+        Self::open_store(
+            &PartyStores::lock_files(config)?,
+            owner.into(),
+            handle_event,
+        )
+    }
+
+    /// Like [`Self::open_directory`], for a process that may have several stores.
+    pub(crate) fn open_store(
+        stores: &PartyStores,
+        owner: StoreOwner,
+        handle_event: impl Fn(StorageEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, StoredState), StorageError> {
+        let config = &stores.config.select_version(owner.store.epoch_version);
         let directory = &config.data_directory;
         let directory_lock = lock_directory(directory)?;
         let sink: EventSink = Arc::new(handle_event);
@@ -154,6 +175,7 @@ impl Storage {
             blobs: BlobQueue::start_threads(blob_files, sink).with_path(directory)?,
             statistics,
             _directory_lock: directory_lock,
+            _stores: stores.clone(),
         };
         Ok((storage, stored))
     }
@@ -161,21 +183,38 @@ impl Storage {
     /// Ends the damaged condition of a storage that is not open, and creates it if it is missing.
     pub fn declare_intact(
         config: &StorageConfig,
-        owner: Digest,
+        owner: impl Into<StoreOwner>,
         reason: IntactReason,
     ) -> Result<(), StorageError> {
+        Self::declare_store_intact(&PartyStores::lock_files(config)?, owner.into(), reason)
+    }
+
+    /// Like [`Self::declare_intact`], for a process that has locked `stores`.
+    pub(crate) fn declare_store_intact(
+        stores: &PartyStores,
+        owner: StoreOwner,
+        reason: IntactReason,
+    ) -> Result<(), StorageError> {
+        let config = &stores.config.select_version(owner.store.epoch_version);
         let directory = &config.data_directory;
         let _directory_lock = lock_directory(directory)?;
-        let (mut store, _) = RecordStore::open_directory(config, owner, Arc::default())?;
+        let (mut store, stored) = RecordStore::open_directory(config, owner, Arc::default())?;
         if reason == IntactReason::NewCluster && store.is_used() {
             return Err(StorageError::AlreadyUsed(directory.clone()));
         }
         // The party starts as intact, so only these records make it check the files of a backup, and
         // accept a removal of which one copy is left.
-        let markers = [UNCHECKED_FILES_KEY, ACCEPTED_LOSS_KEY]
-            .into_iter()
-            .filter(|_| reason == IntactReason::AcceptedDataLoss)
-            .map(|key| (key.into(), Some(Bytes::new())));
+        let keys = match reason {
+            IntactReason::NewCluster => &[][..],
+            IntactReason::AcceptedDataLoss => &[UNCHECKED_FILES_KEY, ACCEPTED_LOSS_KEY],
+            IntactReason::AcceptedDataLossBeforeRetirement => match stored.condition {
+                DiskCondition::Intact => return Ok(()),
+                DiskCondition::Damaged => {
+                    &[UNCHECKED_FILES_KEY, ACCEPTED_LOSS_KEY, FORCED_SEAL_KEY]
+                }
+            },
+        };
+        let markers = keys.iter().map(|key| (key.into(), Some(Bytes::new())));
         (store.mark_intact(markers.collect())).with_path(directory)
     }
 

@@ -113,6 +113,11 @@ impl RecordLog {
             while let Some((position, changes)) = frame::decode_frame(&mut input, &mut chain) {
                 log.apply_changes(position, changes);
             }
+            let used_bytes = (content.len() - input.len()) as u64;
+            // If a torn commit is written again, a whole frame behind it would become valid.
+            if !input.is_empty() {
+                file.set_len(used_bytes).with_path(&log.path)?;
+            }
             // A killed process may have left its last commit in the page cache only.
             file.sync_all()
                 .and_then(|()| files::sync_parent(&log.path))
@@ -121,7 +126,7 @@ impl RecordLog {
                 Some(Tail {
                     file: file.into(),
                     chain,
-                    used_bytes: (content.len() - input.len()) as u64,
+                    used_bytes,
                 })
             } else {
                 // An earlier release must refuse the data from now on. After an error, the next

@@ -14,14 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_component::storage::{DiskCondition, StoredState, UNCHECKED_FILES_KEY};
-use quorate_types::ids::Digest;
 
 use super::data_stamp::{DataStamp, DirectoryId, SnapshotListing};
 use super::error::{StorageError, WithPath};
 use super::record_log::{AppendedCommit, LogPosition, RecordLog};
 use super::state_file::{MAX_PENDING_COMMIT_COUNT, PartyState, StateFile};
 use super::sync_pool::{PendingSync, SyncPool};
-use super::{RecordChanges, StorageConfig, StorageStatistics};
+use super::{RecordChanges, StorageConfig, StorageStatistics, StoreOwner, state_slots};
 use crate::clock::read_wall_time;
 
 pub(super) const LOG_FILE_NAME: &str = "records.log";
@@ -67,22 +66,14 @@ impl RecordStore {
     /// Loads the records, judges their condition and takes a new incarnation.
     pub(super) fn open_directory(
         config: &StorageConfig,
-        owner: Digest,
+        owner: StoreOwner,
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, StoredState), StorageError> {
         let (directory, state_path) = (&config.data_directory, &config.state_file);
         let (mut state_file, mut loaded, copies) = StateFile::open_file(state_path, owner)?;
-        let canonical_directory = directory.canonicalize().with_path(directory)?;
-        if state_path
-            .canonicalize()
-            .with_path(state_path)?
-            .starts_with(canonical_directory)
-        {
-            return Err(StorageError::StateInsideData(state_path.clone()));
-        }
         let mut log = RecordLog::open_file(
             directory.join(LOG_FILE_NAME),
-            owner,
+            owner.store.digest,
             Arc::clone(&statistics),
         )?;
         if let Some(state) = loaded.as_mut() {
@@ -90,6 +81,7 @@ impl RecordStore {
         }
         let state = derive_start_state(loaded, log.get_position());
         state_file.write_all_slots(state).with_path(state_path)?;
+        state_slots::remove_separate_file(state_path, owner)?;
         statistics
             .is_damaged
             .store(state.is_damaged, Ordering::Relaxed);
@@ -126,6 +118,10 @@ impl RecordStore {
         if self.is_restored {
             tracing::warn!("another program has changed the data directory: checking all files");
             (stored.records).insert(UNCHECKED_FILES_KEY.into(), Bytes::new());
+        } else if listing.has_renamed_files && self.state_file.stamp.is_some() {
+            // The next start must not take these renames for a restore. After an error it only checks all files.
+            self.renew_stamp();
+            let _ = self.state_file.write_state(self.state);
         }
     }
 

@@ -1,32 +1,27 @@
-//! The state file, which is kept outside the data directory.
+//! The part of the state file that belongs to one store. The file is kept outside the data directory.
 //!
-//! It has two slots that are overwritten alternately, so a torn write leaves the previous state. While
-//! the party runs, a slot that is never synced follows, and then a ring of slots that also hold a commit.
+//! Two slots are overwritten alternately, so a torn write leaves the previous state. The other
+//! [slots](super::state_slots) are in use only while the party runs.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use quorate_types::ids::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::data_stamp::DataStamp;
 use super::error::{StorageError, WithPath};
 use super::record_log::{AppendedCommit, LogPosition};
-use super::{files, frame};
+use super::state_slots::{
+    self, COPY_SLOT_COUNT, COPY_SLOT_SIZE_BYTES, SLOT_COUNT, SLOT_SIZE_BYTES, UNSYNCED_SLOT_OFFSET,
+    get_copy_offset,
+};
+use super::{StoreOwner, files, frame};
 
-/// Each slot has a page of its own.
-pub(super) const SLOT_SIZE_BYTES: usize = 4096;
-const SLOT_COUNT: usize = 2;
-pub(super) const UNSYNCED_SLOT_OFFSET: usize = SLOT_COUNT * SLOT_SIZE_BYTES;
 /// The number of commits that may overlap.
 pub(super) const MAX_PENDING_COMMIT_COUNT: usize = 8;
-/// With this many, a copy is overwritten only after the counter in a durable slot has reached it.
-const COPY_SLOT_COUNT: usize = 2 * MAX_PENDING_COMMIT_COUNT;
-/// Only the pages in use are written.
-pub(super) const COPY_SLOT_SIZE_BYTES: usize = 128 << 10;
 
 /// What must survive the loss of the data directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,11 +34,11 @@ pub(super) struct PartyState {
     pub is_damaged: bool,
 }
 
-/// The open and locked state file.
+/// The open state file. [`super::PartyStores`] holds its lock.
 pub(super) struct StateFile {
     file: Arc<File>,
     path: PathBuf,
-    owner: Digest,
+    owner: StoreOwner,
     write_count: u64,
     next_slot_index: usize,
     copy_count: usize,
@@ -58,41 +53,26 @@ impl StateFile {
     /// Opens or creates the file at `path`, and returns the state in its latest valid slot and all copies of commits.
     pub(super) fn open_file(
         path: &Path,
-        owner: Digest,
+        owner: StoreOwner,
     ) -> Result<(Self, Option<PartyState>, Vec<AppendedCommit>), StorageError> {
-        let mut file = files::open_private_file(path).with_path(path)?;
-        files::lock_file(&file, path)?;
+        let file = files::open_private_file(path).with_path(path)?;
         files::sync_parent(path).with_path(path)?;
-        let mut content = Vec::new();
-        file.read_to_end(&mut content).with_path(path)?;
-
-        let mut slots: Vec<(u64, usize, PartyState, Option<DataStamp>)> = Vec::new();
-        let mut copies = Vec::new();
-        let offsets = ((0..=UNSYNCED_SLOT_OFFSET).step_by(SLOT_SIZE_BYTES))
-            .chain((0..COPY_SLOT_COUNT).map(get_copy_offset));
-        for offset in offsets {
-            let mut slot = content.get(offset..).unwrap_or_default();
-            if let Some((_, mut chain)) = frame::decode_header(&mut slot, owner, path)?
-                && let Some((write_count, state)) = frame::decode_frame(&mut slot, &mut chain)
-            {
-                let stamp = frame::decode_frame(&mut slot, &mut chain);
-                slots.push((write_count, offset, state, stamp));
-                copies.extend(frame::decode_frame::<AppendedCommit>(&mut slot, &mut chain));
-            }
-        }
-        let latest = slots.into_iter().max_by_key(|slot| slot.0);
+        let slots = state_slots::read_store_slots(path, owner)?;
+        let latest = slots.iter().max_by_key(|slot| slot.write_count);
         let state_file = Self {
             file: file.into(),
             path: path.to_owned(),
             owner,
-            next_slot_index: usize::from(latest.is_some_and(|(_, offset, ..)| offset == 0)),
+            next_slot_index: usize::from(latest.is_some_and(|slot| slot.offset == 0)),
             copy_count: 0,
             copy_sizes_bytes: [0; COPY_SLOT_COUNT],
             written_bytes: 0,
-            write_count: latest.map_or(0, |(write_count, ..)| write_count),
-            stamp: latest.and_then(|(.., stamp)| stamp),
+            write_count: latest.map_or(0, |slot| slot.write_count),
+            stamp: latest.and_then(|slot| slot.stamp),
         };
-        Ok((state_file, latest.map(|(.., state, _)| state), copies))
+        let state = latest.map(|slot| slot.state);
+        let copies = slots.into_iter().filter_map(|slot| slot.copy);
+        Ok((state_file, state, copies.collect()))
     }
 
     /// Durably overwrites the older slot.
@@ -146,7 +126,8 @@ impl StateFile {
 
     fn encode_slot(&mut self, state: PartyState, commit: Option<&AppendedCommit>) -> Vec<u8> {
         self.write_count += 1;
-        let (mut slot, mut chain) = frame::encode_header(self.owner);
+        let (mut slot, mut chain) = frame::encode_header(self.owner.member);
+        frame::encode_frame(&mut slot, &mut chain, &self.owner.store);
         frame::encode_frame(&mut slot, &mut chain, &(self.write_count, state));
         if let Some(stamp) = &self.stamp {
             frame::encode_frame(&mut slot, &mut chain, stamp);
@@ -165,6 +146,7 @@ impl StateFile {
     ) -> io::Result<()> {
         slot.resize(size_bytes, 0);
         self.written_bytes += size_bytes as u64;
+        let offset = state_slots::get_region_offset(self.owner) + offset;
         self.file.write_all_at(&slot, offset as u64)
     }
 
@@ -181,10 +163,6 @@ impl StateFile {
     /// Writes `state` to both alternating slots, so that it survives the corruption of one, and removes the others.
     pub(super) fn write_all_slots(&mut self, state: PartyState) -> io::Result<()> {
         (0..SLOT_COUNT).try_for_each(|_| self.write_state(state))?;
-        self.file.set_len(UNSYNCED_SLOT_OFFSET as u64)
+        state_slots::clear_region(&self.file, self.owner, UNSYNCED_SLOT_OFFSET)
     }
-}
-
-fn get_copy_offset(index: usize) -> usize {
-    UNSYNCED_SLOT_OFFSET + SLOT_SIZE_BYTES + index * COPY_SLOT_SIZE_BYTES
 }

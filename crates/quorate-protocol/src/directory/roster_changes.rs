@@ -15,7 +15,7 @@ use quorate_api::request::ResponseBody;
 use quorate_api::roster_change::RosterRequest;
 use quorate_api::specification::JobInstance;
 use quorate_types::ids::{BankId, MemberId, encode_value};
-use quorate_types::roster::LiveRoster;
+use quorate_types::roster::{LiveRoster, Roster};
 
 use super::amendments::{AmendmentChain, append_version, split_chain_value};
 use super::key_retirement::decode_closing;
@@ -96,6 +96,11 @@ impl Directory {
                 })
                 .collect()
         })
+    }
+
+    /// Like [`Self::advance_roster`], with the versions of `certified` that no register has.
+    pub(crate) fn adopt_chain(&mut self, certified: &Roster) -> Option<BTreeSet<MemberId>> {
+        (self.members.adopt_chain(&self.registers, certified)).then(|| self.advance_roster())?
     }
 
     /// Returns the number of slots of `instance`, which is a guess until its `chain` has ended. After

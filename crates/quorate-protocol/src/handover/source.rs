@@ -35,6 +35,8 @@ pub(crate) struct HandoverSource {
     pub outbox: HandoverOutbox,
     pub dealer: Dealer,
     pub inputs: InputSupply,
+    /// Whether the store has [`quorate_component::storage::FORCED_SEAL_KEY`].
+    pub is_seal_forced: bool,
     identity: Arc<Identity>,
     /// By proposed or decided successor.
     new_parties: BTreeMap<(Digest, PartyId), NewParty>,
@@ -51,6 +53,7 @@ impl HandoverSource {
             outbox: HandoverOutbox::default(),
             dealer: Dealer::new(random),
             inputs: InputSupply::default(),
+            is_seal_forced: false,
             identity,
             new_parties: BTreeMap::new(),
             log: LogCopy::default(),
@@ -267,7 +270,9 @@ impl HandoverSource {
                 propose_value(registers, build_nonce_key(party), &progress.nonce);
             }
         }
-        if self.has_connected_quorum(successor, |party| read_nonce(registers, party).is_some()) {
+        if self.is_seal_forced
+            || self.has_connected_quorum(successor, |party| read_nonce(registers, party).is_some())
+        {
             propose_value(
                 registers,
                 build_seal_rules().seal_key,

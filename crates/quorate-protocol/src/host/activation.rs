@@ -4,10 +4,10 @@
 //! a nonce, and the previous epoch decides one nonce per party. The store with that nonce starts from the
 //! previous epoch's log, and any other one as a damaged disk. None votes before it knows the decision.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorate_agreement::register::LogCopy;
+use quorate_agreement::register::{LogCopy, has_stored_decisions};
 use quorate_component::peers::timeouts::{PAGE_TIMEOUTS, RECORD_WRITE_RETRY_DELAY};
 use quorate_component::retry::Backoff;
 use quorate_component::storage::{
@@ -26,7 +26,7 @@ use crate::handover::predecessor::Predecessor;
 /// The key of the [`StoreState`]. The second byte is the version of its format.
 const STATE_KEY: [u8; 2] = [b'h', 1];
 /// A party allocates its IDs from 1 on.
-const WRITE_ID: WriteId = WriteId(0);
+pub(super) const WRITE_ID: WriteId = WriteId(0);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum StoreState {
@@ -48,6 +48,11 @@ impl StoreState {
     fn encode_record(self) -> (RecordKey, Bytes) {
         (STATE_KEY.into(), encode_value(&self).into())
     }
+}
+
+/// Returns whether `records` are those of a store that has voted in an epoch after the first, or may.
+pub fn is_store_active(records: &BTreeMap<RecordKey, Bytes>) -> bool {
+    records.get(&STATE_KEY[..]) == Some(&StoreState::Active.encode_record().1)
 }
 
 /// Returns the write that precedes [`Action::MarkDiskIntact`] in every epoch but the first.
@@ -192,15 +197,19 @@ impl Activation {
         linked_peers: PartySet,
     ) -> Option<StoredState> {
         let state = self.stored.as_ref().and_then(StoreState::read_record);
-        let has_accepted_loss =
-            |stored: &StoredState| stored.records.contains_key(&ACCEPTED_LOSS_KEY[..]);
+        let has_accepted_loss = (self.stored.as_ref())
+            .is_some_and(|stored| stored.records.contains_key(&ACCEPTED_LOSS_KEY[..]));
         let nonce = match state {
             Some(StoreState::Active) => return self.stored.take(),
-            _ if self.stored.as_ref().is_some_and(has_accepted_loss) => {
+            // A store that has learned nothing from its peers copies the predecessor's log, whatever its nonce.
+            _ if has_accepted_loss
+                && (is_predecessor_retired
+                    || self.stored.as_ref().is_some_and(has_stored_decisions)) =>
+            {
                 self.actions.push(build_recovery_end());
                 return self.stored.take();
             }
-            Some(StoreState::Recovering) => {
+            Some(StoreState::Recovering) if !has_accepted_loss => {
                 let condition = DiskCondition::Damaged;
                 return Some(StoredState {
                     condition,
@@ -236,7 +245,7 @@ impl Activation {
         }
         if nonce.is_none() {
             self.start_write(vec![StoreState::Pending(self.new_nonce).encode_record()]);
-        } else if is_predecessor_retired || decision? != nonce {
+        } else if is_predecessor_retired || (decision? != nonce && !has_accepted_loss) {
             self.start_write(vec![StoreState::Recovering.encode_record()]);
         } else if is_copied {
             self.start_write(self.encode_handover(&report?));

@@ -7,6 +7,7 @@ mod activation;
 mod chain;
 mod links;
 mod mesh;
+mod recovery;
 mod routes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 use quorate_api::request::{RequestBody, Response, ResponseBody};
 use quorate_component::peers::timeouts::{PULL_INTERVAL, REGISTER_LAG_TIMEOUT};
-use quorate_component::storage::StoredState;
+use quorate_component::storage::{DiskCondition, StoredState};
 use quorate_engine::engine::EngineConfig;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
@@ -23,11 +24,13 @@ use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use rand::Rng;
 
-use self::activation::{Activation, build_recovery_end};
+pub use self::activation::is_store_active;
+use self::activation::{Activation, WRITE_ID, build_recovery_end};
 pub use self::chain::{Chain, ChainUpdate};
 pub use self::links::HandoverLink;
 use self::mesh::Mesh;
 pub use self::mesh::{LinkFrame, LinkId};
+use self::recovery::Recovery;
 pub use self::routes::Side;
 use crate::action::Action;
 use crate::directory::DirectoryConfig;
@@ -62,6 +65,7 @@ struct HostedEpoch {
     names: DisplayNames,
     activation: Option<Activation>,
     party: Option<Party>,
+    recovery: Recovery,
 }
 
 /// The state machine of one process.
@@ -122,6 +126,19 @@ impl Host {
         self.has_run_party && self.epochs.is_empty()
     }
 
+    /// Returns whether the party of the last role has synced, and hears a quorum.
+    pub fn is_in_contact(&self) -> bool {
+        let index =
+            (self.iter_roles().last()).and_then(|role| self.find_epoch(role.roster.get_epoch()));
+        (index.and_then(|index| self.epochs[index].party.as_ref()))
+            .is_some_and(Party::is_in_contact)
+    }
+
+    /// Returns whether the store of an epoch after the first would start as damaged.
+    pub fn is_recovering(&self) -> bool {
+        (self.epochs.iter()).any(|hosted| hosted.recovery != Recovery::Ended)
+    }
+
     /// Yields the parties that have started, the earlier one first.
     pub fn iter_parties(&self) -> impl DoubleEndedIterator<Item = &Party> {
         self.epochs
@@ -174,6 +191,9 @@ impl Host {
             return;
         };
         match (&mut hosted.party, &mut hosted.activation, event) {
+            (Some(_), _, PartyEvent::Written(WRITE_ID, outcome)) => {
+                hosted.recovery.handle_written(now, outcome.is_ok())
+            }
             (Some(party), _, event) => hosted.names.run_in_scope(|| party.handle_event(now, event)),
             (_, Some(activation), PartyEvent::Written(_, outcome)) => {
                 activation.handle_written(now, outcome.is_ok())
@@ -208,6 +228,10 @@ impl Host {
             let Some(party) = &mut hosted.party else {
                 continue;
             };
+            if hosted.recovery.poll_retry(now) {
+                (self.actions).push_back(HostAction::Party(hosted.epoch, build_recovery_end()));
+            }
+            (hosted.names).run_in_scope(|| party.adopt_chain(now, self.chain.get_roster()));
             // The jobs of the earlier epoch are all due, and so precede those of the later one.
             party.set_other_epoch_bytes(earlier_bytes);
             hosted.names.run_in_scope(|| party.handle_tick(now));
@@ -219,8 +243,9 @@ impl Host {
             has_changed |= (self.chain).advance_to(&members.get_chain(), retirement, candidates);
             has_changed |=
                 party.has_seen_start(self.chain.get_roster()) && self.chain.record_seal();
-            is_in_contact |=
-                hosted.epoch == self.chain.get_roster().get_epoch() && party.is_in_contact();
+            is_in_contact |= hosted.epoch == self.chain.get_roster().get_epoch()
+                && party.is_in_contact()
+                && !party.has_outdated_roster();
         }
         if has_changed {
             self.update_roles();
@@ -280,15 +305,23 @@ impl Host {
         let mut previous_epochs = std::mem::take(&mut self.epochs);
         for role in roles {
             let epoch = role.roster.get_epoch();
-            let (activation, mut party) = match previous_epochs
+            let (activation, mut party, recovery) = match previous_epochs
                 .iter_mut()
                 .find(|hosted| hosted.epoch == epoch)
             {
-                Some(hosted) => (hosted.activation.take(), hosted.party.take()),
-                None if role.roster.get_epoch_version() == 0 => (None, None),
+                Some(hosted) => (
+                    hosted.activation.take(),
+                    hosted.party.take(),
+                    hosted.recovery,
+                ),
+                None if role.roster.get_epoch_version() == 0 => (None, None, Recovery::Ended),
                 None => {
                     let nonce = Digest((self.create_entropy)().random());
-                    (Activation::new(&role.roster, role.party, nonce), None)
+                    (
+                        Activation::new(&role.roster, role.party, nonce),
+                        None,
+                        Recovery::Ended,
+                    )
                 }
             };
             if let Some(party) = party
@@ -304,6 +337,7 @@ impl Host {
                 names,
                 activation,
                 party,
+                recovery,
             });
         }
         self.update_meshes();
@@ -327,12 +361,17 @@ impl Host {
             directory: self.directory,
         };
         let entropy = (self.create_entropy)();
+        let is_recovering =
+            stored.condition == DiskCondition::Damaged && role.roster.get_epoch_version() > 0;
         let mut party = names.run_in_scope(|| Party::new(config, stored, now, entropy));
         if self.is_predecessor_retired(role) {
             party.retire_predecessor();
         }
         let hosted = &mut self.epochs[index];
         (hosted.party, hosted.activation, self.has_run_party) = (Some(party), None, true);
+        if is_recovering {
+            hosted.recovery = Recovery::Pending;
+        }
     }
 
     /// Advances the activations and routes the messages between epochs, until none is left.

@@ -10,7 +10,9 @@ use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::request::RequestBody;
 use quorate_api::statement::Signatures;
 use quorate_api::transfer::Strategy;
-use quorate_component::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
+use quorate_component::storage::{
+    BlobName, FORCED_SEAL_KEY, ReadResult, StoredState, WriteError, WriteId,
+};
 use quorate_engine::engine::{
     DEALT_PROPERTIES, Engine, EngineEvent, ModeProperties, PRSS_PROPERTIES, list_snapshot_names,
 };
@@ -174,6 +176,7 @@ impl Components {
             runs,
             retention: Retention::new(config.directory.retention, stored),
         };
+        components.source.is_seal_forced = stored.records.contains_key(&FORCED_SEAL_KEY[..]);
         components.set_target(HandoverTarget::new(&config.roster, party));
         components
     }

@@ -89,6 +89,23 @@ impl Party {
         self.components.resources.directory.get_members()
     }
 
+    /// Takes the versions of the `certified` roster that the registers lack, as after an accepted loss of data.
+    pub(crate) fn adopt_chain(&mut self, now: Timestamp, certified: &Roster) {
+        if certified.get_version() > self.get_roster().get_version() {
+            self.run_handler(now, |context, components| {
+                if let Some(members) = components.resources.directory.adopt_chain(certified) {
+                    components.execute_command(context, Command::RevokeMembers(members));
+                    components.process_events(context);
+                }
+            });
+        }
+    }
+
+    /// Returns whether a peer has a later version of the roster.
+    pub(crate) fn has_outdated_roster(&self) -> bool {
+        self.router.find_latest_roster_version() > Some(self.get_roster().get_version())
+    }
+
     /// Takes the certificate of the previous epoch's retirement, once that may be erased.
     pub(crate) fn take_retirement(&mut self) -> Option<Signatures> {
         self.components.retirement.take()

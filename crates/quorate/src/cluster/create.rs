@@ -7,8 +7,8 @@ use std::path::Path;
 
 use quorate_client::{ClientConfig, PartyConsent, Policy};
 use quorate_engine::engine::EngineConfig;
-use quorate_node::storage::{IntactReason, StorageConfig};
-use quorate_node::{NodeConfig, declare_storage_intact};
+use quorate_node::storage::StorageConfig;
+use quorate_node::{NodeConfig, create_first_store};
 use quorate_protocol::directory::DirectoryConfig;
 use quorate_transport::Links;
 use quorate_transport::membership::{
@@ -74,7 +74,7 @@ impl LocalCluster {
                 let config_path = member_directory.join(PARTY_CONFIG_FILE_NAME);
                 let addresses = (listen_addresses[index], metrics_addresses[index]);
                 create_party_config(&config_path, addresses, party_count, options)?;
-                declare_storage_intact(&config_path, IntactReason::NewCluster)?;
+                create_first_store(&config_path)?;
             }
         }
         // Written last, because it marks the directory as a complete cluster.

@@ -53,7 +53,15 @@ impl AuditFile {
                 Target::Stream(_) => None,
             };
             if let Some(directory) = directory {
+                let ancestors = directory.ancestors().skip(1);
+                let new_count = directory
+                    .ancestors()
+                    .take_while(|path| !path.exists())
+                    .count();
                 fs::create_dir_all(&directory)?;
+                for parent in ancestors.take(new_count) {
+                    fs::File::open(parent)?.sync_all()?;
+                }
                 NamedTempFile::new_in(directory)?;
             }
             io::Result::Ok(Self {

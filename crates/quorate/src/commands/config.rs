@@ -77,6 +77,11 @@ impl CreateCommand {
         };
         let files = config.load_files(&self.directory)?;
         let roster = &files.roster_file.roster;
+        // A party that joins may need the address of another one that the same change adds.
+        if !self.join {
+            (files.validate_address_names(roster))
+                .map_err(|cause| ConfigError::new(&files.roster_path, cause))?;
+        }
         let listen_address = match self.join {
             true => self.listen_address,
             false => (roster.get_party(files.build_membership(roster)?.member))

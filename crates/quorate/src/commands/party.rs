@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_math::allocator::Allocator;
-use quorate_node::storage::IntactReason;
-use quorate_node::{bootstrap_party, declare_storage_intact};
+use quorate_node::{accept_data_loss, bootstrap_party};
 
 use super::connection::run_future;
 use super::output::print_progress;
@@ -55,7 +54,7 @@ impl PartyCommand {
                 ));
             }
             Self::AcceptDataLoss { config } => {
-                declare_storage_intact(&config, IntactReason::AcceptedDataLoss)?;
+                accept_data_loss(&config)?;
                 print_progress(format_args!("The party's data now counts as complete"));
             }
         }

@@ -8,30 +8,30 @@ use crate::consortium::{BANKS, Consortium, DESK};
 
 const MANUAL: &str = include_str!("../../../../docs/deployment.md");
 /// The state directory of each bank.
-const STATE_DIRECTORIES: [&str; 4] = ["alder", "birch", "cedar", "state"];
+pub const STATE_DIRECTORIES: [&str; 4] = ["alder", "birch", "cedar", "state"];
 
 /// Returns the code blocks in the section of the manual that has `heading`.
-fn list_code_blocks(heading: &str) -> Vec<&'static str> {
+pub fn list_code_blocks(heading: &str) -> Vec<&'static str> {
     let mut sections = MANUAL.split("\n## ");
     let section = sections.find(|text| text.starts_with(heading)).unwrap();
     let paragraphs = section.split("\n\n");
     paragraphs.filter(|text| text.starts_with("    ")).collect()
 }
 
-fn run_script(consortium: &Consortium, directory: &str, script: &str) {
+pub fn run_script(consortium: &Consortium, directory: &str, script: &str) {
     let mut command = Command::new("sh");
     command.current_dir(consortium.get_path(directory));
     assert!(command.args(["-ec", script]).status().unwrap().success());
 }
 
-fn create_job(consortium: &Consortium, id: &str) {
+pub fn create_job(consortium: &Consortium, id: &str) {
     consortium.write_file("list.csv", "counterparty_id,name\nA,Ash\nB,Beech\n");
     (consortium.run_as(DESK, &format!("job create {id} --counterparties list.csv")))
         .expect_success();
 }
 
 /// Submits `amount` at every bank, and checks the result.
-fn finish_job(consortium: &Consortium, id: &str, amount: usize) {
+pub fn finish_job(consortium: &Consortium, id: &str, amount: usize) {
     let input = format!("counterparty_id,exposure\nA,{amount}\n");
     consortium.write_file("input.csv", input);
     for bank in BANKS {
@@ -40,14 +40,14 @@ fn finish_job(consortium: &Consortium, id: &str, amount: usize) {
     verify_result(consortium, id, amount);
 }
 
-fn verify_result(consortium: &Consortium, id: &str, amount: usize) {
+pub fn verify_result(consortium: &Consortium, id: &str, amount: usize) {
     let outcome = consortium.run_as(DESK, &format!("job result {id} --wait --format json"));
     let total = &outcome.parse_json()["rows"][0]["total_exposure"];
     assert_eq!(*total, format!("{}.00", amount * BANKS.len()));
 }
 
 /// Checks that a job cannot be created under `id` with other parameters.
-fn assert_no_quorum(consortium: &Consortium, id: &str) {
+pub fn assert_no_quorum(consortium: &Consortium, id: &str) {
     let outcome = consortium.run_quorate(&format!(
         "job create {id} --counterparties list.csv --top 1 --config {DESK}/client.toml --timeout 3s"
     ));

@@ -40,6 +40,7 @@ mod programs;
 mod refused_requests;
 mod report_sets;
 mod resources;
+mod restored_epochs;
 mod results;
 mod roster_following;
 mod series_results;

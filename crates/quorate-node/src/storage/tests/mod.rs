@@ -1,8 +1,10 @@
 //! Tests of the storage on real files.
 
 mod blobs;
+mod epochs;
 mod health;
 mod overlapping_syncs;
+mod power_loss;
 mod records;
 mod restored_files;
 mod versions;
@@ -10,6 +12,8 @@ mod versions;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
+
+use quorate_types::ids::Digest;
 
 use super::*;
 

@@ -7,16 +7,15 @@ use quorate_component::storage::DiskCondition::{Damaged, Intact};
 
 use super::super::record_log::{LogPosition, RecordLog};
 use super::super::record_store::PendingCommit;
-use super::super::state_file::{
-    COPY_SLOT_SIZE_BYTES, MAX_PENDING_COMMIT_COUNT, UNSYNCED_SLOT_OFFSET,
-};
+use super::super::state_file::MAX_PENDING_COMMIT_COUNT;
+use super::super::state_slots::{COPY_SLOT_SIZE_BYTES, UNSYNCED_SLOT_OFFSET};
 use super::blobs::{CHECKPOINT, get_blob_path};
 use super::health::wait_until;
 use super::*;
 
 fn open_store(disk: &Disk) -> RecordStore {
     let (mut store, mut stored) =
-        RecordStore::open_directory(&disk.config, OWNER, Arc::default()).unwrap();
+        RecordStore::open_directory(&disk.config, OWNER.into(), Arc::default()).unwrap();
     let (.., listing) = BlobFiles::open_directory(&disk.config, Arc::default()).unwrap();
     store.compare_stamp(&listing, &mut stored);
     store

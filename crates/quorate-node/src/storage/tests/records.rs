@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use quorate_component::storage::DiskCondition::{Damaged, Intact};
 
 use super::super::record_log::{COMPACTION_SLACK_BYTES, LogPosition, RecordLog};
-use super::super::state_file::{PartyState, SLOT_SIZE_BYTES, StateFile};
+use super::super::state_file::{PartyState, StateFile};
+use super::super::state_slots::SLOT_SIZE_BYTES;
 use super::*;
 
 fn get_log_size(disk: &Disk) -> usize {
@@ -337,7 +338,7 @@ fn the_log_and_state_formats_match_their_snapshots() {
     )
     .unwrap();
     fs::remove_file(&disk.config.state_file).unwrap();
-    let (mut state_file, ..) = StateFile::open_file(&disk.config.state_file, OWNER).unwrap();
+    let (mut state_file, ..) = StateFile::open_file(&disk.config.state_file, OWNER.into()).unwrap();
     state_file
         .write_state(PartyState {
             incarnation: 4,
@@ -347,7 +348,7 @@ fn the_log_and_state_formats_match_their_snapshots() {
         .unwrap();
     let digests = [&log_path, &disk.config.state_file]
         .map(|path| format!("{:?}", Digest::from_bytes(&fs::read(path).unwrap())));
-    assert_eq!(digests, ["8486efe15643aeef", "1c172e73760b291a"]);
+    assert_eq!(digests, ["59e91f68a2f882f6", "7bed3a6747f225bf"]);
 }
 
 #[test]

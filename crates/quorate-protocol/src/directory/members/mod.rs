@@ -54,6 +54,8 @@ pub(crate) struct Members {
     roster: LiveRoster,
     /// The last decided version, with the signatures that are known.
     chain: Roster,
+    /// The last certified version that the process knows from any source.
+    adopted_chain: Roster,
     proposals: BTreeMap<MemberId, Proposal>,
     /// The decided roster that starts the next epoch, or else the approved ones that would.
     successors: Vec<Roster>,
@@ -69,6 +71,7 @@ impl Members {
             party,
             identity,
             chain: Roster::clone(&roster),
+            adopted_chain: Roster::clone(&roster),
             roster,
             proposals: BTreeMap::new(),
             successors: Vec::new(),
@@ -154,9 +157,25 @@ impl Members {
         }
     }
 
+    /// Lets `certified` stand for the decisions that the registers lack. Returns whether it has the next version.
+    pub(super) fn adopt_chain(&mut self, registers: &Registers, certified: &Roster) -> bool {
+        self.adopted_chain.clone_from(certified);
+        self.find_adopted_version(registers).is_some()
+    }
+
+    /// A change of the parties waits for the sync, which normally brings its proposal and its decision.
+    fn find_adopted_version(&self, registers: &Registers) -> Option<Roster> {
+        let roster = self.adopted_chain.get_ancestor(self.get_next_version()?)?;
+        (roster.get_parent()?.get_fingerprint() == self.chain.get_fingerprint()
+            && (registers.is_synced() || roster.get_epoch() == self.chain.get_epoch()))
+        .then_some(roster)
+    }
+
     /// Takes every step that the registers allow. Returns whether this party's roster has changed.
     pub(super) fn advance_chain(&mut self, registers: &mut Registers) -> bool {
-        while let Some(roster) = self.read_next_version(registers) {
+        while let Some(roster) =
+            (self.read_next_version(registers)).or_else(|| self.find_adopted_version(registers))
+        {
             let (version, fingerprint) = (roster.get_version(), roster.get_fingerprint());
             tracing::info!(version, %fingerprint, "the roster has changed");
             if roster.get_epoch() != self.chain.get_epoch() {

@@ -1,0 +1,121 @@
+//! Erases the store of a retired epoch.
+//!
+//! Only files that a party writes are deleted. A directory may be a mount point or a link to another volume, and
+//! may hold files of the operator or of the file system, such as `lost+found`.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::path::{Path, PathBuf};
+
+use super::blob_files::{is_blob_file, list_directory_names};
+use super::epochs::CHAIN_FILE_NAME;
+use super::record_store::LOG_FILE_NAME;
+use super::state_slots::{self, SLOT_SIZE_BYTES};
+use super::{PartyStores, StorageError, StoreOwner, WithPath, files, frame};
+
+impl PartyStores {
+    /// Returns whether the store of `owner` has blobs although the state file does not count it as intact, as
+    /// after the restore of a backup.
+    pub(crate) fn has_restored_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
+        let slots = state_slots::read_store_slots(&self.config.state_file, owner)?;
+        let latest = slots.iter().max_by_key(|slot| slot.write_count);
+        let config = self.config.select_version(owner.store.epoch_version);
+        if latest.is_none_or(|slot| slot.state.is_damaged) {
+            for name in list_directory_names() {
+                let path = config.data_directory.join(name);
+                if !list_blob_files(&path).with_path(&path)?.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Durably deletes the closed store of `owner`, if it exists. A store that is locked or has another owner stays unchanged.
+    pub(crate) fn erase_store(&self, owner: StoreOwner) -> Result<(), StorageError> {
+        let config = self.config.select_version(owner.store.epoch_version);
+        let (directory, state_path) = (&config.data_directory, &config.state_file);
+        let slots = state_slots::read_slots(state_path, owner.member)?;
+        if let Some(lock) = ignore_missing(File::open(directory)).with_path(directory)? {
+            files::lock_file(&lock, directory)?;
+            erase_directory(directory, owner)?;
+        }
+        if slots.iter().any(|slot| slot.store == owner.store) {
+            let clear_region = |file: File| {
+                state_slots::clear_region(&file, owner, 0).and_then(|()| file.sync_data())
+            };
+            (files::open_private_file(state_path).and_then(clear_region)).with_path(state_path)?;
+        }
+        state_slots::remove_separate_file(state_path, owner)
+    }
+}
+
+/// The log goes last, because it names the owner. A file that cannot be deleted keeps no other blob.
+fn erase_directory(directory: &Path, owner: StoreOwner) -> Result<(), StorageError> {
+    let log_path = directory.join(LOG_FILE_NAME);
+    if let Some(log) = ignore_missing(File::open(&log_path)).with_path(&log_path)? {
+        let mut header = Vec::new();
+        (log.take(SLOT_SIZE_BYTES as u64).read_to_end(&mut header)).with_path(&log_path)?;
+        frame::decode_header(&mut header.as_slice(), owner.store.digest, &log_path)?;
+    }
+    (list_directory_names().into_iter())
+        .map(|name| erase_blob_directory(&directory.join(name)))
+        .fold(Ok(()), Result::and)?;
+    for path in [directory.join(CHAIN_FILE_NAME), log_path] {
+        for path in [path.with_extension(files::TEMPORARY_EXTENSION), path] {
+            remove_file(&path).with_path(&path)?;
+        }
+    }
+    sync_directory(directory).with_path(directory)?;
+    if owner.store.epoch_version > 0 {
+        remove_empty_directory(directory);
+    }
+    Ok(())
+}
+
+fn erase_blob_directory(directory: &Path) -> Result<(), StorageError> {
+    let outcome = (list_blob_files(directory).with_path(directory)?.iter())
+        .map(|path| remove_file(path).with_path(path))
+        .fold(Ok(()), Result::and);
+    outcome.and(sync_directory(directory).with_path(directory))?;
+    remove_empty_directory(directory);
+    Ok(())
+}
+
+fn list_blob_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in ignore_missing(fs::read_dir(directory))?
+        .into_iter()
+        .flatten()
+    {
+        paths.extend(Some(entry?.path()).filter(|path| is_blob_file(path)));
+    }
+    Ok(paths)
+}
+
+/// Deletes the file at `path`, and its target if it is a link.
+fn remove_file(path: &Path) -> io::Result<()> {
+    if path.is_symlink()
+        && let Some(target) = ignore_missing(path.canonicalize())?
+    {
+        fs::remove_file(&target)?;
+        files::sync_parent(&target)?;
+    }
+    ignore_missing(fs::remove_file(path)).map(drop)
+}
+
+/// A link, a mount point and a directory with other files stay. They hold nothing of the store.
+fn remove_empty_directory(path: &Path) {
+    let _ = fs::remove_dir(path);
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    ignore_missing(File::open(path))?.map_or(Ok(()), |directory| directory.sync_all())
+}
+
+fn ignore_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

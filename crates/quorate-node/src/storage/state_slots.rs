@@ -1,0 +1,141 @@
+//! The layout of the state file.
+//!
+//! It has one region for each of the two epochs that can be live, so that the one file stands for all stores
+//! of a party when an operator deletes it, moves it or omits it from a backup. A region has two slots that are
+//! overwritten alternately, a slot that is never synced, and a ring of slots that also hold a commit.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use quorate_types::ids::Digest;
+
+use super::data_stamp::DataStamp;
+use super::error::{StorageError, WithPath};
+use super::frame;
+use super::owner::{StoreId, StoreOwner};
+use super::record_log::AppendedCommit;
+use super::state_file::{MAX_PENDING_COMMIT_COUNT, PartyState};
+
+/// Each slot has a page of its own.
+pub(super) const SLOT_SIZE_BYTES: usize = 4096;
+pub(super) const SLOT_COUNT: usize = 2;
+pub(super) const UNSYNCED_SLOT_OFFSET: usize = SLOT_COUNT * SLOT_SIZE_BYTES;
+/// With this many, a copy is overwritten only after the counter in a durable slot has reached it.
+pub(super) const COPY_SLOT_COUNT: usize = 2 * MAX_PENDING_COMMIT_COUNT;
+/// Only the pages in use are written.
+pub(super) const COPY_SLOT_SIZE_BYTES: usize = 128 << 10;
+const REGION_COUNT: usize = 2;
+const REGION_SIZE_BYTES: usize = get_copy_offset(COPY_SLOT_COUNT);
+/// The format version from which a slot names its store.
+const FIRST_VERSION_WITH_REGIONS: u32 = 4;
+
+/// The content of a valid slot.
+pub(super) struct Slot {
+    pub store: StoreId,
+    /// From the start of the slot's region.
+    pub offset: usize,
+    pub write_count: u64,
+    pub state: PartyState,
+    pub stamp: Option<DataStamp>,
+    pub copy: Option<AppendedCommit>,
+}
+
+pub(super) const fn get_copy_offset(index: usize) -> usize {
+    UNSYNCED_SLOT_OFFSET + SLOT_SIZE_BYTES + index * COPY_SLOT_SIZE_BYTES
+}
+
+pub(super) fn get_region_offset(owner: StoreOwner) -> usize {
+    owner.epoch_index % REGION_COUNT * REGION_SIZE_BYTES
+}
+
+/// Returns the valid slots of all stores in the state file at `path`, which must belong to `member`.
+pub(super) fn read_slots(path: &Path, member: Digest) -> Result<Vec<Slot>, StorageError> {
+    read_file(path, StoreOwner::from(member).store)
+}
+
+/// Returns the valid slots of the store of `owner`.
+pub(super) fn read_store_slots(path: &Path, owner: StoreOwner) -> Result<Vec<Slot>, StorageError> {
+    let mut slots = read_slots(path, owner.member)?;
+    // Once the state file has this epoch or a later one, a separate file can only come from a backup.
+    if (slots.iter()).all(|slot| slot.store.epoch_version < owner.store.epoch_version) {
+        return read_separate_slots(path, owner);
+    }
+    slots.retain(|slot| slot.store == owner.store);
+    Ok(slots)
+}
+
+/// Returns the slots of the separate state file that release 0.4.0 keeps for each epoch but the first.
+fn read_separate_slots(path: &Path, owner: StoreOwner) -> Result<Vec<Slot>, StorageError> {
+    match get_separate_path(path, owner).map(|path| read_file(&path, owner.store)) {
+        // The deletion of an earlier cluster's `party.state` leaves such a file behind.
+        None | Some(Err(StorageError::ForeignOwner(_))) => Ok(Vec::new()),
+        Some(outcome) => outcome,
+    }
+}
+
+fn get_separate_path(path: &Path, owner: StoreOwner) -> Option<PathBuf> {
+    let version = owner.store.epoch_version;
+    (version > 0).then(|| path.with_added_extension(version.to_string()))
+}
+
+/// Deletes the separate state file of release 0.4.0, if it belongs to `owner`.
+pub(super) fn remove_separate_file(path: &Path, owner: StoreOwner) -> Result<(), StorageError> {
+    match get_separate_path(path, owner) {
+        Some(separate_path) if !read_separate_slots(path, owner)?.is_empty() => {
+            fs::remove_file(&separate_path).with_path(&separate_path)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Every header must have the digest of `first_store`. A slot that names no store belongs to that one.
+fn read_file(path: &Path, first_store: StoreId) -> Result<Vec<Slot>, StorageError> {
+    let content = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        outcome => outcome.with_path(path)?,
+    };
+    let mut slots = Vec::new();
+    for region in content.chunks(REGION_SIZE_BYTES) {
+        let offsets = ((0..=UNSYNCED_SLOT_OFFSET).step_by(SLOT_SIZE_BYTES))
+            .chain((0..COPY_SLOT_COUNT).map(get_copy_offset));
+        for offset in offsets {
+            let input = &mut region.get(offset..).unwrap_or_default();
+            if let Some((version, mut chain)) =
+                frame::decode_header(input, first_store.digest, path)?
+                && let Some(store) = match version {
+                    FIRST_VERSION_WITH_REGIONS.. => frame::decode_frame(input, &mut chain),
+                    _ => Some(first_store),
+                }
+                && let Some((write_count, state)) = frame::decode_frame(input, &mut chain)
+            {
+                slots.push(Slot {
+                    store,
+                    offset,
+                    write_count,
+                    state,
+                    stamp: frame::decode_frame(input, &mut chain),
+                    copy: frame::decode_frame(input, &mut chain),
+                });
+            }
+        }
+    }
+    Ok(slots)
+}
+
+/// Overwrites the region of `owner` with zeros from `first_offset` on. It writes only pages with content, and so needs no free block.
+pub(super) fn clear_region(file: &File, owner: StoreOwner, first_offset: usize) -> io::Result<()> {
+    let region_offset = get_region_offset(owner);
+    let end_offset = (file.metadata()?.len() as usize).min(region_offset + REGION_SIZE_BYTES);
+    let mut page = [0; SLOT_SIZE_BYTES];
+    for offset in (region_offset + first_offset..end_offset).step_by(SLOT_SIZE_BYTES) {
+        let page = &mut page[..SLOT_SIZE_BYTES.min(end_offset - offset)];
+        file.read_exact_at(page, offset as u64)?;
+        if *page != [0; SLOT_SIZE_BYTES][..page.len()] {
+            page.fill(0);
+            file.write_all_at(page, offset as u64)?;
+        }
+    }
+    Ok(())
+}

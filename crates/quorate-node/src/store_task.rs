@@ -1,0 +1,167 @@
+//! The disk operations that follow a change of the chain. They run on a thread of their own, because a
+//! party whose disk hangs must still serve what it has.
+
+use std::io;
+use std::sync::mpsc::{self, Receiver};
+
+use quorate_component::storage::StoredState;
+use quorate_protocol::host::{Chain, Role};
+use quorate_transport::membership::MemberFiles;
+use quorate_types::ids::Digest;
+
+use crate::NodeError;
+use crate::event::{Event, EventSender};
+use crate::member_files::{erase_replaced_key, find_member_name};
+use crate::storage::{PartyStores, Storage, StorageError, StoreOwner};
+
+/// What the disk lacks of `chain`. No step depends on the success of another, except where that is stated.
+pub(crate) struct StoreTask {
+    pub stores: PartyStores,
+    pub files: MemberFiles,
+    pub chain: Chain,
+    /// The stores of retired epochs.
+    pub closed_stores: Vec<Storage>,
+    /// Unless the chain is stored already, the epoch versions of the open stores.
+    pub chain_versions: Option<Vec<u32>>,
+    pub erasure: Option<Erasure>,
+    pub opened_roles: Vec<Role>,
+    /// The proposed roles whose stores must be creatable.
+    pub probed_roles: Vec<Role>,
+}
+
+/// Which retired stores are erased.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Erasure {
+    AllStores,
+    /// A restored backup may be the only copy, until the party has recovered the live epoch from its peers.
+    ExceptRestoredStores,
+}
+
+/// The steps of a [`StoreTask`] that have succeeded, and the errors of the others.
+#[derive(Default)]
+pub(crate) struct StoreOutcome {
+    pub is_chain_stored: bool,
+    pub is_erased: bool,
+    pub has_kept_restored_store: bool,
+    pub opened_stores: Vec<(Role, Storage, StoredState)>,
+    pub probed_epochs: Vec<Digest>,
+    pub opening_error: Option<StorageError>,
+    pub other_error: Option<NodeError>,
+}
+
+impl StoreTask {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.closed_stores.is_empty()
+            && self.chain_versions.is_none()
+            && self.erasure.is_none()
+            && self.opened_roles.is_empty()
+            && self.probed_roles.is_empty()
+    }
+
+    /// Runs the task in the background. [`Event::StoreTaskEnded`] follows the outcome.
+    pub(crate) fn start_thread(self, sender: EventSender) -> io::Result<Receiver<StoreOutcome>> {
+        let (outcome_sender, receiver) = mpsc::channel();
+        let builder = std::thread::Builder::new().name("stores".into());
+        builder.spawn(move || {
+            let _ = outcome_sender.send(self.run_steps(&sender));
+            sender.send_event(Event::StoreTaskEnded);
+        })?;
+        Ok(receiver)
+    }
+
+    fn run_steps(mut self, sender: &EventSender) -> StoreOutcome {
+        let mut outcome = StoreOutcome::default();
+        for store in self.closed_stores.drain(..) {
+            drop(store);
+            tracing::info!("the previous epoch has retired, and its store is erased");
+        }
+        // The erasure comes first, since it frees the space that a new store may need.
+        outcome.other_error = self.update_files(&mut outcome).err();
+        for role in &self.opened_roles {
+            let names = role.roster.build_display_names();
+            match names.run_in_scope(|| self.open_store(role, sender.clone())) {
+                Ok((store, stored)) => outcome.opened_stores.push((role.clone(), store, stored)),
+                Err(error) => {
+                    // The state file of release 0.4.0 is read only before a later epoch is opened.
+                    outcome.opening_error = Some(error);
+                    break;
+                }
+            }
+        }
+        for role in &self.probed_roles {
+            match (self.stores).probe_store(StoreOwner::new(&role.roster, role.party)) {
+                Ok(()) => outcome.probed_epochs.push(role.roster.get_epoch()),
+                Err(error) => drop(outcome.other_error.get_or_insert(error.into())),
+            }
+        }
+        outcome
+    }
+
+    /// Stores the chain, and erases the retired stores and the replaced key.
+    fn update_files(&self, outcome: &mut StoreOutcome) -> Result<(), NodeError> {
+        let roster = self.chain.get_roster();
+        // A process whose key no version has owns no file yet.
+        let Some(name) = find_member_name(&self.files, roster) else {
+            (outcome.is_chain_stored, outcome.is_erased) = (true, true);
+            return Ok(());
+        };
+        self.stores.verify_member(roster, &name)?;
+        let store_chain = || {
+            (self.chain_versions.iter())
+                .try_for_each(|versions| self.stores.store_chain(&self.chain, versions))
+        };
+        // On a full volume, the stores go before the chain. A start without both is one with a damaged disk.
+        let chain_outcome = store_chain();
+        let erasure_outcome = (self.erasure).map(|erasure| self.erase_stores(&name, erasure));
+        chain_outcome.or_else(|_| store_chain())?;
+        outcome.is_chain_stored = true;
+        match erasure_outcome.transpose()? {
+            Some(true) => {
+                erase_replaced_key(&self.files, &self.chain)?;
+                outcome.is_erased = true;
+            }
+            Some(false) => outcome.has_kept_restored_store = true,
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether no retired store of the member `name` is left.
+    fn erase_stores(&self, name: &str, erasure: Erasure) -> Result<bool, StorageError> {
+        let erase_store = |owner| {
+            if erasure == Erasure::ExceptRestoredStores && self.stores.has_restored_blobs(owner)? {
+                tracing::warn!(
+                    "the restored store of a retired epoch is erased once this party has recovered the current one"
+                );
+                return Ok(false);
+            }
+            self.stores.erase_store(owner).map(|()| true)
+        };
+        let owners = (self.chain.iter_retired_epochs())
+            .filter_map(|roster| StoreOwner::find_by_name(&roster, name));
+        let outcomes = Vec::from_iter(owners.map(erase_store));
+        (outcomes.into_iter()).try_fold(true, |is_erased, outcome| Ok(outcome? && is_erased))
+    }
+
+    fn open_store(
+        &self,
+        role: &Role,
+        sender: EventSender,
+    ) -> Result<(Storage, StoredState), StorageError> {
+        // An empty store would revive an epoch that this party has erased.
+        let config = self.stores.get_config();
+        if !config
+            .get_log_path(role.roster.get_epoch_version())
+            .exists()
+        {
+            config.verify_known_epochs(self.chain.get_roster())?;
+        }
+        let (owner, epoch) = (
+            StoreOwner::new(&role.roster, role.party),
+            role.roster.get_epoch(),
+        );
+        Storage::open_store(&self.stores, owner, move |event| {
+            sender.send_storage_event(epoch, event);
+        })
+    }
+}

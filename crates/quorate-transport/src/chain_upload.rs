@@ -1,0 +1,153 @@
+//! Passes signed changes of the roster to a party that has lost them, as after the restore of all backups.
+//!
+//! That party may know no current key of the dialer. The dialer therefore uses a key that follows from the first
+//! roster's fingerprint, and learns only the party's version. The links carry their own signatures.
+
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use quorate_types::ids::{Digest, MemberId, PartyId, encode_value};
+use quorate_types::roster::{Roster, RosterLink};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
+use tokio_util::sync::DropGuard;
+
+use crate::TransportError;
+use crate::config::TransportConfig;
+use crate::connector::{Connector, SocketFactory, apply_handshake_timeout, run_handshakes};
+use crate::error::ConnectionError;
+use crate::listener::{AcceptedConnection, Listener, Service};
+use crate::tls::ConnectionKind;
+
+/// A link is below the size of a register's value, plus its signatures.
+const MAX_LINK_BYTES: u32 = 2 << 20;
+/// Bounds the memory of the links in transit.
+const MAX_CONCURRENT_UPLOAD_COUNT: usize = 4;
+
+fn derive_fingerprint(roster: &Roster) -> Digest {
+    Digest::from_value("quorate v5 chain upload", &roster.get_first_fingerprint())
+}
+
+fn derive_dialer_key(roster: &Roster) -> SigningKey {
+    let first = roster.get_first_fingerprint();
+    SigningKey::from_bytes(&Digest::from_value("quorate v5 chain upload key", &first).0)
+}
+
+/// Answers [`upload_chain`] until it is dropped.
+pub struct ChainReceiver {
+    _state: Arc<ReceiverState>,
+    _shutdown: DropGuard,
+}
+
+struct ReceiverState {
+    connector: Connector,
+    roster: Roster,
+    uploads: Semaphore,
+    handle_chain: Box<dyn Fn(Roster) + Send + Sync>,
+}
+
+impl ChainReceiver {
+    /// Calls `handle_chain` with each verified extension of `roster`.
+    pub fn start_receiving(
+        listener: &Listener,
+        signing_key: SigningKey,
+        roster: &Roster,
+        handle_chain: impl Fn(Roster) + Send + Sync + 'static,
+    ) -> Result<Self, TransportError> {
+        let dialer_key = derive_dialer_key(roster).verifying_key().to_bytes();
+        let config = TransportConfig {
+            signing_key,
+            member_keys: [(MemberId(0), dialer_key)].into(),
+            party_members: Vec::new(),
+            party_addresses: Vec::new(),
+            roster_fingerprint: derive_fingerprint(roster),
+            links_file: None,
+        };
+        let (connector, shutdown) = Connector::new(config, listener.get_sockets())?;
+        let state = Arc::new(ReceiverState {
+            connector,
+            roster: roster.clone(),
+            uploads: Semaphore::new(MAX_CONCURRENT_UPLOAD_COUNT),
+            handle_chain: Box::new(handle_chain),
+        });
+        listener.add_service(&state);
+        Ok(Self {
+            _state: state,
+            _shutdown: shutdown,
+        })
+    }
+}
+
+impl Service for ReceiverState {
+    fn get_connector(&self) -> &Connector {
+        &self.connector
+    }
+
+    fn start_connection(
+        self: Arc<Self>,
+        AcceptedConnection { mut stream, .. }: AcceptedConnection,
+    ) {
+        let state = self.clone();
+        self.connector.spawn_task(async move {
+            let Ok(_permit) = state.uploads.try_acquire() else {
+                return;
+            };
+            // Each step names the version that the next link must extend.
+            let mut roster = state.roster.clone();
+            while let Ok(later) = apply_handshake_timeout(async {
+                stream.write_u32_le(roster.get_version()).await?;
+                stream.flush().await?;
+                let mut data = vec![0; stream.read_u32_le().await?.min(MAX_LINK_BYTES) as usize];
+                stream.read_exact(&mut data).await?;
+                (postcard::from_bytes::<RosterLink>(&data).ok())
+                    .and_then(|link| roster.extend_chain(vec![link]).ok())
+                    .ok_or(ConnectionError::Violation("the link is invalid"))
+            })
+            .await
+            {
+                roster = later;
+            }
+            if roster != state.roster {
+                (state.handle_chain)(roster);
+            }
+        });
+    }
+}
+
+/// Sends the links of `roster` that `party` lacks to its address in `config`. Returns the version that it had before.
+pub async fn upload_chain(config: TransportConfig, party: PartyId, roster: &Roster) -> Option<u32> {
+    let member = config.find_own_member().unwrap_or(MemberId(0));
+    let sockets = SocketFactory::new(member, config.links_file.clone(), false);
+    let config = TransportConfig {
+        signing_key: derive_dialer_key(roster),
+        roster_fingerprint: derive_fingerprint(roster),
+        ..config
+    };
+    let (connector, _shutdown) = Connector::new(config, sockets.ok()?).ok()?;
+    (send_links(&connector, party, roster).await)
+        .inspect_err(|error| tracing::debug!(%party, %error, "cannot upload the chain"))
+        .ok()
+}
+
+async fn send_links(
+    connector: &Connector,
+    party: PartyId,
+    roster: &Roster,
+) -> Result<u32, ConnectionError> {
+    let addresses = connector.resolve_party(party).await?;
+    let config = (connector.identity).build_client_config(None, ConnectionKind::Client);
+    let socket = connector.connect_socket(party, &addresses);
+    let (mut stream, _) = run_handshakes(socket, config.map_err(std::io::Error::other)?).await?;
+    let version = apply_handshake_timeout(async { Ok(stream.read_u32_le().await?) }).await?;
+    for link in roster.iter_links(version.min(roster.get_version())) {
+        let data = encode_value(link);
+        apply_handshake_timeout(async {
+            stream.write_u32_le(data.len() as u32).await?;
+            stream.write_all(&data).await?;
+            stream.flush().await?;
+            Ok(stream.read_u32_le().await?)
+        })
+        .await?;
+    }
+    Ok(version)
+}

@@ -1,0 +1,226 @@
+//! The procedures for backups, lost disks and a new cluster, around a change of the roster.
+
+use std::fs;
+
+use crate::command::{run_concurrently, wait_until};
+use crate::consortium::{BANKS, Consortium, DESK};
+use crate::disaster_recovery::{
+    STATE_DIRECTORIES, assert_no_quorum, create_job, finish_job, list_code_blocks, run_script,
+    verify_result,
+};
+use crate::harness::{RISK_DESK, TestCluster};
+use crate::members::REFUSED_KEY;
+
+/// Returns a running consortium with the finished job `report`, and with a copy of each first roster file.
+fn start_with_report() -> Consortium {
+    let mut consortium = Consortium::create_members();
+    consortium.start_parties();
+    create_job(&consortium, "report");
+    finish_job(&consortium, "report", 1);
+    (consortium.run_as("alder", "cluster status --safe-to-stop --wait")).expect_success();
+    run_at_banks(&consortium, "cp roster.toml first.roster");
+    consortium
+}
+
+fn run_at_banks(consortium: &Consortium, script: &str) {
+    (BANKS.iter()).for_each(|bank| run_script(consortium, bank, script));
+}
+
+/// Runs `script` in the state directories of all parties, which are stopped meanwhile, and starts those of `banks`.
+fn restart_after(consortium: &mut Consortium, script: &str, banks: &[&str]) {
+    for party in consortium.list_started_parties() {
+        consortium.kill_party(&party);
+    }
+    (STATE_DIRECTORIES.iter()).for_each(|directory| run_script(consortium, directory, script));
+    banks.iter().for_each(|bank| consortium.start_party(bank));
+}
+
+fn back_up_data(consortium: &mut Consortium, banks: &[&str]) {
+    restart_after(consortium, "cp -a data backup", banks);
+    (consortium.run_as(DESK, "cluster status --wait")).expect_success();
+}
+
+fn apply_change(consortium: &Consortium, options: &str, approvers: &[&str]) {
+    let output = (consortium.run_as(DESK, &format!("roster propose {options}"))).expect_success();
+    let fingerprint = output.stdout.split_whitespace().last().unwrap();
+    run_concurrently(approvers, |bank| {
+        (consortium.run_as(bank, &format!("roster approve {fingerprint}"))).expect_success();
+    });
+    (consortium.run_as(DESK, "roster status --wait")).expect_success();
+}
+
+/// Removes the last party, and waits until all have erased the first epoch.
+fn remove_last_party(consortium: &mut Consortium) {
+    apply_change(consortium, "--remove-party deodar", &BANKS);
+    consortium.wait_for_exit("deodar");
+    wait_until("the first stores are erased", || {
+        let has_log = |name| consortium.get_path(name).join("data/records.log").exists();
+        !STATE_DIRECTORIES.into_iter().any(has_log)
+    });
+}
+
+/// Replaces the lost key of the last party. The retirement waits for that bank's approval, which its open input needs.
+fn start_unretired_change(consortium: &mut Consortium) {
+    create_job(consortium, "open");
+    (consortium.run_as("deodar", "input submit open input.csv")).expect_success();
+    back_up_data(consortium, &BANKS[..3]);
+    let address = consortium.addresses[3];
+    let command = format!("key generate deodar --address {address} --directory next");
+    consortium.run_quorate(&command).expect_success();
+    apply_change(consortium, "--rekey next/deodar.member.toml", &BANKS[..3]);
+    (consortium.run_as(DESK, "cluster status --wait")).expect_success();
+}
+
+fn accept_data_loss(consortium: &mut Consortium, banks: &[&str]) {
+    for bank in banks {
+        consortium.kill_party(bank);
+        let command = format!("party accept-data-loss --config {bank}/party.toml");
+        consortium.run_quorate(&command).expect_success();
+        consortium.start_party(bank);
+    }
+}
+
+#[test]
+#[ignore = "second tier"]
+fn the_one_state_file_can_be_moved_and_deleted_after_a_change_of_the_parties() {
+    let consortium = &mut start_with_report();
+    remove_last_party(consortium);
+    for bank in &BANKS[..3] {
+        let path = format!("{bank}/party.toml");
+        consortium.edit_file(&path, "\"party.state\"", "\"volume/party.state\"");
+    }
+    let script = "mkdir volume; mv party.state volume";
+    restart_after(consortium, script, &BANKS[..3]);
+    verify_result(consortium, "report", 1);
+    restart_after(consortium, "rm volume/party.state", &BANKS[..3]);
+    assert_no_quorum(consortium, "other");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_starts_with_an_unwritable_chain_file_and_settings_for_a_later_roster() {
+    let consortium = &mut start_with_report();
+    remove_last_party(consortium);
+    run_at_banks(consortium, "cp first.roster roster.toml");
+    let table = "[membership.address_overrides]";
+    let settings = format!("[engine]\ncommittee_size = 5\n{table}\nproposed = '127.0.0.1:9'");
+    consortium.edit_file("birch/party.toml", table, &settings);
+    let script = "rm party.state.chain; mkdir party.state.tmp";
+    restart_after(consortium, script, &BANKS[..3]);
+    verify_result(consortium, "report", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn the_files_of_a_retired_cluster_neither_erase_nor_block_a_new_one() {
+    let consortium = &mut start_with_report();
+    remove_last_party(consortium);
+    let [_, deletion] = list_code_blocks("Starting a new cluster")[..] else {
+        panic!("expected two code blocks");
+    };
+    restart_after(consortium, deletion, &[]);
+    for member in BANKS.into_iter().chain([DESK]) {
+        let script = "mkdir retired; mv identity.key *.toml retired";
+        run_script(consortium, member, script);
+    }
+    fs::remove_file(consortium.get_path("roster.toml")).unwrap();
+    consortium.create_files();
+    consortium.start_parties();
+    create_job(consortium, "report");
+    finish_job(consortium, "report", 2);
+
+    // This party has the absolute paths of `--state-directory`, and no role in the retired cluster.
+    let command = "party run --config deodar/retired/party.toml";
+    consortium.run_quorate(command).expect_error(1, "is locked");
+    consortium.stop_party("deodar");
+    (consortium.run_quorate(command)).expect_error(1, "another party or another cluster");
+    assert!(consortium.get_path("state/data/records.log").exists());
+    consortium.start_party("deodar");
+    remove_last_party(consortium);
+    verify_result(consortium, "report", 2);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn new_stores_whose_loss_is_accepted_copy_the_intact_previous_epoch() {
+    let consortium = &mut start_with_report();
+    start_unretired_change(consortium);
+    restart_after(consortium, "rm -rf data/epochs", &BANKS[..3]);
+    accept_data_loss(consortium, &BANKS[..2]);
+    verify_result(consortium, "report", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn backups_from_before_an_unretired_change_are_handed_over_again() {
+    let consortium = &mut start_with_report();
+    start_unretired_change(consortium);
+    restart_after(consortium, "rm -r data; mv backup data", &BANKS[..3]);
+    accept_data_loss(consortium, &BANKS[..2]);
+    verify_result(consortium, "report", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn backups_of_a_retired_epoch_are_refused_and_recovered_by_the_named_steps() {
+    let consortium = &mut start_with_report();
+    back_up_data(consortium, &BANKS);
+    remove_last_party(consortium);
+    restart_after(consortium, "rm -r data; cp -a backup data", &BANKS[..3]);
+    assert_no_quorum(consortium, "other");
+    consortium.kill_party("alder");
+    (consortium.run_quorate("party accept-data-loss --config alder/party.toml"))
+        .expect_error(1, "delete alder/party.state.chain");
+
+    run_at_banks(consortium, &format!("cp ../{DESK}/roster.toml ."));
+    let script = "rm -r party.state.chain data; cp -a backup data";
+    restart_after(consortium, script, &BANKS);
+    accept_data_loss(consortium, &BANKS[..2]);
+    verify_result(consortium, "report", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn restored_hosts_take_the_roster_from_their_backups_and_from_a_client() {
+    let consortium = &mut start_with_report();
+    remove_last_party(consortium);
+    back_up_data(consortium, &BANKS[..3]);
+    run_script(consortium, ".", &format!("cp -a {DESK} replaced"));
+    consortium.run_as(DESK, "key rotate").expect_success();
+
+    restart_after(consortium, "rm -r data party.state*; mv backup data", &[]);
+    run_at_banks(consortium, "cp first.roster roster.toml");
+    (BANKS[..3].iter()).for_each(|bank| consortium.start_party(bank));
+    accept_data_loss(consortium, &BANKS[..1]);
+    verify_result(consortium, "report", 1);
+    (consortium.run_as("replaced", "job result report")).expect_error(1, REFUSED_KEY);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_whose_new_store_hangs_keeps_running_the_previous_epoch() {
+    let cluster = TestCluster::start_cluster("--parties 5");
+    // Opening a pipe that has no writer blocks.
+    let path = cluster.get_directory().join("bank-01/party.state.1");
+    let status = std::process::Command::new("mkfifo").arg(path).status();
+    assert!(status.unwrap().success());
+    let command = "roster propose --remove-party bank-05 --threshold 1";
+    let output = cluster.run_as(RISK_DESK, command).expect_success().stdout;
+    let fingerprint = output.split_whitespace().last().unwrap();
+    run_concurrently(1..=5, |bank| {
+        let command = format!("roster approve {fingerprint}");
+        (cluster.run_as(format!("bank-0{bank}"), &command)).expect_success();
+    });
+    wait_until("the party reports the seal", || {
+        cluster.get_metric(1, "is_changing_parties") == 1.0
+    });
+}
+
+#[test]
+fn an_emptied_marker_still_refuses_a_second_bootstrap() {
+    let consortium = Consortium::create_members();
+    let script = "rm -r data party.state; : > party.bootstrapped";
+    run_script(&consortium, "alder", script);
+    (consortium.run_quorate("party bootstrap --timeout 0s --config alder/party.toml"))
+        .expect_error(1, "records an earlier bootstrap");
+}
