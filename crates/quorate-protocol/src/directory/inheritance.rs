@@ -42,6 +42,7 @@ pub(crate) enum InheritedOutcome {
 /// Returns whether the next epoch continues the register `key`: an approval, or one that a plan depends on.
 pub(crate) fn is_handed_over(key: &RegisterKey) -> bool {
     is_approval_key(key)
+        || super::retention_period::is_retention_key(key)
         || (key.group.starts_with(GROUP_PREFIX) && JobRegister::is_plan_index(key.index))
 }
 

@@ -33,6 +33,7 @@ mod queries;
 mod removal_rules;
 mod retained_blobs;
 mod retention;
+mod retention_period;
 mod revised_outcomes;
 mod roster_changes;
 mod slots;
@@ -86,6 +87,7 @@ use self::programs::{ProgramLoads, ProgramNeed, SharedPrograms};
 pub(crate) use self::removal_rules::REMOVAL_RULES;
 use self::retained_blobs::RetainedBlobs;
 pub(crate) use self::retention::Retention;
+pub(crate) use self::retention_period::RetentionPeriod;
 use crate::context::Context;
 use crate::key_setup;
 
@@ -93,7 +95,7 @@ use crate::key_setup;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DirectoryConfig {
-    /// How long the results of a job are kept after it became due.
+    /// How long the results of a job are kept after it became due. The default yields to a longer period of the cluster.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
     /// How long the inputs of an ended job are kept after its end, and after its restatement window.

@@ -30,7 +30,7 @@ pub(super) struct Tombstone(pub(super) Closing);
 
 #[derive(Default)]
 pub(crate) struct Retention {
-    period: Duration,
+    pub period: Duration,
     next_scan_at: Timestamp,
     /// Since when the party has been synchronized and in contact with a quorum, without a clock step.
     connected_since: Option<Timestamp>,

@@ -29,6 +29,7 @@ use crate::action::TaskOutput;
 use crate::context::Context;
 use crate::directory::{
     Announcement, Archiver, Command, Directory, Job, KeyEpochs, Members, REMOVAL_RULES, Retention,
+    RetentionPeriod,
 };
 use crate::handover::keys::build_seal_rules;
 use crate::handover::{HandoverSource, HandoverTarget};
@@ -52,6 +53,7 @@ pub(super) struct Components {
     /// The certificate that `target` has produced.
     pub retirement: Option<Signatures>,
     retention: Retention,
+    retention_period: RetentionPeriod,
     archiver: Archiver,
 }
 
@@ -175,6 +177,11 @@ impl Components {
             source: HandoverSource::new(identity(), random),
             runs,
             retention: Retention::new(config.directory.retention, stored),
+            retention_period: RetentionPeriod::new(
+                config.directory.retention,
+                config.roster.expect_party_member(party),
+                identity(),
+            ),
         };
         components.source.is_seal_forced = stored.records.contains_key(&FORCED_SEAL_KEY[..]);
         components.set_target(HandoverTarget::new(&config.roster, party));
@@ -553,6 +560,9 @@ impl Components {
     fn apply_retention(&mut self, context: &mut Context) {
         let (resources, retention) = (&mut self.resources, &mut self.retention);
         let directory = &mut resources.directory;
+        if let Some(period) = self.retention_period.poll_period(context.now, directory) {
+            retention.period = period;
+        }
         let Some(cutoff) = retention.poll_scan(context, directory) else {
             return;
         };

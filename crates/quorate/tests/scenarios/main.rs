@@ -21,6 +21,7 @@ mod partial_uploads;
 mod recovery;
 mod repair;
 mod results;
+mod retention_period;
 mod roles;
 mod series;
 mod series_results;

@@ -1,0 +1,149 @@
+//! The retention period that a party applies.
+//!
+//! A party that joins, or whose configuration is written again, has the default setting. It must not shorten the
+//! period that the cluster had, so every other setting is recorded in the registers, which pass to later epochs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_agreement::register::{RegisterIndex, RegisterKey, Registers};
+use quorate_types::identity::Identity;
+use quorate_types::ids::{MemberId, encode_value};
+use quorate_types::roster::Roster;
+use quorate_types::signed::{Signable, Signed};
+use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::announcements::SCAN_INTERVAL;
+use super::{Directory, DirectoryConfig};
+
+const GROUP: &[u8] = b"p";
+
+/// The setting of one party. The one at the last position applies.
+#[derive(Serialize, Deserialize)]
+struct RetentionSetting {
+    position: u32,
+    period: Duration,
+}
+
+impl Signable for RetentionSetting {
+    const CONTEXT: &'static str = "quorate v5 retention setting";
+}
+
+/// The decided settings of one member.
+#[derive(Clone, Copy, Default)]
+struct MemberSettings {
+    next_position: u32,
+    period: Option<Duration>,
+}
+
+pub(crate) struct RetentionPeriod {
+    configured_period: Duration,
+    member: MemberId,
+    identity: Arc<Identity>,
+    settings: BTreeMap<MemberId, MemberSettings>,
+    /// It stays set, so that two processes of one party do not alternate.
+    is_recorded: bool,
+    next_update_at: Timestamp,
+}
+
+pub(super) fn is_retention_key(key: &RegisterKey) -> bool {
+    key.group[..] == *GROUP
+}
+
+fn build_key(member: MemberId, position: u32) -> RegisterKey {
+    let (kind, fields) = (0, [member.0.into(), position, 0]);
+    RegisterKey::new(GROUP, RegisterIndex { kind, fields })
+}
+
+impl RetentionPeriod {
+    pub(crate) fn new(
+        configured_period: Duration,
+        member: MemberId,
+        identity: Arc<Identity>,
+    ) -> Self {
+        Self {
+            configured_period,
+            member,
+            identity,
+            settings: BTreeMap::new(),
+            is_recorded: false,
+            next_update_at: Timestamp::default(),
+        }
+    }
+
+    /// Records this party's setting. Returns the period that applies, once per scan interval of a synced party.
+    pub(crate) fn poll_period(
+        &mut self,
+        now: Timestamp,
+        directory: &mut Directory,
+    ) -> Option<Duration> {
+        if now < self.next_update_at || !directory.is_synced() {
+            return None;
+        }
+        self.next_update_at = now + SCAN_INTERVAL;
+        let (roster, registers) = (&directory.roster, &mut directory.registers);
+        let default_period = DirectoryConfig::default().retention;
+        if self.configured_period == default_period {
+            let has_settings = registers.iter_group(GROUP).next().is_some();
+            let periods = (roster.iter_epochs().take_while(|_| has_settings))
+                .filter_map(|epoch| self.find_epoch_period(registers, roster, &epoch));
+            return Some(periods.fold(default_period, Duration::max));
+        }
+        let own = self.read_settings(registers, roster, self.member);
+        self.is_recorded |= own
+            .period
+            .map_or(self.configured_period < default_period, |period| {
+                period == self.configured_period
+            });
+        let key = build_key(self.member, own.next_position);
+        if !self.is_recorded && !registers.is_pending(&key) {
+            let setting = RetentionSetting {
+                position: own.next_position,
+                period: self.configured_period,
+            };
+            let signed = Signed::new(roster, &self.identity, self.member, setting);
+            if let Err(error) = registers.propose_value(key, encode_value(&signed).into()) {
+                tracing::debug!(%error, "the proposal of the retention setting was refused");
+            }
+        }
+        Some(self.configured_period)
+    }
+
+    /// Returns the longest period that t+1 parties of `epoch` have, so that no t parties can extend it.
+    fn find_epoch_period(
+        &mut self,
+        registers: &Registers,
+        roster: &Roster,
+        epoch: &Roster,
+    ) -> Option<Duration> {
+        let members = (epoch.get_parties().iter()).map(|party| epoch.expect_party_member(party));
+        let mut periods = Vec::from_iter(
+            members.filter_map(|member| self.read_settings(registers, roster, member).period),
+        );
+        periods.sort_unstable();
+        periods
+            .into_iter()
+            .nth_back(epoch.get_parameters().threshold)
+    }
+
+    fn read_settings(
+        &mut self,
+        registers: &Registers,
+        roster: &Roster,
+        member: MemberId,
+    ) -> MemberSettings {
+        let settings = self.settings.entry(member).or_default();
+        while let Some(value) = registers.get_decision(&build_key(member, settings.next_position)) {
+            if let Ok(signed) = postcard::from_bytes::<Signed<RetentionSetting>>(value)
+                && (signed.signer, signed.value.position) == (member, settings.next_position)
+                && let Ok(setting) = signed.verify_stored_signature(roster)
+            {
+                settings.period = Some(setting.period);
+            }
+            settings.next_position += 1;
+        }
+        *settings
+    }
+}
