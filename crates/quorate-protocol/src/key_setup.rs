@@ -207,13 +207,18 @@ impl KeySetup {
         self.decided_epoch = self.decided_epoch.max(Some(epoch));
         self.collection
             .take_if(|collection| collection.epoch <= epoch);
+        let keys = self.open_keys(epoch, value)?;
+        self.keys.insert(epoch, Arc::new(keys));
+        Ok(())
+    }
+
+    /// Returns this party's keys in the decided `value` of `epoch`, without installing them.
+    pub fn open_keys(&self, epoch: u64, value: &[u8]) -> Result<PrssKeys, KeySetupError> {
         let keys = match postcard::from_bytes(value).map_err(|_| KeySetupError::Malformed)? {
             EpochValue::V1(contributions) => self.derive_keys(epoch, &contributions)?,
             EpochValue::V2(contributions) => self.derive_keys(epoch, &contributions)?,
         };
-        let keys = keys.with_setup_digest(Digest::from_bytes(value).0);
-        self.keys.insert(epoch, Arc::new(keys));
-        Ok(())
+        Ok(keys.with_setup_digest(Digest::from_bytes(value).0))
     }
 
     /// Returns the keys of an installed epoch.

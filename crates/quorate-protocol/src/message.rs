@@ -17,6 +17,7 @@ use crate::action::{AllComponents, Envelopes};
 use crate::directory::{Announcement, ComparedLists, DecodedProgram, InputRefusal};
 use crate::inputs::{InputOutput, RepairMessage};
 use crate::key_setup;
+use crate::migration::results::SnapshotMessage;
 use crate::resharing::{Announcements, ResharingOutput};
 use crate::results::{ResultMessage, ResultOutput};
 use crate::runs::{FailureQuery, FailureVote, LostInputs};
@@ -69,6 +70,8 @@ pub enum DirectoryMessage {
     FailureQuery(FailureQuery),
     /// The dealers and the parity checks of what the previous roster epoch hands over.
     Resharing(Announcements),
+    /// The snapshots of earlier releases that too few parties have.
+    Snapshot(SnapshotMessage),
 }
 
 /// The output of a task, by the module that started it.
@@ -122,6 +125,7 @@ implement_from!(Message {
     LostInputs => |message| Self::Directory(DirectoryMessage::LostInputs(message)),
     preparation::Message => |message| Self::Directory(DirectoryMessage::Preparation(message)),
     ResultMessage => |message| Self::Directory(DirectoryMessage::Results(message)),
+    SnapshotMessage => |message| Self::Directory(DirectoryMessage::Snapshot(message)),
     Announcements => |message| Self::Directory(DirectoryMessage::Resharing(message)),
     engine::Message => Self::Engine,
     register::Message => Self::Register,

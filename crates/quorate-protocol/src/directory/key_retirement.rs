@@ -5,8 +5,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use quorate_agreement::register::{RegisterKey, UsableEpochs};
+use quorate_agreement::register::{RegisterIndex, RegisterKey, UsableEpochs};
 use quorate_api::plan::Closing;
+use quorate_math::PrssKeys;
 use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 
@@ -80,9 +81,27 @@ impl Directory {
     }
 
     fn find_unused_key_epochs(&self) -> BTreeSet<u64> {
-        let registers = &self.registers;
         let mut epochs = BTreeSet::from_iter(self.keys.iter_epochs());
-        epochs.retain(|&epoch| !registers.get_usable_epochs().contains_epoch(epoch));
+        epochs.retain(|&epoch| !self.registers.get_usable_epochs().contains_epoch(epoch));
+        self.select_unused_key_epochs(epochs)
+    }
+
+    /// Yields each key epoch that is not deleted, with the decision of its register.
+    pub(crate) fn iter_key_decisions(&self) -> impl Iterator<Item = (u64, &Bytes)> {
+        self.keys.iter_epochs().filter_map(|epoch| {
+            let key = RegisterKey::new(&encode_group(epoch), RegisterIndex::FIRST);
+            Some((epoch, self.registers.get_decision(&key)?))
+        })
+    }
+
+    /// Returns this party's keys in the decision `value` of `epoch`, which may be deleted.
+    pub(crate) fn open_keys(&self, epoch: u64, value: &[u8]) -> Option<PrssKeys> {
+        self.keys.open_keys(epoch, value)
+    }
+
+    /// Returns those of `epochs` that no job and no unsettled result of this party may need.
+    pub(crate) fn select_unused_key_epochs(&self, mut epochs: BTreeSet<u64>) -> BTreeSet<u64> {
+        let registers = &self.registers;
         for epoch in self.archive.iter_key_epochs() {
             epochs.remove(&epoch);
         }

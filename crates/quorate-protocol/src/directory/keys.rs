@@ -67,6 +67,10 @@ impl KeyEpochs {
         }
     }
 
+    pub(super) fn open_keys(&self, epoch: u64, value: &[u8]) -> Option<PrssKeys> {
+        self.setup.as_ref()?.open_keys(epoch, value).ok()
+    }
+
     pub(super) fn handle_message(&mut self, peer: PartyId, message: key_setup::Message) {
         if let Some(setup) = &mut self.setup {
             setup.handle_message(peer, message);

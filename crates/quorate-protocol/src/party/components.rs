@@ -40,6 +40,7 @@ use crate::inputs::{
 use crate::key_setup::KeySetup;
 use crate::message::{DirectoryMessage, Message};
 use crate::migration::register_index::migrate_index;
+use crate::migration::results::Migration;
 use crate::results::Results;
 use crate::runs::{Outcomes, Randomness, Resources, Runs};
 use crate::service::{Requester, Service, ServiceOutput, ViewShare};
@@ -161,6 +162,9 @@ impl Components {
             outcomes: Outcomes::new(party, identity()),
         };
         let mut runs = Runs::new(parameters, mode.randomness);
+        runs.migration = Migration::new(context, (&resources.directory, &resources.engine), stored);
+        resources.results.may_download_snapshots =
+            Migration::can_exchange_snapshots(&config.roster);
         runs.restore_results(context, &mut resources, stored);
         let mut components = Self {
             target: None,
@@ -234,6 +238,10 @@ impl Components {
                 if let Some(target) = &mut self.target {
                     (target.resharing).handle_announcements(context.now, peer, message)
                 }
+            }
+            Snapshot(message) => {
+                let sources = (&resources.directory, &resources.engine);
+                (self.runs.migration).handle_message(context, sources, peer, message)
             }
             InputRefusal(refusal) => resources.directory.record_input_refusal(peer, &refusal),
             FailureVote(vote) => Runs::handle_failure_vote(context, resources, peer, vote),

@@ -81,6 +81,8 @@ pub(crate) struct Results {
     changed_plans: BTreeSet<PlanDigest>,
     events: VecDeque<ResultEvent>,
     has_predecessor: bool,
+    /// Whether a peer's snapshot of an earlier release can give this party its shares.
+    pub may_download_snapshots: bool,
     next_retry_at: Timestamp,
     next_scrub_at: Timestamp,
     last_scrubbed_plan: Option<PlanDigest>,
@@ -107,6 +109,7 @@ impl Results {
             changed_plans: BTreeSet::new(),
             events: VecDeque::new(),
             has_predecessor: false,
+            may_download_snapshots: false,
             next_retry_at: Timestamp::default(),
             next_scrub_at: Timestamp::default(),
             last_scrubbed_plan: None,

@@ -262,8 +262,13 @@ impl Results {
             Some(own) => result.derived.is_none() && active.survey.has_other_sharing(own),
             None => active.unchecked_shares.is_none(),
         };
+        // Peers that have derived shares from a download count as holders, so they must complete their check.
+        let may_derive = requirement.has_snapshot
+            || (self.may_download_snapshots
+                && own.is_none()
+                && (lacks_holders || result.derived.is_some()));
         if needs_derivation
-            && requirement.has_snapshot
+            && may_derive
             && active.derivation == Derivation::Allowed
             && (active.is_requested || pass.free_derivation_count > 0)
         {
@@ -278,7 +283,7 @@ impl Results {
                 Some(shares) if active.is_reproduced => {
                     self.files.write_shares(context, plan, shares)
                 }
-                None if !requirement.has_snapshot || result.has_failed_derivation => {
+                None if !may_derive || result.has_failed_derivation => {
                     if !self.queue.set_lost(plan, true) {
                         self.events.push_back(ResultEvent::Lost(plan));
                     }

@@ -167,8 +167,11 @@ impl Runs {
 
     pub(super) fn advance_results(&mut self, context: &mut Context, resources: &mut Resources) {
         let directory = &mut resources.directory;
-        self.migration
-            .handle_tick(context, directory, &mut resources.content);
+        self.migration.handle_tick(
+            context,
+            (directory, &resources.engine),
+            &mut resources.content,
+        );
         let digest = directory.get_registers().get_incarnation_digest();
         if std::mem::replace(&mut self.incarnation_digest, digest) != digest {
             resources.results.handle_restart(context.now);
@@ -250,7 +253,10 @@ impl Runs {
             resources.engine.request_all_shares(context, plan);
         } else if let Some(id) = self.find_owner(resources, plan) {
             let run = summarize_run(context, &resources.engine, plan);
-            (self.migration).start_conversion(context.now, plan, Conversion { id, run, priority });
+            let needs_download = resources.results.may_download_snapshots
+                && !resources.engine.may_have_snapshot(plan);
+            let conversion = (plan, Conversion { id, run, priority });
+            (self.migration).start_conversion(context, conversion, needs_download);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Jobs that a release left unfinished complete on this code. See `fixtures/README.md`.
 
 mod results;
+mod scarce_snapshots;
 
 use std::collections::BTreeMap;
 use std::path::Path;

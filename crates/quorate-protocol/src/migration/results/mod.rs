@@ -1,9 +1,11 @@
 //! Converts the results of releases 0.1.0 to 0.3.0, which are masked snapshots, to output shares.
 //!
 //! This module has its own frozen copy of the snapshot formats, the mask labels and the selection of a report's rows,
-//! so the compiler and the engine can change freely. It only reads: the result store checks and writes the
+//! so the compiler and the engine can change freely. It writes no result: the result store checks and writes the
 //! shares, and a snapshot is deleted once they are settled. A crash at any point therefore repeats a conversion at most.
 
+mod exchange;
+mod retained_keys;
 mod selection;
 mod snapshot;
 #[cfg(test)]
@@ -17,15 +19,19 @@ use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{JobFailure, Participation, Plan};
 use quorate_circuit::Program;
-use quorate_component::peers::timeouts::RESULT_HOLDER_TIMEOUT;
-use quorate_component::storage::{BlobName, ReadError, ReadResult};
-use quorate_engine::engine::list_snapshot_names;
+use quorate_component::peers::timeouts::{FULL_ANNOUNCEMENT_INTERVAL, RESULT_HOLDER_TIMEOUT};
+use quorate_component::storage::{BlobName, ReadError, ReadResult, StoredState};
+use quorate_engine::engine::{Engine, list_snapshot_names};
 use quorate_math::{PrssKeys, SharingParameters};
 use quorate_transfer::content::Content;
-use quorate_types::ids::{Digest, PlanDigest};
+use quorate_types::ids::{Digest, PartyId, PlanDigest};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use zeroize::{Zeroize, Zeroizing};
 
+pub(crate) use self::exchange::SnapshotMessage;
+use self::exchange::{Download, Uploads};
+use self::retained_keys::RetainedKeys;
 use self::snapshot::ResultSnapshot;
 use self::views::FinishedReport;
 use crate::action::Action;
@@ -51,81 +57,184 @@ struct FinishedJob {
     parameters: SharingParameters,
     /// `None` with dealt randomness.
     keys: Option<Arc<PrssKeys>>,
+    /// Whether a peer's snapshot can stand for a missing one.
+    may_download: bool,
 }
 
 enum Step {
-    /// The job and its program are loaded, since this time.
-    Loading(Timestamp),
+    /// This party has no snapshot, and asks its peers.
+    Downloading(Download),
+    /// The job and its program are loaded, since this time. The files are those of the peers, if any.
+    Loading(Timestamp, Vec<Bytes>),
     /// The files are read. These have arrived, and are empty if they do not exist.
     Reading(FinishedJob, BTreeMap<PlanDigest, Bytes>),
 }
 
 /// The conversions in progress.
 #[derive(Default)]
-pub(crate) struct Migration(BTreeMap<PlanDigest, (Conversion, Step)>);
+pub(crate) struct Migration {
+    conversions: BTreeMap<PlanDigest, (Conversion, Step)>,
+    retained_keys: RetainedKeys,
+    next_key_check_at: Timestamp,
+    uploads: Uploads,
+}
 
 impl Migration {
+    pub(crate) fn new(
+        context: &mut Context,
+        (directory, engine): (&Directory, &Engine),
+        stored: &StoredState,
+    ) -> Self {
+        Self {
+            retained_keys: RetainedKeys::new(context, (directory, engine), stored),
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether the parties of `roster` can convert each other's snapshots.
+    pub(crate) fn can_exchange_snapshots(roster: &Roster) -> bool {
+        !roster.get_parameters().is_dealt && roster.get_epoch_version() == 0
+    }
+
     /// Starts a conversion, which ends in a [`ResultOutput::Views`] unless its job takes too long to load.
     pub(crate) fn start_conversion(
         &mut self,
-        now: Timestamp,
-        plan: PlanDigest,
-        conversion: Conversion,
+        context: &mut Context,
+        (plan, conversion): (PlanDigest, Conversion),
+        needs_download: bool,
     ) {
-        self.0
-            .entry(plan)
-            .or_insert((conversion, Step::Loading(now)));
+        self.conversions.entry(plan).or_insert_with(|| {
+            let step = match needs_download {
+                true => Step::Downloading(Download::start_download(context, plan)),
+                false => Step::Loading(context.now, Vec::new()),
+            };
+            (conversion, step)
+        });
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        (directory, engine): (&Directory, &Engine),
+        peer: PartyId,
+        message: SnapshotMessage,
+    ) {
+        match message {
+            SnapshotMessage::Query(plan) => {
+                let is_sendable = Self::can_exchange_snapshots(directory.get_roster())
+                    && engine.get_result_compiler_version(plan) == Some(COMPILER_VERSION);
+                (self.uploads).handle_query(context, (peer, plan), is_sendable);
+            }
+            SnapshotMessage::Piece(name, size_bytes, offset, data) => {
+                let plan = self.find_plan(name);
+                if let Some((_, Step::Downloading(download))) = self.conversions.get_mut(&plan) {
+                    download.add_piece((peer, name), (size_bytes, offset), data);
+                }
+            }
+        }
     }
 
     pub(crate) fn handle_tick(
         &mut self,
         context: &mut Context,
-        directory: &mut Directory,
+        (directory, engine): (&mut Directory, &Engine),
         content: &mut Content,
     ) {
-        self.0.retain(|&plan, (conversion, step)| {
-            let Step::Loading(started_at) = *step else {
-                return true;
-            };
-            match load_job(context, (directory, content), &conversion.id, plan) {
-                Ok(None) => context.now - started_at < RESULT_HOLDER_TIMEOUT,
-                Ok(Some(job)) => {
-                    for name in list_snapshot_names(plan) {
-                        (context.outbox).push_action(Action::ReadBlob(BlobName::Checkpoint(name)));
-                    }
-                    *step = Step::Reading(job, BTreeMap::new());
-                    true
-                }
-                Err(cause) => {
-                    tracing::debug!(job = %conversion.id, %cause, "a result cannot be converted");
-                    (context.outbox)
-                        .spawn_task(conversion.priority, move || ResultOutput::Views(plan, None));
-                    false
-                }
+        if context.now >= self.next_key_check_at {
+            self.next_key_check_at = context.now + FULL_ANNOUNCEMENT_INTERVAL;
+            self.retained_keys
+                .delete_unused_keys(context, (directory, engine));
+        }
+        for plan in Vec::from_iter(self.conversions.keys().copied()) {
+            if let Some((conversion, step)) = self.conversions.remove(&plan)
+                && let Some(step) =
+                    self.advance_step(context, (directory, content), (plan, &conversion), step)
+            {
+                self.conversions.insert(plan, (conversion, step));
             }
-        });
+        }
     }
 
-    /// Applies the result of reading the snapshot `name`. Returns whether a conversion has waited for it.
+    /// Returns `None` if the conversion has ended, or continues in a task.
+    fn advance_step(
+        &mut self,
+        context: &mut Context,
+        (directory, content): (&mut Directory, &mut Content),
+        (plan, conversion): (PlanDigest, &Conversion),
+        step: Step,
+    ) -> Option<Step> {
+        let cause = match step {
+            Step::Reading(..) => return Some(step),
+            Step::Downloading(download) => match download.poll_files(context) {
+                None => return Some(Step::Downloading(download)),
+                Some(files) if files.is_empty() => "no peer has its snapshot".to_owned(),
+                Some(files) => return Some(Step::Loading(context.now, files)),
+            },
+            Step::Loading(started_at, files) => {
+                let sources = (&mut *directory, content, &mut self.retained_keys);
+                match load_job(context, sources, &conversion.id, plan) {
+                    Ok(None) => {
+                        return (context.now - started_at < RESULT_HOLDER_TIMEOUT)
+                            .then_some(Step::Loading(started_at, files));
+                    }
+                    Ok(Some(job)) if files.is_empty() => {
+                        for name in list_snapshot_names(plan).map(BlobName::Checkpoint) {
+                            context.outbox.push_action(Action::ReadBlob(name));
+                        }
+                        return Some(Step::Reading(job, BTreeMap::new()));
+                    }
+                    Ok(Some(job)) => {
+                        let (roster, run) = (
+                            Roster::clone(directory.get_roster()),
+                            conversion.run.clone(),
+                        );
+                        context.outbox.spawn_task(conversion.priority, move || {
+                            let views = job.derive_views(plan, files.iter(), Some(&roster), run);
+                            ResultOutput::Views(plan, views)
+                        });
+                        return None;
+                    }
+                    Err(cause) => cause,
+                }
+            }
+        };
+        tracing::debug!(job = %conversion.id, %cause, "a result cannot be converted");
+        (context.outbox).spawn_task(conversion.priority, move || ResultOutput::Views(plan, None));
+        None
+    }
+
+    fn find_plan(&self, name: PlanDigest) -> PlanDigest {
+        list_snapshot_names(name)[usize::from(!self.conversions.contains_key(&name))]
+    }
+
+    /// Applies the result of reading the snapshot `name`. Returns whether a conversion or a peer has waited for it.
     pub(crate) fn handle_read(
         &mut self,
         context: &mut Context,
         name: PlanDigest,
         result: &ReadResult,
     ) -> bool {
-        let plan = list_snapshot_names(name)[usize::from(!self.0.contains_key(&name))];
-        let Some((_, Step::Reading(_, files))) = self.0.get_mut(&plan) else {
-            return false;
+        let is_uploaded = self.uploads.handle_read(context, name, result);
+        let plan = self.find_plan(name);
+        let Some((_, Step::Reading(_, files))) = self.conversions.get_mut(&plan) else {
+            return is_uploaded;
         };
         if matches!(result, Err(ReadError::Failed(_))) || files.contains_key(&name) {
-            return false;
+            return is_uploaded && !matches!(result, Err(ReadError::Failed(_)));
         }
         files.insert(name, result.clone().unwrap_or_default());
         if files.len() == list_snapshot_names(plan).len()
-            && let Some((conversion, Step::Reading(job, files))) = self.0.remove(&plan)
+            && let Some((conversion, Step::Reading(job, files))) = self.conversions.remove(&plan)
         {
+            if job.may_download && files.values().all(Bytes::is_empty) {
+                self.start_conversion(context, (plan, conversion), true);
+                return true;
+            }
             context.outbox.spawn_task(conversion.priority, move || {
-                ResultOutput::Views(plan, job.derive_views(plan, files.values(), conversion.run))
+                ResultOutput::Views(
+                    plan,
+                    job.derive_views(plan, files.values(), None, conversion.run),
+                )
             });
         }
         true
@@ -135,7 +244,7 @@ impl Migration {
 /// Returns the job of `plan` once it is in memory, or why it will not be.
 fn load_job(
     context: &mut Context,
-    (directory, content): (&mut Directory, &mut Content),
+    (directory, content, retained_keys): (&mut Directory, &mut Content, &mut RetainedKeys),
     id: &JobId,
     plan: PlanDigest,
 ) -> Result<Option<FinishedJob>, String> {
@@ -159,7 +268,14 @@ fn load_job(
     // The plan has a snapshot, whether or not the rules of this release would run it.
     let keys = ((plan.closing.get_key_epoch())
         .ok_or(JobFailure::Cancelled)
-        .and_then(|epoch| directory.find_keys(epoch)))
+        .and_then(|epoch| {
+            (directory.find_keys(epoch)).or_else(|failure| {
+                retained_keys
+                    .find_keys(directory, epoch)
+                    .map(Some)
+                    .ok_or(failure)
+            })
+        }))
     .map_err(|failure| failure.to_string())?;
     Ok(
         (parameters.is_dealt || keys.is_some()).then_some(FinishedJob {
@@ -167,6 +283,7 @@ fn load_job(
             program,
             parameters,
             keys,
+            may_download: Migration::can_exchange_snapshots(roster),
         }),
     )
 }
@@ -193,14 +310,17 @@ fn find_early_preparation(plan: &Plan, threshold: usize) -> Option<PlanDigest> {
 
 impl FinishedJob {
     /// Returns this party's shares of the views, if one of `files` is a result of the plan with the digest `plan`.
+    /// The files of peers need the signatures of a quorum of `signers`.
     fn derive_views<'a>(
         &self,
         plan: PlanDigest,
         files: impl Iterator<Item = &'a Bytes>,
+        signers: Option<&Roster>,
         run: RunSummary,
     ) -> Option<DerivedViews> {
         let keys = self.keys.as_deref();
         let snapshot = (files.filter_map(|file| ResultSnapshot::decode_file(file, plan, keys)))
+            .filter(|snapshot| signers.is_none_or(|roster| snapshot.is_certified(roster, plan)))
             .min_by_key(|snapshot| snapshot.position.attempt)?;
         let early_preparation = find_early_preparation(&self.plan, self.parameters.threshold);
         let mut variables = snapshot.unmask_variables(plan, early_preparation, keys)?;

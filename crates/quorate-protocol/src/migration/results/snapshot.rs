@@ -8,7 +8,8 @@ use quorate_circuit::machine::{Secret, SecretSource, WireVector, evaluate_view};
 use quorate_circuit::stage::{InputId, OutputFormat, Release, VariableId};
 use quorate_math::{Field, PrssKeys, unpack_bits};
 use quorate_types::identity::Signature;
-use quorate_types::ids::{Digest, PlanDigest, encode_value};
+use quorate_types::ids::{Digest, MemberId, PlanDigest, encode_value};
+use quorate_types::roster::Roster;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,9 @@ pub(super) struct ResultSnapshot {
     pub position: Position,
     pub revealed: Vec<Bytes>,
     pub has_overflow_check: bool,
+    /// The layer, the digest and the field that the votes sign.
+    claim: (u32, Digest, Field),
+    votes: BTreeMap<u8, Vote>,
     /// The digest and the dealers of the preparation.
     preparation: Option<(PlanDigest, u128)>,
     variables: BTreeMap<u32, MaskedVariable>,
@@ -80,7 +84,7 @@ impl ResultSnapshot {
             2 | 3 => take_value(data)?,
             _ => return None,
         };
-        let (_, certified_digest, ..): (u32, Digest, Field, BTreeMap<u8, Vote>) = take_value(data)?;
+        let (claim, votes): ((u32, Digest, Field), BTreeMap<u8, Vote>) = take_value(data)?;
         let (position, mut variables, revealed, prepared_ids): (
             Position,
             BTreeMap<u32, MaskedVariable>,
@@ -117,15 +121,29 @@ impl ResultSnapshot {
             digest = Digest::from_value("quorate v4 snapshot", &digest);
         }
         let dealt_masks = keys.map_or_else(|| take_value(data), |_| Some(BTreeMap::new()))?;
-        (position.is_result && digest == certified_digest).then_some(Self {
+        (position.is_result && digest == claim.1).then_some(Self {
             digest,
             position,
             revealed,
             has_overflow_check,
+            claim,
+            votes,
             preparation,
             variables,
             dealt_masks,
         })
+    }
+
+    /// Returns whether 2t+1 parties of the first `roster` have signed this snapshot of `plan`.
+    pub(super) fn is_certified(&self, roster: &Roster, plan: PlanDigest) -> bool {
+        let is_signed = |&(&party, (share, state_share, signature)): &(&u8, &Vote)| {
+            let value = (plan, self.position.attempt, self.claim, share, state_share);
+            let signer = MemberId(party.into());
+            roster.get_party(signer).is_some()
+                && (roster.verify_stored_value(signer, "quorate v1 check vote", &value, signature))
+                    .is_ok()
+        };
+        self.votes.iter().filter(is_signed).count() >= roster.get_parameters().get_quorum_size()
     }
 
     /// Returns this party's shares of all variables. A snapshot of 0.1.0 does not name its `early_preparation`.

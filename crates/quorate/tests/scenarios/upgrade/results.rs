@@ -26,7 +26,7 @@ const ARCHIVES: [&str; 6] = [
 ];
 
 /// Starts the parties after `change_disks`, without a step of time. Returns both names of each old result too.
-fn start_upgrade(
+pub(super) fn start_upgrade(
     archive: &str,
     change_disks: impl FnOnce(&mut World, &BTreeSet<PlanDigest>),
 ) -> (UpgradedCluster, BTreeSet<PlanDigest>) {
@@ -47,7 +47,11 @@ fn start_upgrade(
 }
 
 /// Returns how many of the old results `names` the party `index` has as snapshots, and as shares.
-fn count_files(cluster: &Cluster, index: usize, names: &BTreeSet<PlanDigest>) -> [usize; 2] {
+pub(super) fn count_files(
+    cluster: &Cluster,
+    index: usize,
+    names: &BTreeSet<PlanDigest>,
+) -> [usize; 2] {
     let blobs = &cluster.lock_world().nodes[index].blobs;
     [BlobName::Checkpoint, BlobName::Result].map(|to_blob| {
         names
@@ -57,7 +61,7 @@ fn count_files(cluster: &Cluster, index: usize, names: &BTreeSet<PlanDigest>) ->
     })
 }
 
-fn assert_converted(
+pub(super) fn assert_converted(
     cluster: &Cluster,
     indices: impl IntoIterator<Item = usize>,
     names: &BTreeSet<PlanDigest>,
@@ -87,7 +91,7 @@ async fn run_without_recomputation(
     cluster.run_with_drops(check_message, steps).await;
 }
 
-fn delete_snapshots(world: &mut World, index: usize, names: &BTreeSet<PlanDigest>) {
+pub(super) fn delete_snapshots(world: &mut World, index: usize, names: &BTreeSet<PlanDigest>) {
     (world.nodes[index].blobs)
         .retain(|name, _| !matches!(name, BlobName::Checkpoint(name) if names.contains(name)));
 }
