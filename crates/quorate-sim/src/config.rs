@@ -35,6 +35,8 @@ pub struct ClusterConfig {
     pub max_clock_skew: Duration,
     /// Each compute task of the engine takes a random time up to this.
     pub max_evaluation_time: Duration,
+    /// If not zero, a slow disk delays only its reads, and by this much.
+    pub slow_read_delay: Duration,
     /// Whether every frame and disk write is searched for [`crate::planted`] amounts.
     pub has_cleartext_search: bool,
     /// Receives every action of every party.
@@ -63,6 +65,7 @@ impl ClusterConfig {
             duplicate_probability: 0.0,
             max_clock_skew: Duration::from_millis(10),
             max_evaluation_time: Duration::from_millis(4),
+            slow_read_delay: Duration::ZERO,
             has_cleartext_search: false,
             action_digest: None,
             planted_bug: None,

@@ -12,7 +12,7 @@ use quorate_types::ids::{Digest, PartyId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::config::PlantedBug;
+use crate::config::{ClusterConfig, PlantedBug};
 use crate::event::{Event, EventQueue};
 use crate::process::ProcessEvent;
 
@@ -98,6 +98,8 @@ pub struct Disk {
     pub error_count: u32,
     /// The blobs whose reads take longer, where `None` selects all, and by how much.
     pub read_delay: (Option<Vec<BlobName>>, Duration),
+    /// See [`ClusterConfig::slow_read_delay`].
+    slow_read_delay: Duration,
     party: PartyId,
     planted_bug: Option<PlantedBug>,
     random: ChaCha8Rng,
@@ -106,7 +108,7 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn new(party: PartyId, planted_bug: Option<PlantedBug>, random: ChaCha8Rng) -> Self {
+    pub fn new(party: PartyId, config: &ClusterConfig, random: ChaCha8Rng) -> Self {
         Self {
             image: DiskImage::default(),
             written_blobs: BTreeSet::new(),
@@ -114,8 +116,9 @@ impl Disk {
             full_count: 0,
             error_count: 0,
             read_delay: (None, Duration::ZERO),
+            slow_read_delay: config.slow_read_delay,
             party,
-            planted_bug,
+            planted_bug: config.planted_bug,
             random,
             pending: BTreeMap::new(),
             operation_count: 0,
@@ -151,7 +154,7 @@ impl Disk {
         let early_id = operation
             .get_write_id()
             .filter(|_| self.is_acknowledging_early());
-        let is_slow = self.slow_count > 0 || early_id.is_some();
+        let is_slow = (self.slow_count > 0 && self.slow_read_delay.is_zero()) || early_id.is_some();
         let max_latency = if is_slow {
             MAX_SLOW_LATENCY
         } else {
@@ -160,7 +163,10 @@ impl Disk {
         let (delayed_blobs, delay) = &self.read_delay;
         let is_delayed = matches!(&operation, DiskOperation::ReadBlob(name)
             if delayed_blobs.as_ref().is_none_or(|names| names.contains(name)));
-        let start_time = queue.get_time() + *delay * u32::from(is_delayed);
+        let is_slow_read = self.slow_count > 0 && matches!(operation, DiskOperation::ReadBlob(_));
+        let start_time = queue.get_time()
+            + *delay * u32::from(is_delayed)
+            + self.slow_read_delay * u32::from(is_slow_read);
         let own_time = start_time + self.random.random_range(Duration::ZERO..max_latency);
         let time = (self.pending.values())
             .filter(|(_, other, earlier)| {

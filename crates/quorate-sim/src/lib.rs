@@ -36,6 +36,7 @@ mod scenario;
 mod schedule;
 mod script;
 mod simulation;
+mod slow_reads;
 mod stored_blobs;
 mod workload;
 
@@ -46,7 +47,7 @@ pub use needed_data::JobContent;
 pub use rollback::Rollback;
 pub use scenario::{
     FIRST_CHUNKED_SEED, FIRST_DEALT_SEED, FIRST_EPOCH_SEED, FIRST_MANY_BANKS_SEED,
-    FIRST_PACKED_SEED, FIRST_PROGRAM_SEED, Scenario,
+    FIRST_PACKED_SEED, FIRST_PROGRAM_SEED, FIRST_SLOW_READ_SEED, Scenario,
 };
 pub use schedule::ScheduledFault;
 pub use script::{JobScript, SubmissionScript};

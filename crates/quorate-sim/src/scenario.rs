@@ -22,6 +22,7 @@ use crate::rollback::Rollback;
 use crate::schedule::{ScheduleBuilder, ScheduledFault};
 use crate::script::{JobScript, SubmissionScript};
 use crate::simulation::{RunError, Simulation};
+use crate::slow_reads::add_slow_reads;
 
 /// Pairs of party count and threshold. Small clusters repeat because their runs are cheaper.
 const CLUSTER_SIZES: [(usize, usize); 16] = [
@@ -57,6 +58,9 @@ pub const FIRST_PACKED_SEED: u64 = FIRST_EPOCH_SEED / 2;
 const PACKED_CLUSTER_SIZES: [(usize, usize); 5] = [(7, 2), (7, 2), (10, 3), (10, 3), (13, 4)];
 /// From this seed of each range to [`FIRST_PACKED_SEED`], a report that is in no set filters its rows in chunks.
 pub const FIRST_CHUNKED_SEED: u64 = FIRST_PACKED_SEED / 2;
+/// From this seed of each range with changes of the parties to [`FIRST_CHUNKED_SEED`], the jobs are sets or series with
+/// chunked lists, and parties restart with slow reads.
+pub const FIRST_SLOW_READ_SEED: u64 = FIRST_CHUNKED_SEED / 2;
 /// How long the jobs run after the last rollback and their deadlines.
 const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
 /// The jobs of one in this many seeds are report sets.
@@ -112,7 +116,10 @@ impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn from_seed(seed: u64) -> Self {
         let scenario = Self::draw_scenario(seed, true);
+        let has_slow_reads =
+            (FIRST_SLOW_READ_SEED..FIRST_CHUNKED_SEED).contains(&(seed % FIRST_EPOCH_SEED));
         match seed % FIRST_MANY_BANKS_SEED >= FIRST_EPOCH_SEED {
+            true if has_slow_reads => add_slow_reads(scenario.with_party_changes()),
             true => scenario.with_party_changes(),
             false => scenario,
         }

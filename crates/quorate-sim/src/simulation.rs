@@ -82,7 +82,7 @@ impl Simulation {
             Roster::generate_with_banks(config.parameters, config.bank_count, &mut random);
         let identities = Vec::from_iter(identities.into_iter().map(Arc::new));
         let build_machine = |party: PartyId| {
-            let disk = Disk::new(party, config.planted_bug, ChaCha8Rng::from_rng(&mut random));
+            let disk = Disk::new(party, &config, ChaCha8Rng::from_rng(&mut random));
             Machine::new(
                 disk,
                 random.random_range(Duration::ZERO..=config.max_clock_skew),
