@@ -155,11 +155,13 @@ pub(crate) fn install_report_program(directory: &mut Directory) {
     directory.install_program(DecodedProgram(jobs, Ok(decoded)), usize::MAX);
 }
 
-/// Replaces the registers by those of a synced party that has decided `value` for `key`.
-pub(crate) fn decide_with_peers(directory: &mut Directory, key: RegisterKey, value: Bytes) {
+/// Replaces the registers by those of a synced party that has these `decisions`.
+pub(crate) fn decide_with_peers(directory: &mut Directory, decisions: &[(RegisterKey, Vec<u8>)]) {
     let mut cluster = Cluster::start_cluster(3, 1);
     cluster.call_parties(0..3, |registers| {
-        registers.propose_value(key.clone(), value.clone()).unwrap()
+        for (key, value) in decisions.iter().cloned() {
+            registers.propose_value(key, value.into()).unwrap();
+        }
     });
     cluster.run_for(1000);
     directory.registers = cluster.nodes[0].registers.take().unwrap();

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use quorate_agreement::register::{LogCopy, RegisterIndex, RegisterKey};
 use quorate_api::plan::{BundleId, Closing, JobFailure, SlotValue};
 use quorate_api::statement::{Signatures, verify_statement};
+use quorate_engine::decided_plan::{Certainty, Slot};
 use quorate_transfer::content::Content;
 use quorate_types::ids::{Digest, PartySet, PlanDigest, encode_value};
 use quorate_types::roster::Roster;
@@ -130,15 +131,34 @@ impl Directory {
         })
     }
 
-    /// Returns the jobs that are decided to run in this epoch, but lack another decision of their plan.
-    pub(crate) fn list_incomplete_runs(&self) -> Vec<JobId> {
-        (self.iter_open_jobs())
-            .filter(|(id, job)| {
-                id.get_report().is_none()
-                    && matches!(job.get_decided_closing(), Some(Closing::Run { .. }))
-            })
-            .map(|(id, _)| id.clone())
-            .collect()
+    /// Returns the jobs that are decided to run in this epoch, but lack another decision of their plan. The result
+    /// depends on the log alone, and not on the jobs that this party has opened.
+    pub(crate) fn list_incomplete_runs(&mut self) -> Vec<JobId> {
+        let mut ids = Vec::from_iter(self.iter_unopened_jobs().cloned());
+        ids.retain(|id| self.has_ended_slots(id) != Some(true));
+        ids.extend(self.open_jobs.iter().cloned());
+        ids.retain(|id| {
+            let closing = (self.registers).get_decision(&id.to_register_key(JobRegister::Closing));
+            closing
+                .is_some_and(|value| matches!(postcard::from_bytes(value), Ok(Closing::Run { .. })))
+        });
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Returns whether the registers end every slot of the unopened job `id`, if they decide its definition.
+    fn has_ended_slots(&mut self, id: &JobId) -> Option<bool> {
+        let (instance, chain) = self
+            .build_instance(id)
+            .filter(|(_, chain)| chain.has_ended)?;
+        Some((0..self.count_slots(&instance, &chain)?).all(|bank| {
+            let values = (0..).map_while(|position| {
+                let key = id.to_register_key(JobRegister::Slot { bank, position });
+                postcard::from_bytes(self.registers.get_decision(&key)?).ok()
+            });
+            let slot = Slot::from_chain(values.collect());
+            slot.find_end(Certainty::Decided).is_closed
+        }))
     }
 
     /// Returns the programs, tables, lists and records, which every member may read.

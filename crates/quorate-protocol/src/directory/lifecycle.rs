@@ -89,6 +89,7 @@ impl Directory {
         content: &mut Content,
         id: &JobId,
     ) -> bool {
+        self.update_unopened_job(id);
         let is_archived = self.archive.contains_job(id);
         if is_archived && !self.jobs.contains_key(&id.with_report(None)) {
             return false;
@@ -261,6 +262,7 @@ impl Directory {
         self.history.skipped_queue.add_job(&job);
         self.jobs.insert(id.clone(), job);
         self.open_jobs.insert(id.clone());
+        self.unopened_jobs.remove(id);
         let group = id.to_group();
         let decisions = (self.registers.iter_group(&group))
             .map(|(key, value)| (key.clone(), Some((value.clone(), Certainty::Decided))));
@@ -358,7 +360,7 @@ impl Directory {
     }
 
     /// Returns the instance that the job `id` opens with, and its chain.
-    fn build_instance(&self, id: &JobId) -> Option<(JobInstance, AmendmentChain)> {
+    pub(super) fn build_instance(&self, id: &JobId) -> Option<(JobInstance, AmendmentChain)> {
         let (definition, missed_range) = self.find_inheritance(id)?;
         let mut instance = JobInstance {
             definition,

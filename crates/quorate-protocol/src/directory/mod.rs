@@ -39,6 +39,7 @@ mod roster_changes;
 mod slots;
 #[cfg(test)]
 pub(crate) mod tests;
+mod unknown_needs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -158,6 +159,8 @@ pub(crate) struct Directory {
     end_time_proposals: EndTimeProposals,
     /// The jobs without a decided plan.
     open_jobs: BTreeSet<JobId>,
+    /// The jobs that are not in `jobs`, although they have a decided input or a decision to run.
+    unopened_jobs: BTreeSet<JobId>,
     /// The jobs whose state or requests must be evaluated before the current event ends.
     changed_jobs: BTreeSet<JobId>,
     /// The slots of which the same holds. Their evaluation does not depend on the number of banks.
@@ -203,6 +206,7 @@ impl Directory {
             failure_times: FailureTimes::default(),
             end_time_proposals: EndTimeProposals::default(),
             open_jobs: BTreeSet::new(),
+            unopened_jobs: BTreeSet::new(),
             programs: ProgramLoads::default(),
             shared_programs: SharedPrograms::default(),
             list_changes: ListChanges::default(),

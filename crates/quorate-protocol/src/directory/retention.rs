@@ -100,6 +100,7 @@ impl Retention {
         if self.stored_plans.is_empty()
             || directory.registers.get_caught_up_time().is_none()
             || directory.iter_open_jobs().any(|(_, job)| job.is_closing())
+            || directory.iter_unopened_jobs().next().is_some()
             || !directory.is_archive_indexed()
         {
             return Vec::new();
@@ -147,7 +148,7 @@ impl Retention {
             );
         }
         let horizon = deadlines.fold(cutoff, Timestamp::min);
-        content.sweep_blobs(context, horizon, has_unknown_references(directory));
+        content.sweep_blobs(context, horizon, has_unknown_references(directory, content));
     }
 
     /// Returns the register group and the tombstone of each job that is due for deletion.
@@ -212,7 +213,7 @@ impl Retention {
 }
 
 /// Returns whether a job may need a program, a table or a list that has no reference yet.
-fn has_unknown_references(directory: &Directory) -> bool {
+fn has_unknown_references(directory: &Directory, content: &Content) -> bool {
     let is_definition = |key: &RegisterKey| {
         let register = JobRegister::from_index(key.index);
         key.group.starts_with(GROUP_PREFIX)
@@ -223,12 +224,12 @@ fn has_unknown_references(directory: &Directory) -> bool {
             // The end of a chain names no blob, and stays undecided for good if its series has ended before.
             && !directory.registers.has_endorsed_default(key)
     };
-    // An archive entry names the tables of its job.
+    // Even a lost program may be stored again. An archive entry names the tables of its job.
     let lacks_program =
         |(id, job): (&JobId, &Job)| !job.is_program_known() && !directory.archive.contains_job(id);
-    directory.jobs.iter().any(lacks_program)
+    directory.has_unknown_needs(content)
+        || directory.jobs.iter().any(lacks_program)
         || directory.registers.iter_voted_keys().any(is_definition)
-        || !directory.is_archive_indexed()
 }
 
 #[cfg(test)]

@@ -41,10 +41,11 @@ impl BlobServer {
         ranges: Vec<(Digest, u64)>,
     ) -> Vec<Answer> {
         let content = &mut resources.content;
+        let has_unknown_needs = resources.directory.has_unknown_needs(content);
         let mut answers = Vec::new();
         for (digest, offset) in ranges.into_iter().take(MAX_DOWNLOAD_COUNT) {
             if !content.is_referenced(digest) || content.is_lost(digest) {
-                if content.is_referenced(digest) || !content.has_unread_lists() {
+                if content.is_referenced(digest) || !has_unknown_needs {
                     answers.push(Answer::Denial(digest));
                 }
                 continue;

@@ -281,7 +281,7 @@ impl HandoverSource {
         }
     }
 
-    fn update_report(&mut self, directory: &Directory) {
+    fn update_report(&mut self, directory: &mut Directory) {
         let report = Report {
             log_digest: self.log.compute_digest(),
             reopened_jobs: directory.list_incomplete_runs(),

@@ -17,7 +17,6 @@ use super::outcomes::OutcomeQueries;
 use super::predecessor::Predecessor;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::inputs::ResharedInputs;
 use crate::resharing::{Item, Resharing, ResharingEvent};
 use crate::runs::{Resources, Runs};
 
@@ -29,8 +28,6 @@ pub(crate) struct HandoverTarget {
     blobs: BlobDownloads,
     outcomes: OutcomeQueries,
     synced_at: Option<Timestamp>,
-    /// Since when every inherited job has ended.
-    jobs_ended_at: Option<Timestamp>,
 }
 
 impl HandoverTarget {
@@ -45,7 +42,6 @@ impl HandoverTarget {
             blobs: BlobDownloads::default(),
             outcomes: OutcomeQueries::default(),
             synced_at: None,
-            jobs_ended_at: None,
         })
     }
 
@@ -114,17 +110,11 @@ impl HandoverTarget {
             && self
                 .outcomes
                 .send_queries(&resources.directory, &mut self.predecessor);
-        self.jobs_ended_at = have_jobs_ended.then(|| self.jobs_ended_at.unwrap_or(now));
-        let is_held = |time| {
-            (runs.find_complete_age(context, resources)).is_some_and(|age| age <= now - time)
-        };
-        let awaits_approval =
-            (resources.inputs.get_reshared()).is_some_and(ResharedInputs::has_unapproved_input);
         let progress = Progress {
             is_ready: true,
             linked_peers: context.responsive_peers,
             nonce: None,
-            is_complete: self.jobs_ended_at.is_some_and(is_held) && !awaits_approval,
+            is_complete: have_jobs_ended && runs.check_inherited_data(context, resources),
         };
         self.predecessor.announce_progress(now, progress);
         self.advance_retirement(&mut resources.directory)

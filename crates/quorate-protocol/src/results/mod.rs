@@ -352,7 +352,9 @@ impl Results {
     pub(crate) fn handle_computed(&mut self, context: &mut Context, output: ResultOutput) {
         match output {
             ResultOutput::File(plan, content) => {
-                if self.files.lacks_record(plan) && self.is_inherited(plan) {
+                // A peer or the scrub can read a file before its job says whether it is inherited.
+                let is_unknown = self.has_predecessor && self.queue.get_result(plan).is_none();
+                if self.files.lacks_record(plan) && (is_unknown || self.is_inherited(plan)) {
                     self.files.mark_provisional(context, plan);
                 }
                 self.files.finish_read(context, plan, content);

@@ -370,3 +370,35 @@ fn a_multiple_of_valid_shares_has_a_wrong_tag() {
         assert!(OutputShares::from_tagged_data(owner, sharing, run, multiple.into()).is_none());
     }
 }
+
+#[test]
+fn a_provisional_file_that_is_read_before_its_job_has_ended_counts_as_missing() {
+    let cluster = &mut Cluster::new(Field::Binary, 3, 1);
+    let views = build_views(cluster.field, (1, cluster.list_shares(1).remove(0)));
+    let (node, name) = (&mut cluster.nodes[0], BlobName::Result(PLAN));
+    let owner = node.results.owner;
+    (node.files).insert(
+        name,
+        OutputShares::new(owner, views).encode_file(owner, PLAN),
+    );
+    let stored = StoredState {
+        blobs: [name].into(),
+        ..StoredState::default()
+    };
+    node.results.files = ResultFiles::new(owner, &stored);
+    node.results.set_predecessor(true);
+
+    let mut outbox = Outbox::default();
+    let context = &mut create_context(&mut outbox);
+    node.results.load_shares(context, PLAN);
+    node.run_actions(context, cluster.field);
+    assert!(node.results.get_record(PLAN).is_some());
+    let requirement = Requirement {
+        due_at: context.now,
+        has_snapshot: false,
+        is_final: true,
+        is_inherited: true,
+    };
+    node.results.require_result(PLAN, requirement);
+    assert_eq!(node.results.count_missing_results(), 1);
+}

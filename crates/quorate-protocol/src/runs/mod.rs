@@ -304,8 +304,7 @@ impl Runs {
 
     pub(crate) fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {
         (self.register_lag).handle_tick(context, &mut resources.directory);
-        let jobs = self.repair_order.iter_scanned_jobs(&resources.directory);
-        (self.register_lag).take_sample(context.now, &resources.directory, jobs);
+        (self.register_lag).take_sample(context.now, &resources.directory, &resources.content);
         (self.repair_order).handle_tick(context, resources, &self.backlog);
     }
 
@@ -397,10 +396,12 @@ impl Runs {
     }
 
     /// Returns the number of blobs, input shares and results that the party must keep, and has neither
-    /// verified nor proven lost. Registers that may lag count as one, since they can name any number.
+    /// verified nor proven lost. Registers that may lag count as one, since they can name any number, and so do
+    /// unknown needs.
     pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
         self.repair_order.count_missing_blobs(context, resources)
             + self.count_old_items(context, resources)
+            + usize::from(resources.directory.has_unknown_needs(&resources.content))
     }
 
     /// Returns an age such that the party holds everything that was decided longer ago, if it knows one.
@@ -412,9 +413,12 @@ impl Runs {
         if self.count_old_items(context, resources) > 0 {
             return None;
         }
-        match self
+        // What the party does not know of yet gets its reference later than now.
+        let has_unknown_needs = resources.directory.has_unknown_needs(&resources.content);
+        match (self
             .repair_order
-            .find_oldest_missing_time(context, resources)
+            .find_oldest_missing_time(context, resources))
+        .or(has_unknown_needs.then_some(context.now))
         {
             Some(time) => Some(context.now - self.register_lag.find_known_time(time)?),
             None => Some(Duration::ZERO),

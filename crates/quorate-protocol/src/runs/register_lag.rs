@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quorate_component::peers::timeouts::REGISTER_LAG_TIMEOUT;
+use quorate_transfer::content::Content;
 use quorate_types::time::Timestamp;
 
 use super::Runs;
 use crate::context::Context;
-use crate::directory::{Directory, Job};
+use crate::directory::Directory;
 
 /// The samples cover about an hour.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,21 +48,14 @@ impl RegisterLag {
         Some(sample.caught_up_at)
     }
 
-    /// Records what the party knows, once per interval. `unended_jobs` must reflect all decisions.
-    pub(super) fn take_sample<'a>(
-        &mut self,
-        now: Timestamp,
-        directory: &Directory,
-        mut unended_jobs: impl Iterator<Item = &'a Job>,
-    ) {
+    /// Records what the party knows, once per interval.
+    pub(super) fn take_sample(&mut self, now: Timestamp, directory: &Directory, content: &Content) {
         let is_due =
             (self.samples.back()).is_none_or(|last| now - last.taken_at >= SAMPLE_INTERVAL);
-        // Only its program names the reports and the tables of a set.
-        let is_known = |job: &Job| job.is_program_known() || job.get_failure().is_some();
         if is_due
             && let Some(caught_up_at) = directory.get_registers().get_caught_up_time()
             && directory.is_synced()
-            && unended_jobs.all(is_known)
+            && !directory.has_unknown_needs(content)
         {
             if self.samples.len() == MAX_SAMPLE_COUNT {
                 self.samples.pop_front();

@@ -24,7 +24,8 @@ use crate::directory::{Directory, Job};
 use crate::inputs::InputGroups;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
-/// A party with an empty disk sees every retained job as unended, so a scan has a bound.
+/// A party with an empty disk sees every retained job as unended, so a scan has a bound. It applies to the open jobs and
+/// to the others separately, so that neither displace the others.
 const MAX_SCANNED_JOB_COUNT: usize = 1024;
 
 /// The sender has found that the inputs of these banks to a due job are lost.
@@ -89,12 +90,22 @@ impl RepairOrder {
         self.order.insert((rank, id.clone()));
     }
 
-    pub(super) fn iter_scanned_jobs<'a>(
-        &self,
-        directory: &'a Directory,
-    ) -> impl Iterator<Item = &'a Job> {
-        let scanned = self.order.iter().take(MAX_SCANNED_JOB_COUNT);
-        scanned.filter_map(|(_, id)| directory.get_job(id))
+    /// Yields the jobs with a plan, in their order.
+    fn iter_planned_ids(&self) -> impl Iterator<Item = &JobId> + Clone {
+        let planned = (self.order.iter()).skip_while(|(rank, _)| matches!(rank, Rank::Open(_)));
+        planned.map(|(_, id)| id)
+    }
+
+    fn iter_scanned_ids(&self) -> impl Iterator<Item = &JobId> + Clone {
+        let open =
+            (self.order.iter()).map_while(|(rank, id)| matches!(rank, Rank::Open(_)).then_some(id));
+        (open.take(MAX_SCANNED_JOB_COUNT))
+            .chain(self.iter_planned_ids().take(MAX_SCANNED_JOB_COUNT))
+    }
+
+    fn iter_scanned_jobs<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = &'a Job> {
+        self.iter_scanned_ids()
+            .filter_map(|id| directory.get_job(id))
     }
 
     pub(crate) fn handle_message(&mut self, LostInputs(id, banks): LostInputs) {
@@ -123,14 +134,10 @@ impl RepairOrder {
             self.next_scan_at = context.now + SCAN_INTERVAL;
             self.prioritize_blobs(context, resources, backlog);
             resources.query_failures(context);
-            for (_, id) in Vec::from_iter(self.order.iter().take(MAX_SCANNED_JOB_COUNT).cloned()) {
+            for id in Vec::from_iter(self.iter_scanned_ids().cloned()) {
                 self.detect_loss(context, resources, id);
             }
-            let ids = self
-                .order
-                .iter()
-                .take(MAX_SCANNED_JOB_COUNT)
-                .map(|(_, id)| id);
+            let ids = self.iter_scanned_ids();
             end_stored_jobs(context.now, resources, ids.clone());
             self.lost_programs.propose_failures(context, resources, ids);
         }
@@ -140,7 +147,6 @@ impl RepairOrder {
         resources.content.get_missing_count()
             + resources.inputs.count_missing_shares(&resources.content)
             + self.iter_missing_results(context, resources).count()
-            + self.jobs.len().saturating_sub(MAX_SCANNED_JOB_COUNT)
     }
 
     /// Returns a time before which the party knew of nothing that [`Self::count_missing_blobs`] counts,
@@ -158,25 +164,23 @@ impl RepairOrder {
                     .inputs
                     .find_oldest_missing_time(&resources.content),
             )
-            .chain((self.jobs.len() > MAX_SCANNED_JOB_COUNT).then(Timestamp::default))
             .min()
     }
 
-    /// Returns the scanned jobs of which peers may have a result.
+    /// Returns the jobs of which peers may have a result.
     fn iter_missing_results(
         &self,
         context: &Context,
         resources: &Resources,
     ) -> impl Iterator<Item = &UnendedJob> {
-        let may_lack_result = |job: &&Job| {
+        let may_lack_result = |job: &Job| {
             job.get_report_set().is_none()
                 && (job.get_plan())
                     .is_some_and(|plan| resources.engine.may_lack_result(context, plan.digest))
         };
-        (self
-            .iter_scanned_jobs(&resources.directory)
-            .filter(may_lack_result))
-        .filter_map(|job| self.jobs.get(&job.get_id()))
+        (self.iter_planned_ids())
+            .filter(move |id| resources.directory.get_job(id).is_some_and(may_lack_result))
+            .filter_map(|id| self.jobs.get(id))
     }
 
     /// Returns the cause of the failure of the job `id`, if inputs of it were reported as lost.

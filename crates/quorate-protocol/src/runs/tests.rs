@@ -84,7 +84,7 @@ fn a_plan_that_fails_its_evaluation_keeps_a_result_that_the_party_or_a_peer_has(
         } else {
             runs.advance_job(context, resources, &id, false);
             assert_eq!(get_job(resources), (plan, true, true));
-            decide_with_peers(&mut resources.directory, key.clone(), vec![0].into());
+            decide_with_peers(&mut resources.directory, &[(key.clone(), vec![0])]);
         }
         for _ in 0..2 {
             runs.advance_job(context, resources, &id, false);

@@ -104,7 +104,8 @@ fn has_committed_results(resources: &Resources, job: &Job) -> bool {
     let directory = &resources.directory;
     let mut reports = directory.iter_reports(&job.get_id()).peekable();
     // A set without its program has no reports, and no result of its own.
-    let single_job = (reports.peek().is_none() && !job.is_outcome_provisional()).then_some(job);
+    let may_be_set = job.is_outcome_provisional() && !job.is_single();
+    let single_job = (reports.peek().is_none() && !may_be_set).then_some(job);
     (reports.chain(single_job).filter_map(Job::get_plan))
         .all(|plan| resources.engine.has_finished(plan.digest) || resources.has_result(plan.digest))
 }
@@ -372,10 +373,11 @@ fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) 
     let directory = &resources.directory;
     let started_plan = runs.get_started_plan(&job.get_id());
 
-    let report_plans = directory
-        .iter_reports(&job.get_id())
-        .filter_map(|report| runs.get_started_plan(&report.get_id()));
-    let plans = report_plans.chain(started_plan).map(|plan| plan.digest);
+    // A job that has finished without its program or a list has a stored run, and no started one.
+    let plans = (directory.iter_reports(&job.get_id()).chain([job])).filter_map(|job| {
+        let stored_plan = job.get_plan().filter(|_| job.is_outcome_provisional());
+        Some(runs.get_started_plan(&job.get_id()).or(stored_plan)?.digest)
+    });
     let plans = Vec::from_iter(plans);
     let run = select_run(context, resources, plans.iter().copied());
     let stored_progress = if job.has_ended() {

@@ -25,6 +25,7 @@ mod release_snapshots;
 mod repair;
 mod report_sets;
 mod reshared_results;
+mod retirement;
 mod rollback;
 mod seeds;
 mod slow_uplink;

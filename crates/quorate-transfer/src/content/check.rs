@@ -27,6 +27,10 @@ impl FileCheck {
         }
     }
 
+    pub(super) fn iter_files(&self) -> impl Iterator<Item = Digest> {
+        self.queue.iter().chain(&self.reads).copied()
+    }
+
     pub(super) fn count_files(&self) -> usize {
         self.queue.len() + self.reads.len()
     }

@@ -199,15 +199,27 @@ impl Content {
     /// Returns the number of referenced blobs that are neither durable nor lost, and of unchecked files
     /// and unread lists.
     pub fn get_missing_count(&self) -> usize {
-        let written = self
-            .writes
-            .values()
-            .filter_map(|digest| self.entries.get(digest));
-        let unwritten = written.filter(|entry| entry.reference_count > 0 && !entry.is_durable());
         (self.fetcher.get_missing_count()).saturating_sub(self.volatile_fetches.len())
-            + unwritten.count()
+            + self.iter_unwritten_blobs().count()
             + self.file_check.count_files()
             + self.iter_unread_lists().count()
+    }
+
+    /// Yields the blobs that [`Self::get_missing_count`] counts, some of them twice.
+    pub fn iter_missing_blobs(&self) -> impl Iterator<Item = Digest> {
+        let fetched = (self
+            .fetcher
+            .iter_reference_times()
+            .map(|(digest, _)| digest))
+        .filter(|digest| !self.volatile_fetches.contains(digest));
+        (fetched.chain(self.iter_unwritten_blobs()))
+            .chain(self.file_check.iter_files())
+            .chain(self.iter_unread_lists())
+    }
+
+    fn iter_unwritten_blobs(&self) -> impl Iterator<Item = Digest> {
+        (self.writes.values().copied())
+            .filter(|&digest| self.is_referenced(digest) && !self.is_durable(digest))
     }
 
     /// Returns whether this party has no file of a referenced blob, and every other party has

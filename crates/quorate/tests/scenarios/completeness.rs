@@ -8,6 +8,7 @@ mod lost_lists;
 pub mod lost_snapshots;
 mod old_results;
 mod returned_holders;
+mod unknown_needs;
 mod waiting;
 
 use std::collections::BTreeMap;

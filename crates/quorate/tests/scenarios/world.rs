@@ -34,6 +34,8 @@ pub struct Node {
     pub blob_read_count: usize,
     /// Reads of existing snapshot and result files fail with an I/O error.
     pub has_result_read_error: bool,
+    /// Reads of this blob never end.
+    pub stalled_blob: Option<BlobName>,
     pub is_disk_full: bool,
     /// Records are refused, as when the reserve of a full disk is used up.
     pub is_log_full: bool,
@@ -71,6 +73,7 @@ impl World {
             blobs: BTreeMap::new(),
             blob_read_count: 0,
             has_result_read_error: false,
+            stalled_blob: None,
             is_disk_full: false,
             is_log_full: false,
             ignores_clients: false,
@@ -211,6 +214,7 @@ impl World {
                     let error = ReadError::Failed("input/output error".into());
                     party.handle_read(now, name, Err(error))
                 }
+                Action::ReadBlob(name) if node.stalled_blob == Some(name) => {}
                 Action::ReadBlob(name) => {
                     node.blob_read_count += 1;
                     party.handle_read(

@@ -100,8 +100,9 @@ impl Directory {
         }
         let window = id.with_occurrence(Some(range.first))..id.clone();
         Some(job.get_id()) == id.get_predecessor()
-            && self.open_jobs.range(window).count() < MAX_WINDOW_COUNT
-            && self.has_window_capacity()
+            && (self.precedes_unopened_job(id, range.last)
+                || (self.open_jobs.range(window).count() < MAX_WINDOW_COUNT
+                    && self.has_window_capacity()))
     }
 
     /// Returns whether the skipped jobs of all series are below [`MAX_WINDOW_SLOT_COUNT`].

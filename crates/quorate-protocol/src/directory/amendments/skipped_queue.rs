@@ -62,6 +62,7 @@ impl Directory {
         let is_unarchived = |id| self.jobs.contains_key(&id) && !self.archive.contains_job(&id);
         let is_exempt = self.registers.is_pending(&key)
             || self.registers.get_decision(&key).is_some()
+            || self.precedes_unopened_job(id, range.1.last)
             || !id.get_predecessor().is_some_and(is_unarchived);
         if !(can_open && (is_exempt || self.history.skipped_queue.has_capacity(now))) {
             self.history.skipped_queue.ranges.insert(id.clone(), range);
@@ -81,6 +82,12 @@ impl Directory {
     pub(crate) fn advance_skipped_queue(&mut self, context: &Context) {
         let mut ranges = std::mem::take(&mut self.history.skipped_queue.ranges);
         ranges.retain(|id, _| self.is_unopened(id));
+        // A sealed epoch closes no occurrence, so its limits would never admit another.
+        for (id, (_, range)) in &ranges {
+            if self.precedes_unopened_job(id, range.last) {
+                self.changed_jobs.insert(id.clone());
+            }
+        }
         if !ranges.is_empty() && self.history.skipped_queue.has_capacity(context.now) {
             let has_window_capacity = self.has_window_capacity();
             let next_id = (ranges.iter())

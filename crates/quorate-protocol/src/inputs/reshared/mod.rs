@@ -101,10 +101,17 @@ impl ResharedInputs {
         self.queue.request_input(header);
     }
 
-    /// Returns whether the previous epoch must keep an input until its bank approves. No repair can supply such an
-    /// input, so it does not count as missing.
-    pub(crate) fn has_unapproved_input(&self) -> bool {
-        self.queue.awaits_approval()
+    /// Returns whether this party holds every inherited input that a job needs now, or has proven its loss. An input
+    /// that waits for the approval of its bank prevents that, although it does not count as missing.
+    pub(crate) fn check_completeness(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        directory: &mut Directory,
+    ) -> bool {
+        self.next_scan_at = context.now;
+        self.scan_inputs(context, content, directory);
+        !self.queue.awaits_approval() && self.count_missing_reshared(content) == 0
     }
 
     /// Finds the inputs that have moved, those that have to, and the files that are no longer needed.

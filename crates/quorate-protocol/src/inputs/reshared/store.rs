@@ -35,7 +35,7 @@ impl ResharedInputs {
         [&mut *self.own_inputs, &mut self.shares]
     }
 
-    fn count_missing_reshared(&self, content: &Content) -> usize {
+    pub(super) fn count_missing_reshared(&self, content: &Content) -> usize {
         (self
             .queue
             .iter_states()

@@ -83,7 +83,7 @@ async fn a_repeated_amendment_succeeds_while_the_disks_are_full() {
 }
 
 /// Amends `hourly` with a list of `row_count` rows, which is large enough for the reuse of its chunk.
-async fn amend_large_list(desk: &Client<TestEnvironment>, row_count: usize) -> Job {
+pub(super) async fn amend_large_list(desk: &Client<TestEnvironment>, row_count: usize) -> Job {
     let rows = (0..row_count).map(|number| format!("C{number},{}\n", "n".repeat(2000)));
     let text = "counterparty_id,name\n".to_owned() + &String::from_iter(rows);
     let list = Some(ListSource::File("list".to_owned(), text.into()));

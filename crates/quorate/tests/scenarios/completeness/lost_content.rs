@@ -90,7 +90,7 @@ async fn finish_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
     set
 }
 
-fn get_program_name(job: &Job) -> BlobName {
+pub(super) fn get_program_name(job: &Job) -> BlobName {
     BlobName::Content(job.instance.get_specification().program.digest)
 }
 

@@ -12,6 +12,7 @@ use quorate_types::ids::PartyId;
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
+use crate::completeness::wait_until_complete;
 use crate::packet_filter::has_job_register;
 use crate::world::{LATENCY, Packet};
 
@@ -53,6 +54,24 @@ async fn concurrent_creations_fill_the_limit_and_no_refused_job_exists() {
     sleep_seconds(1).await;
     let jobs = cluster.desk.list_jobs(cluster.get_deadline()).await;
     assert_eq!(jobs.unwrap().len(), MAX_SET_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_blob_counts_as_missing_while_open_sets_fill_the_limit() {
+    let cluster = &Cluster::start_default().await;
+    for index in 0..MAX_SET_COUNT {
+        let parameters = JobParameters {
+            deadline: Duration::from_secs(3600),
+            ..build_set(index)
+        };
+        cluster.create_job(&parameters).await.unwrap();
+    }
+    wait_until_complete(cluster).await;
+    let status = cluster
+        .desk
+        .get_cluster_status(cluster.get_deadline())
+        .await;
+    assert!((status.unwrap().parties.iter()).all(|party| party.is_safe_to_stop));
 }
 
 #[tokio::test(start_paused = true)]
