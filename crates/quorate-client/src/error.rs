@@ -66,8 +66,10 @@ pub enum ClientError {
     /// A change of the roster has not taken effect. It needs this many approvals by these members.
     #[error("the change is not in effect yet: it {0}")]
     PendingChange(String),
-    /// A roster command has ended for this cause after its request was sent, so it may have taken effect.
-    #[error("{0}. The command may have taken effect; check `quorate roster status`, or repeat it")]
+    /// A command has ended for this cause after its request was sent, so it may have taken effect.
+    #[error(
+        "{0}. The command may have taken effect; check the status of the job or the roster, or repeat it"
+    )]
     UnconfirmedChange(String),
     /// The bank's consent does not let the parties of the epoch with this fingerprint hold its inputs.
     #[error(

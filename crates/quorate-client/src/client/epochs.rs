@@ -2,6 +2,7 @@
 //!
 //! That equals repeating a command after a timeout: the next epoch starts with every decision of its predecessor.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use quorate_api::mac::MacKeys;
@@ -60,6 +61,7 @@ impl<E> Clone for Client<E> {
             progress: self.progress.clone(),
             clock_offset: self.clock_offset.clone(),
             started_at: self.started_at,
+            has_proposed: self.has_proposed.clone(),
         }
     }
 }
@@ -91,23 +93,56 @@ impl<E: Environment> Client<E> {
     }
 
     /// Runs `operation` with the latest connections, and starts it again whenever those are replaced.
+    ///
+    /// After [`Self::record_proposal`], an error that does not exclude the decision of that proposal becomes
+    /// [`ClientError::UnconfirmedChange`].
     pub(crate) async fn follow_epochs<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         mut operation: impl FnMut(Self) -> F,
     ) -> Result<T, ClientError> {
         // The ID of a series names the same occurrence in every attempt.
         let started_at = self.started_at.or(Some(self.environment.get_time()));
-        loop {
+        let has_proposed = self.has_proposed.clone().unwrap_or_default();
+        let mut has_earlier_proposal = false;
+        let error = loop {
             let client = Self {
                 started_at,
+                has_proposed: Some(has_proposed.clone()),
                 ..self.clone()
             };
             tokio::select! {
                 biased;
-                outcome = client.wait_for_successor() => outcome?,
-                outcome = Box::pin(operation(client.clone())) => return outcome,
+                outcome = client.wait_for_successor() => if let Err(error) = outcome {
+                    break error;
+                },
+                outcome = Box::pin(operation(client.clone())) => match outcome {
+                    Ok(value) => return Ok(value),
+                    Err(error) => break error,
+                },
             }
-        }
+            has_earlier_proposal = has_proposed.load(Ordering::Relaxed);
+        };
+        let is_unconfirmed = match error {
+            ClientError::ConnectionRefused(_)
+            | ClientError::Refused(Refusal::NotMember)
+            | ClientError::Config(_) => has_proposed.load(Ordering::Relaxed),
+            // An attempt makes these checks before it reads the outcome of an earlier one.
+            ClientError::UnapprovedParties(_)
+            | ClientError::Policy(..)
+            | ClientError::InvalidInput(_)
+            | ClientError::Specification(_)
+            | ClientError::UnknownRecipient(_) => has_earlier_proposal,
+            _ => false,
+        };
+        Err(match is_unconfirmed {
+            true => ClientError::UnconfirmedChange(error.to_string()),
+            false => error,
+        })
+    }
+
+    /// Records that the running operation sends a request which one party can put into effect.
+    pub(crate) fn record_proposal(&self) {
+        (self.has_proposed.as_ref()).inspect(|flag| flag.store(true, Ordering::Relaxed));
     }
 
     async fn wait_for_successor(&self) -> Result<(), ClientError> {

@@ -148,7 +148,7 @@ impl<E: Environment> Client<E> {
         let created = decided.and_then(|decided| {
             let program =
                 find_repeated_program(&decided.value.specification, &specification, program)?;
-            let now = self.environment.get_wall_time();
+            let now = self.get_wall_time();
             Some((
                 JobInstance::resolve_id(decided, &parameters.id, now)?,
                 program,

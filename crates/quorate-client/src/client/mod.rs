@@ -11,6 +11,7 @@ mod results;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use quorate_api::bundle::BundleError;
@@ -60,6 +61,8 @@ pub struct Client<E> {
     clock_offset: ClockOffset,
     /// See [`Self::with_elapsed_time`]. It is a monotonic time.
     pub(crate) started_at: Option<Timestamp>,
+    /// Within [`Self::follow_epochs`], whether any attempt of the operation has sent a proposal.
+    has_proposed: Option<Arc<AtomicBool>>,
 }
 
 impl<E: Environment> Client<E> {
@@ -92,6 +95,7 @@ impl<E: Environment> Client<E> {
             progress: Progress::default(),
             clock_offset: ClockOffset::default(),
             started_at: None,
+            has_proposed: None,
         })
     }
 

@@ -38,7 +38,7 @@ pub(crate) fn count_jobs(program: &Program) -> usize {
 }
 
 /// Like [`propose_definition`], after a quorum has accepted the job, which runs `program`, and after
-/// `upload` has stored its content. The two overlap, so the reservation costs no round trip.
+/// `upload` has stored its content. The two overlap with reading the parties' time, which dates the job.
 pub(crate) async fn reserve_and_propose<E: Environment>(
     client: &Client<E>,
     specification: &Specification,
@@ -49,7 +49,7 @@ pub(crate) async fn reserve_and_propose<E: Environment>(
     let reserve_capacity = || async {
         let definition = Definition {
             specification: specification.clone(),
-            created_at: client.environment.get_wall_time(),
+            created_at: client.get_wall_time(),
         };
         definition.validate_fields(&client.roster)?;
         let definition = Signed::new(&client.roster, &client.identity, client.member, definition);
@@ -57,7 +57,8 @@ pub(crate) async fn reserve_and_propose<E: Environment>(
         reserve_jobs(client, jobs, Some(&definition), deadline).await?;
         Ok(client.compute_deadline(MAX_RESERVATION_AGE))
     };
-    let ((), renew_at) = tokio::try_join!(biased; upload, reserve_capacity())?;
+    let comparison = client.compare_clocks(deadline);
+    let ((), renew_at, ()) = tokio::try_join!(biased; upload, reserve_capacity(), comparison)?;
     if client.environment.get_time() > renew_at {
         reserve_capacity().await?;
     }

@@ -241,24 +241,16 @@ pub(crate) fn find_repeated_program(
         .and_then(|program| decided.select_stages(program).ok())
 }
 
-/// Proposes a new job. Returns the decided definition of its ID, unless another member created it.
+/// Proposes a new job, after [`Client::compare_clocks`]. Returns the decided definition of its ID, unless another member created it.
 pub(crate) async fn propose_definition<E: Environment>(
     client: &Client<E>,
     specification: Specification,
     deadline: Timestamp,
 ) -> Result<Option<Signed<Definition>>, ClientError> {
     let creator = client.member;
-    // A restatement is never due before its creation time, which is compared with the banks' windows.
-    let created_at = match specification.get_restatement() {
-        Some(_) => client
-            .compare_clocks(deadline)
-            .await
-            .map(|()| client.get_wall_time())?,
-        None => client.environment.get_wall_time(),
-    };
     let definition = Definition {
         specification,
-        created_at,
+        created_at: client.get_wall_time(),
     };
     definition.validate_fields(&client.roster)?;
     let request = RequestBody::CreateJob(Box::new(Signed::new(

@@ -46,6 +46,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(6);
 const DEALT_STALL_TIMEOUT_PER_PARTY: Duration = Duration::from_millis(300);
 /// How often an upload returns to an own party that had been silent.
 const MAX_RETURN_COUNT: usize = 3;
+/// How often a bundle that the parties call invalid is sent again, before that refusal counts.
+const MAX_RESTART_COUNT: u32 = 2;
 /// The own party is not asked to hold more explicit shares than this in memory.
 const MAX_DELEGATED_SHARE_BYTES: u64 = 32 << 20;
 /// The pause before another attempt doubles from [`QUERY_INTERVAL`] up to this.
@@ -127,6 +129,8 @@ pub(crate) struct Upload<'a, E: Environment> {
     unforwarded_bytes: u64,
     /// Whether the input may be decided, so that no party's refusal is final.
     is_proposed: bool,
+    /// The calls of [`Self::restart_transfer`].
+    restart_count: u32,
 }
 
 impl<'a, E: Environment> Upload<'a, E> {
@@ -160,6 +164,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             delegation: None,
             delegation_count: 0,
             retry_count: 0,
+            restart_count: 0,
             progressed_at: Timestamp::default(),
             is_own_party_silent: false,
             needs_gateway: false,
@@ -311,10 +316,12 @@ impl<'a, E: Environment> Upload<'a, E> {
                 Some(refusal @ (Refusal::DeletedJob(_) | Refusal::UnprovenRange(_))) => {
                     return Err(refusal.into());
                 }
-                Some(refusal)
-                    if refusals.len() > spare_count
-                        && !(self.is_proposed && refusal.is_transient()) =>
+                Some(Refusal::InvalidRequest(_))
+                    if refusals.len() > spare_count && self.restart_count < MAX_RESTART_COUNT =>
                 {
+                    self.restart_transfer();
+                }
+                Some(refusal) if refusals.len() > spare_count && !self.should_retry(&refusal) => {
                     return Err(refusal.into());
                 }
                 refusal if self.get_time() >= self.client.progress.extend_deadline(deadline) => {
@@ -324,6 +331,22 @@ impl<'a, E: Environment> Upload<'a, E> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the upload continues until its deadline, although `refusal` prevents a quorum. A full
+    /// disk is no final answer, because the proposal of an earlier command can still be decided.
+    fn should_retry(&self, refusal: &Refusal) -> bool {
+        refusal.is_transient() && (self.is_proposed || matches!(refusal, Refusal::Storage(_)))
+    }
+
+    /// Sends the bundle from its first byte, under a new ID. The parties may have refused bytes that a
+    /// forwarder with faulty memory had sent before this client resumed the transfer.
+    fn restart_transfer(&mut self) {
+        self.restart_count += 1;
+        self.id.attempt = self.id.attempt.wrapping_add(1);
+        self.refusals.clear();
+        self.max_received_bytes.clear();
+        self.start_attempt(None);
     }
 
     /// Returns the refusals of the range proof if t+1 parties have sent one, and otherwise the other

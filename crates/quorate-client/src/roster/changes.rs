@@ -1,7 +1,6 @@
 //! The operations that read, propose and approve changes of the roster.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use quorate_api::refusal::Refusal;
@@ -48,8 +47,7 @@ impl<E: Environment> Client<E> {
         change: &RosterChange,
         deadline: Timestamp,
     ) -> Result<Roster, ClientError> {
-        let has_sent = &AtomicBool::new(false);
-        self.run_roster_command(has_sent, |client| async move {
+        self.follow_epochs(|client| async move {
             loop {
                 let (chain, views) = client.read_quorum_views(deadline).await?;
                 let proposed = match chain.apply_change(change.clone()) {
@@ -68,7 +66,7 @@ impl<E: Environment> Client<E> {
                 // A quorum must know the proposal before it can be approved, so a pending one is repeated.
                 let position = find_last_position(&chain, &views, client.member)
                     .map_or(0, |last| last.saturating_add(u32::from(!is_pending)));
-                has_sent.store(true, Ordering::Relaxed);
+                client.record_proposal();
                 if client
                     .send_proposal(&chain, position, Some(change), deadline)
                     .await?
@@ -101,8 +99,8 @@ impl<E: Environment> Client<E> {
     /// Withdraws this member's pending proposal, if it has one. It fails if that has taken effect meanwhile.
     pub async fn withdraw_roster_change(&self, deadline: Timestamp) -> Result<(), ClientError> {
         // A change of the parties starts the operation again.
-        let (has_sent, withdrawn) = (&AtomicBool::new(false), &Mutex::new(None));
-        self.run_roster_command(has_sent, |client| async move {
+        let withdrawn = &Mutex::new(None);
+        self.follow_epochs(|client| async move {
             loop {
                 let (chain, views) = client.read_quorum_views(deadline).await?;
                 if (*withdrawn.lock())
@@ -122,7 +120,7 @@ impl<E: Environment> Client<E> {
                     return Ok(());
                 };
                 *withdrawn.lock() = Some(roster.get_fingerprint());
-                has_sent.store(true, Ordering::Relaxed);
+                client.record_proposal();
                 client
                     .send_proposal(&chain, last.saturating_add(1), None, deadline)
                     .await?;
@@ -138,8 +136,7 @@ impl<E: Environment> Client<E> {
         fingerprint: Digest,
         deadline: Timestamp,
     ) -> Result<Vec<ChangeSummary>, ClientError> {
-        let has_sent = &AtomicBool::new(false);
-        self.run_roster_command(has_sent, |client| async move {
+        self.follow_epochs(|client| async move {
             let (chain, views) = client
                 .read_with_clock(client.read_quorum_views(deadline), deadline)
                 .await?;
@@ -153,7 +150,7 @@ impl<E: Environment> Client<E> {
             }));
             // A repeated call would skip this step once the parties have the approval.
             client.environment.update_policy(&roster, &recipients)?;
-            has_sent.store(true, Ordering::Relaxed);
+            client.record_proposal();
             // The parties read only the approvals of decided versions, and a pending one may lapse or wait for them.
             let current = (versions.iter().map(Roster::get_fingerprint))
                 .find(|&other| other == chain.get_fingerprint() && other != fingerprint);
@@ -236,25 +233,6 @@ impl<E: Environment> Client<E> {
             client.get_roster_status(deadline).await
         })
         .await
-    }
-
-    /// Like [`Self::follow_epochs`]. Once the `operation` `has_sent` its request, a refused key proves nothing
-    /// about its outcome, since the change itself may have ended that key.
-    async fn run_roster_command<T, F: Future<Output = Result<T, ClientError>>>(
-        &self,
-        has_sent: &AtomicBool,
-        operation: impl FnMut(Self) -> F,
-    ) -> Result<T, ClientError> {
-        match self.follow_epochs(operation).await {
-            Err(
-                error @ (ClientError::ConnectionRefused(_)
-                | ClientError::Refused(Refusal::NotMember)
-                | ClientError::Config(_)),
-            ) if has_sent.load(Ordering::Relaxed) => {
-                Err(ClientError::UnconfirmedChange(error.to_string()))
-            }
-            outcome => outcome,
-        }
     }
 
     /// Returns the chain of a quorum, and its views.

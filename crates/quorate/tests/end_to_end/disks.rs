@@ -249,10 +249,7 @@ fn a_full_disk_refuses_inputs_clearly_and_loses_nothing() {
         .submit_all_inputs()
         .verify_complete_result();
     restart_with_quota(2, Some(0));
-    // A proposal that leaves before the first refusal arrives can still be decided, which exit status 3 reports.
-    let outcome = open_job.submit_input(3, "--timeout 10s");
-    let is_proposed = outcome.stderr.contains("timeout while storing the input");
-    outcome.expect_error(if is_proposed { 3 } else { 1 }, "the disk is full");
+    (open_job.submit_input(3, "--timeout 10s")).expect_error(3, "the disk is full");
     cluster
         .run_as(
             RISK_DESK,

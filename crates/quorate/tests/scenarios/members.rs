@@ -8,6 +8,7 @@ mod outcomes;
 mod programs;
 mod recipients;
 mod series;
+mod unknown_outcomes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

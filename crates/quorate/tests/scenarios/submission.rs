@@ -283,12 +283,9 @@ async fn full_disks_refuse_an_input_and_lose_nothing() {
     };
     cluster.submit_inputs(&job, 0..2, 1).await;
     set_disks_full(true);
-    // The first attempt has been proposed, so its outcome is unknown.
-    for expected_status in [3, 1] {
-        assert_eq!(
-            submit_to_full_disks(&cluster, &job, 2, 5).await,
-            expected_status
-        );
+    // The first attempt has been proposed, so its outcome is unknown, also to its repetition.
+    for _ in 0..2 {
+        assert_eq!(submit_to_full_disks(&cluster, &job, 2, 5).await, 3);
     }
     set_disks_full(false);
     cluster.submit_input(&job, 2, 7).await.unwrap();
@@ -437,7 +434,7 @@ async fn repeated_amounts_use_no_revision_and_store_no_blob() {
 async fn retries_during_full_disks_do_not_lock_a_bank_out() {
     let cluster = Cluster::start_default().await;
     let mut parameters = build_parameters("daily");
-    parameters.deadline = 60 * JOB_DEADLINE;
+    parameters.deadline = 120 * JOB_DEADLINE;
     let job = cluster.create_job(&parameters).await.unwrap();
     let set_disks_full = |is_full| {
         (cluster.lock_world().nodes[..2].iter_mut()).for_each(|node| node.is_disk_full = is_full)
@@ -555,4 +552,27 @@ async fn a_restarted_server_repeats_the_bundle_of_an_unsaved_input_and_a_running
         assert_eq!(cluster.wait_for_total(&job).await, 10);
         cluster.stop_parties(0..4);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_starts_again_if_the_parties_have_received_corrupted_bytes() {
+    let cluster = Cluster::start_default().await;
+    let job = cluster.create_job(&build_parameters("daily")).await;
+    let job = job.unwrap();
+    cluster.stop_parties([0]);
+    // Each party gets the first transfer as a forwarder with faulty memory would leave it.
+    let corrupt_range = |mut packet| {
+        if let Packet::Request(_, _, request) = &mut packet
+            && let RequestBody::Transfer(range) = &mut request.body
+            && range.id.attempt == 0
+            && let Some((_, prefix)) = range.data.split_last()
+        {
+            range.data = [prefix, &[0x5a]].concat().into();
+        }
+        vec![packet]
+    };
+    let submission = cluster.submit_input(&job, 0, 100);
+    (cluster.run_with_edits(corrupt_range, submission).await).unwrap();
+    cluster.submit_inputs(&job, 1..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 103);
 }

@@ -312,3 +312,16 @@ async fn a_client_keeps_the_time_of_the_parties_after_its_clock_is_corrected() {
     let expected = cluster.lock_world().now;
     assert!((actual - expected).max(expected - actual) < Duration::from_secs(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_creator_with_a_wrong_clock_dates_its_job_by_the_time_of_the_parties() {
+    let cluster = &Cluster::start_default().await;
+    for (name, skew_seconds) in [("slow", -30), ("fast", 30)] {
+        let desk = build_client(cluster, cluster.banks.len(), skew_seconds);
+        let (parameters, started_at) = (build_parameters(name), cluster.lock_world().now);
+        let job = desk.create_job(&parameters, cluster.get_deadline()).await;
+        let opened_at = job.unwrap().instance.get_opening_time();
+        let expected = started_at..=cluster.lock_world().now;
+        assert!(expected.contains(&opened_at), "{name}: {opened_at:?}");
+    }
+}
