@@ -6,7 +6,8 @@
 
 **Cause.** The age counted from the upload. The input was encoded for the later list, so nothing showed that the file had to fit the earlier one.
 
-**Fix.** The signed terms of a late input have the opening time of the missed occurrence, and the ranges of rows that its list lacks. Both follow from public data. Results, statuses and archive entries use them.
+**Fix.** The signed terms of a late input have the opening time of the missed occurrence, and the ranges of rows that its list lacks. A file with IDs beyond that list, under `--skip-unknown`, was not limited to it and has no ranges;
+a first version named its bank on rows that had its amounts. The ranges so show what `skipping_banks` would have shown for the timely file, and otherwise only public data. Results, statuses and archive entries use them.
 
 **Rejected.** Naming the earlier list in the terms is smaller, but the parties would have to keep a list whose occurrence can be deleted before the input is in a plan.
 

@@ -317,6 +317,8 @@ pub struct SlotStatus {
     /// The same of the input that later occurrences can carry. That is not the last one if a cancellation has
     /// discarded it.
     pub kept_occurrence: Option<u32>,
+    /// [`InputRecord::amounts_tag`] of that input.
+    pub kept_tag: Option<Digest>,
     /// Whether the slot accepts no further input.
     pub is_closed: bool,
     /// Whether the party has stored an input that was proposed for the register at `position`.

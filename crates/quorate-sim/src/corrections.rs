@@ -96,6 +96,6 @@ fn add_reverted_replacement(
     job.submissions.extend([replacement, reversal]);
 }
 
-fn draw_delay(random: &mut ChaCha8Rng) -> Duration {
+pub(crate) fn draw_delay(random: &mut ChaCha8Rng) -> Duration {
     Duration::from_millis(random.random_range(200..1500))
 }

@@ -267,12 +267,46 @@ pub enum EventKind {
         /// The banks of the new roster.
         banks: Vec<BankId>,
     },
+    /// An occurrence carries the inputs of this many earlier ones.
+    InputAgeLimited {
+        /// The occurrence.
+        job: String,
+        /// The maximum age.
+        period_count: u32,
+    },
+    /// A bank began to submit its only late file for an occurrence that has closed.
+    LateSubmitStarted {
+        /// The missed occurrence.
+        job: String,
+        /// The bank.
+        bank: BankId,
+        /// The values.
+        input: InputSeed,
+    },
+    /// That submission succeeded.
+    LateInputSaved {
+        /// The missed occurrence.
+        job: String,
+        /// The bank.
+        bank: BankId,
+        /// The occurrence that the receipt names.
+        saving_job: String,
+    },
+    /// A result says that it uses a late input.
+    LateInputUsed {
+        /// The job that has the result.
+        job: String,
+        /// The stale bank.
+        bank: BankId,
+        /// The occurrence that the input has missed.
+        missed_job: String,
+    },
     /// Recording stopped.
     RunEnded,
 }
 
 /// Returns an [`EventKind::InputCarried`] for each input of `plan` that was submitted to another job,
-/// and [`EventKind::SuppliersReported`].
+/// an [`EventKind::LateInputUsed`] for each late one, and [`EventKind::SuppliersReported`].
 pub fn list_plan_events(plan: &Plan) -> Vec<EventKind> {
     let id = plan.job.get_id();
     let series = (plan.job.get_specification().get_restatement())
@@ -283,6 +317,14 @@ pub fn list_plan_events(plan: &Plan) -> Vec<EventKind> {
             job: id.to_string(),
             bank: BankId(bank),
             source_job: series.with_occurrence(occurrence).to_string(),
+        })
+    };
+    let build_late_event = |(bank, input): (u16, &Option<InputRecord>)| {
+        let occurrence = input.as_ref()?.missed_occurrence?;
+        Some(EventKind::LateInputUsed {
+            job: id.to_string(),
+            bank: BankId(bank),
+            missed_job: series.with_occurrence(Some(occurrence)).to_string(),
         })
     };
     let banks = plan
@@ -298,6 +340,7 @@ pub fn list_plan_events(plan: &Plan) -> Vec<EventKind> {
     (0..)
         .zip(&plan.inputs)
         .filter_map(build_event)
+        .chain((0..).zip(&plan.inputs).filter_map(build_late_event))
         .chain([suppliers])
         .collect()
 }

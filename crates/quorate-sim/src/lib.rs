@@ -18,6 +18,7 @@ mod disk;
 mod event;
 mod fault;
 pub mod history;
+mod late_inputs;
 mod layout;
 mod link;
 pub mod list_variant;
@@ -43,6 +44,7 @@ mod workload;
 pub use action_digest::ActionDigest;
 pub use config::{ClusterConfig, PlantedBug};
 pub use fault::FaultId;
+pub use late_inputs::FIRST_LATE_INPUT_SEED;
 pub use needed_data::JobContent;
 pub use rollback::Rollback;
 pub use scenario::{

@@ -15,6 +15,7 @@ use crate::checker::{DueCause, Violation, find_due_causes, measure_job_times};
 use crate::config::ClusterConfig;
 use crate::corrections::{add_corrections, add_series_corrections};
 use crate::history::{History, InputSeed};
+use crate::late_inputs::add_late_inputs;
 use crate::oracle::ReportShape;
 use crate::party_changes::{PartyChange, draw_party_changes};
 use crate::random_program::RandomProgram;
@@ -115,7 +116,7 @@ enum Step {
 impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn from_seed(seed: u64) -> Self {
-        let scenario = Self::draw_scenario(seed, true);
+        let scenario = add_late_inputs(Self::draw_scenario(seed, true));
         let has_slow_reads =
             (FIRST_SLOW_READ_SEED..FIRST_CHUNKED_SEED).contains(&(seed % FIRST_EPOCH_SEED));
         match seed % FIRST_MANY_BANKS_SEED >= FIRST_EPOCH_SEED {

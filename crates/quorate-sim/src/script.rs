@@ -48,6 +48,8 @@ pub struct JobScript {
     pub excluded_closing_time: Option<Duration>,
     /// The submissions, which may overlap.
     pub submissions: Vec<SubmissionScript>,
+    /// The late inputs for this occurrence. Their delays count from its end.
+    pub late_submissions: Vec<SubmissionScript>,
 }
 
 /// One bank's attempts to submit one input.
@@ -123,6 +125,7 @@ impl JobScript {
             allows_corrections: false,
             no_fault_time: None,
             excluded_closing_time: None,
+            late_submissions: Vec::new(),
             submissions: banks.map(SubmissionScript::new).collect(),
         }
     }

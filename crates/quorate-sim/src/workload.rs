@@ -30,11 +30,13 @@ use crate::random_program::{RandomProgram, compute_outputs_digest};
 use crate::report_set::fetch_reports;
 use crate::script::{JobScript, SubmissionScript};
 
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// A bank stops retrying after this many commands with an unknown outcome.
-const MAX_SUBMIT_ATTEMPT_COUNT: usize = 3;
+pub(crate) const MAX_SUBMIT_ATTEMPT_COUNT: usize = 3;
+/// The maximum input age of every series.
+const MAX_AGE_PERIOD_COUNT: u32 = 2;
 pub(crate) const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
 
 /// Runs scripts. Each command is a new client process. An error that no fault explains panics.
@@ -94,6 +96,12 @@ impl Workload {
             deadline: job.instance.get_deadline() - START_TIMESTAMP,
             no_fault_time: script.no_fault_time,
         });
+        if occurrence.is_some() {
+            self.runtime.record_event(EventKind::InputAgeLimited {
+                job: script.id.clone(),
+                period_count: MAX_AGE_PERIOD_COUNT,
+            });
+        }
         if let Some(closing_time) = script.excluded_closing_time {
             let job = script.id.clone();
             (self.runtime).record_event(EventKind::ClosingTimeExcluded { job, closing_time });
@@ -115,9 +123,11 @@ impl Workload {
         if !script.amendment_delays.is_empty() {
             (self.runtime).spawn_task(self.clone().amend_series(script.clone()));
         }
-        if self.fetch_result(script.id.clone()).await
-            && let Some(correction) = script.restatement.clone()
-        {
+        let has_result = self.fetch_result(script.id.clone()).await;
+        for submission in script.late_submissions.clone() {
+            (self.runtime).spawn_task(self.clone().submit_late_input(script.clone(), submission));
+        }
+        if has_result && let Some(correction) = script.restatement.clone() {
             if let Some(delay) = script.restatement_delay {
                 self.runtime.sleep_for(delay).await;
             }
@@ -239,6 +249,15 @@ impl Workload {
         let event = match outcome {
             Ok((result, output)) => {
                 self.record_list(&result.job);
+                // No other client may have read the list that a late input was made for.
+                let records = result.certificate.plan.inputs.iter().flatten();
+                for record in records.filter(|record| record.missed_occurrence.is_some()) {
+                    if id.get_occurrence() > record.occurrence {
+                        let source = id.with_occurrence(record.occurrence);
+                        let source = client.get_job(&source, NO_DEADLINE).await;
+                        self.record_list(&source.expect("the occurrence is retained"));
+                    }
+                }
                 for event in list_plan_events(&result.certificate.plan) {
                     self.runtime.record_event(event);
                 }
@@ -428,7 +447,7 @@ impl Workload {
         }
     }
 
-    async fn wait_for_retry(&self, error: &ClientError) {
+    pub async fn wait_for_retry(&self, error: &ClientError) {
         let is_explained = matches!(
             error,
             ClientError::Timeout { .. }
@@ -491,9 +510,10 @@ fn build_parameters(script: &JobScript, is_dealt: bool) -> JobParameters {
         },
     };
     JobParameters {
-        series: id
-            .get_occurrence()
-            .map(|_| Series::new(script.deadline, 2 * script.deadline).with_start_at_creation()),
+        series: id.get_occurrence().map(|_| {
+            Series::new(script.deadline, MAX_AGE_PERIOD_COUNT * script.deadline)
+                .with_start_at_creation()
+        }),
         deadline: script.deadline,
         min_bank_count: Some(0),
         ..parameters

@@ -11,7 +11,7 @@ use crate::specification::JobInstance;
 /// Bounds the size of the terms, which every plan with the input has.
 const MAX_RANGE_COUNT: usize = 4096;
 
-/// The facts of the missed occurrence. They follow from public data, and outlive that occurrence and its list.
+/// The facts of the missed occurrence. They outlive that occurrence and its list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LateTerms {
     /// When it opened.

@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
+use crate::input::amounts_tag::AmountsFingerprint;
 use crate::input::bounds::check_bounds;
 use crate::input::submission::{InputValues, commit_input, read_slot, request_slot, upload_input};
 use crate::input::terms::{build_late_terms, check_approvals};
@@ -83,6 +84,7 @@ pub(crate) async fn submit_with_options<E: Environment>(
         return submit_values(job.clone(), values).await;
     };
     let (missed, source) = (job, job.instance.occurrence);
+    let has_unlisted_ids = !values.skipped_ids.is_empty();
     let (mut job, mut values) = (job.clone(), Some(values));
     // The receipt of equal amounts in a closed slot, which a later slot may have replaced.
     let mut closed_receipt = None;
@@ -107,7 +109,10 @@ pub(crate) async fn submit_with_options<E: Environment>(
         } else {
             let input = match values.take() {
                 Some(values) => Ok((job.clone(), values)),
-                None => read_late_input(client, [missed, &job], reader, &status, deadline).await,
+                None => {
+                    let file = (reader, has_unlisted_ids);
+                    read_late_input(client, [missed, &job], file, &status, deadline).await
+                }
             };
             match input {
                 Ok((job, values)) => submit_values(job, values).await,
@@ -125,7 +130,11 @@ pub(crate) async fn submit_with_options<E: Environment>(
             Ok(receipt) => return Ok(receipt),
             Err(ClientError::Refused(Refusal::EarlierPolicy(_))) => closed_receipt = None,
             Err(ClientError::Refused(Refusal::JobClosed(_))) => {
-                if !is_replacement && has_source(&read_status().await?) {
+                if !is_replacement
+                    && let latest = read_status().await?
+                    && has_source(&latest)
+                    && !is_restored_file(client, tag_identity, &job, reader, &latest).await
+                {
                     return Err(Refusal::AlreadySubmitted(id).into());
                 }
                 closed_receipt.take_if(|_| has_source(&status));
@@ -152,6 +161,28 @@ pub(crate) async fn submit_with_options<E: Environment>(
     }
 }
 
+/// Returns whether the cancellation of `job` has restored a late input with the amounts of `reader`. A slot
+/// confirms only its last input, so the repetition saves them again.
+async fn is_restored_file<E: Environment>(
+    client: &Client<E>,
+    tag_identity: &Arc<Identity>,
+    job: &Job,
+    reader: &ValueReader,
+    status: &SlotStatus,
+) -> bool {
+    let Some(tag) = status.kept_tag.filter(|_| status.is_discarded()) else {
+        return false;
+    };
+    let (identity, job, reader) = (tag_identity.clone(), job.clone(), reader.clone());
+    let matches_tag = move || {
+        reader.read_values(&job).is_ok_and(|input| {
+            let (digest, values) = (job.instance.compute_digest(), Zeroizing::new(input.values));
+            AmountsFingerprint::new(&identity, digest, &values).matches_tag(tag)
+        })
+    };
+    client.environment.run_blocking(matches_tag).await
+}
+
 /// Returns `closed_receipt` if `error` says that no further occurrence can use these amounts.
 fn recover_receipt(
     error: ClientError,
@@ -171,7 +202,7 @@ fn recover_receipt(
 async fn read_late_input<E: Environment>(
     client: &Client<E>,
     [missed, job]: [&Job; 2],
-    reader: &ValueReader,
+    (reader, has_unlisted_ids): (&ValueReader, bool),
     status: &SlotStatus,
     deadline: Timestamp,
 ) -> Result<(Job, InputValues), ClientError> {
@@ -185,7 +216,7 @@ async fn read_late_input<E: Environment>(
         let amounts = Arc::new(Zeroizing::new(values.values.clone()));
         check_bounds(client, &job, amounts, status.slot_count, deadline).await?;
         job.late_terms = Some(
-            build_late_terms(client, [missed, &job], deadline)
+            build_late_terms(client, [missed, &job], has_unlisted_ids, deadline)
                 .await?
                 .into(),
         );

@@ -233,6 +233,7 @@ impl Slot {
             source_occurrence: (end.get_fresh_record())
                 .and_then(InputRecord::get_source_occurrence),
             kept_occurrence: kept_record.and_then(InputRecord::get_source_occurrence),
+            kept_tag: kept_record.map(|record| record.amounts_tag),
             is_closed: end.is_closed,
             ..SlotStatus::default()
         })

@@ -4,6 +4,7 @@
 //! chain, and the occurrence has the last amendment, or else the definition of its predecessor. No party
 //! proposes an input or a closing before the chain has ended, so all of them belong to one definition.
 //! An end can also declare later occurrences missed. Those have no chain, as [`catch_up`] explains.
+//! The end for a late input leaves the banks to one further register.
 
 mod cancellation;
 mod catch_up;
@@ -34,6 +35,8 @@ pub(super) enum ProposalKind {
     Requested,
     /// This party, because of its clock. It takes effect when t+1 parties agree.
     Default,
+    /// Like `Requested`, for a late input. Banks can still join the occurrence until it opens.
+    LateInput,
 }
 
 /// What one register of a chain decides. The first two variants have the encoding of release 0.2.0.
@@ -47,6 +50,8 @@ enum ChainValue {
     Missed,
     /// Like `Missed`, and so are the following occurrences up to this one.
     MissedUntil(u32),
+    /// The end of the amendments. The next register decides only a version of the roster.
+    AmendmentsEnd,
 }
 
 /// The decided amendment registers of one occurrence.
@@ -55,6 +60,8 @@ pub(super) struct AmendmentChain {
     /// The position of the first undecided register.
     pub position: u32,
     pub has_ended: bool,
+    /// Whether the definition is final, but `roster_version` is not. The occurrence then takes only late inputs.
+    pub awaits_banks: bool,
     /// The occurrences that the end declares missed.
     pub missed_range: Option<MissedRange>,
     /// The latest version of the roster that a register names. The occurrence has a slot for each of its banks.
@@ -120,17 +127,23 @@ pub(super) fn read_amendments(registers: &Registers, instance: &JobInstance) -> 
         position: 0,
         has_ended: instance.get_amendment_deadline().is_none()
             || get_decision(JobRegister::Closing).is_some_and(has_no_suffix),
+        awaits_banks: false,
         missed_range: None,
         roster_version: 0,
     };
     let mut amendment_count = 0;
-    while !chain.has_ended
+    while (!chain.has_ended || chain.awaits_banks)
         && let position = chain.position
         && let Some(value) = get_decision(JobRegister::Amendment { position })
         && let Some((value, roster_version)) = split_version(value)
     {
         chain.roster_version = chain.roster_version.max(roster_version);
         let (is_end, amendment) = match value {
+            _ if std::mem::take(&mut chain.awaits_banks) => (true, None),
+            ChainValue::AmendmentsEnd => {
+                chain.awaits_banks = position + 1 < MAX_AMENDMENT_REQUEST_COUNT;
+                (true, None)
+            }
             ChainValue::End => (true, None),
             ChainValue::Missed => {
                 chain.missed_range = id
@@ -331,19 +344,29 @@ impl ChainEnds {
         let AmendmentChain {
             position,
             has_ended,
+            awaits_banks,
             ..
         } = read_amendments(registers, instance);
         let key = instance
             .get_id()
             .to_register_key(JobRegister::Amendment { position });
-        if has_ended || self.proposed_keys.contains(&key) {
+        let is_early = matches!(kind, ProposalKind::LateInput)
+            && instance.get_amendment_deadline() > Some(self.ticked_at);
+        if (has_ended && (is_early || !awaits_banks)) || self.proposed_keys.contains(&key) {
             return;
         }
-        let last_missed = find_last_missed(instance, self.ticked_at);
-        let end = encode_value(&last_missed.map_or(ChainValue::End, ChainValue::MissedUntil));
+        // An occurrence that may have a late input is not skipped.
+        let last_missed = find_last_missed(instance, self.ticked_at).filter(|_| !awaits_banks);
+        let end = encode_value(&match last_missed {
+            Some(last) => ChainValue::MissedUntil(last),
+            None if is_early => ChainValue::AmendmentsEnd,
+            None => ChainValue::End,
+        });
         let value = append_version(end, self.roster_version).into();
         let result = match kind {
-            ProposalKind::Requested => registers.propose_value(key.clone(), value),
+            ProposalKind::Requested | ProposalKind::LateInput => {
+                registers.propose_value(key.clone(), value)
+            }
             ProposalKind::Default => registers.propose_default(key.clone(), value),
         };
         // A later tick repeats a refused proposal.

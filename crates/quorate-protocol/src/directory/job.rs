@@ -68,8 +68,10 @@ pub(crate) struct Job {
     bank_count: usize,
     /// How many of them are for banks that have joined since the definition.
     added_bank_count: usize,
-    /// Whether an amendment may still replace the job. Until then, it takes no input and does not close.
+    /// Whether an amendment or an added bank may still replace the job. Until then, it takes no timely input and does not close.
     pub(super) is_amendable: bool,
+    /// See [`super::amendments::AmendmentChain::awaits_banks`].
+    pub(super) awaits_banks: bool,
     /// The missed occurrences that include this one. It then takes no input, and closes at once.
     pub(super) missed_range: Option<MissedRange>,
     /// The index and the definition of a report of a set. Such a job has no slots.
@@ -120,6 +122,7 @@ impl Job {
             slots: Slots::new(vec![Slot::default(); bank_count]),
             instance,
             is_amendable: false,
+            awaits_banks: false,
             missed_range: None,
             report: None,
             phase: JobPhase::Collecting,

@@ -1,17 +1,95 @@
-//! Which occurrence can take a late input, and whether that would displace a newer one.
+//! Which occurrence can take a late input, whether that would displace a newer one, and how it outlives an added bank.
 
 use quorate_api::job_id::JobId;
-use quorate_api::plan::InputRecord;
+use quorate_api::limits::MAX_AMENDMENT_COUNT;
+use quorate_api::plan::{BundleId, InputRecord};
 use quorate_api::refusal::Refusal;
+use quorate_api::specification::JobInstance;
+use quorate_component::peers::timeouts::REPAIR_DELAY;
 use quorate_engine::decided_plan::Certainty;
+use quorate_transfer::content::Content;
 use quorate_types::ids::BankId;
+use quorate_types::time::Timestamp;
 
+use super::amendments::{AmendmentChain, ProposalKind};
 use super::{Directory, Job};
+use crate::context::Context;
 
 /// The most occurrences that one request passes over.
 const MAX_SCAN_COUNT: usize = 1024;
 
+impl Job {
+    pub(super) fn follow_amendments(&mut self, chain: &AmendmentChain) {
+        self.is_amendable = !chain.has_ended || chain.awaits_banks;
+        (self.awaits_banks, self.missed_range) = (chain.awaits_banks, chain.missed_range);
+    }
+
+    /// Returns whether no amendment can replace the job, so that it takes late inputs.
+    pub(crate) fn has_final_definition(&self) -> bool {
+        !self.is_amendable || self.awaits_banks
+    }
+}
+
 impl Directory {
+    /// Like [`Self::request_final_definition`], but banks can still join the occurrence `id` until it opens.
+    pub(crate) fn request_end_of_amendments(&mut self, id: &JobId) {
+        if let Some(job) = self
+            .jobs
+            .get(id)
+            .filter(|job| !job.has_final_definition() && self.is_synced())
+        {
+            (self.chain_ends).propose_end(
+                &mut self.registers,
+                &job.instance,
+                ProposalKind::LateInput,
+            );
+        }
+    }
+
+    /// Returns whether the next register of `instance` must wait until an earlier occurrence has its banks, and
+    /// proposes them. That is so if it can end the chain, since no occurrence may lack a bank of its predecessor.
+    pub(crate) fn await_earlier_banks(&mut self, instance: &JobInstance) -> bool {
+        let id = instance.get_id();
+        let may_end =
+            self.is_cancelled(&id) || instance.count_own_amendments() + 1 >= MAX_AMENDMENT_COUNT;
+        let earlier = (self.find_latest_job(&id))
+            .filter(|job| may_end && self.iter_chains(job).any(|(_, chain)| chain.awaits_banks))
+            .map(Job::get_id);
+        earlier
+            .inspect(|id| self.request_final_definition(id))
+            .is_some()
+    }
+
+    /// Keeps the late inputs of the removed `job`, if it opens again with a slot for an added bank.
+    pub(super) fn hold_inputs(&mut self, now: Timestamp, content: &mut Content, job: &Job) {
+        let id = job.get_id();
+        if !job.is_amendable
+            || self.archive.contains_job(&id)
+            || self.check_not_deleted(&id).is_err()
+        {
+            return;
+        }
+        let bundles = (0..job.get_slots().len()).flat_map(|bank| job.iter_bank_bundles(bank));
+        for blob in bundles.flat_map(BundleId::iter_content) {
+            content.add_reference(blob, now + REPAIR_DELAY);
+            self.held_inputs
+                .entry(id.clone())
+                .or_default()
+                .push(blob.digest);
+        }
+    }
+
+    pub(super) fn release_held_inputs(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+    ) {
+        for digest in self.held_inputs.remove(id).unwrap_or_default() {
+            content.remove_reference(context, digest);
+        }
+    }
+
     /// Refuses `record` for the next register in the slot of `bank` in `job`, if the input that it would replace
     /// refers to a later occurrence. Returns false while that input is unknown.
     pub(crate) fn check_input_order(

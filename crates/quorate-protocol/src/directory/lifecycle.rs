@@ -159,7 +159,9 @@ impl Directory {
 
     /// Removes a job whose registers were deleted.
     pub(crate) fn remove_job(&mut self, context: &mut Context, content: &mut Content, id: JobId) {
+        self.release_held_inputs(context, content, &id);
         if let Some(job) = self.jobs.remove(&id) {
+            self.hold_inputs(context.now, content, &job);
             if !self.archive.contains_job(&id) {
                 tracing::info!(job = %id, "the job is removed");
                 self.history
@@ -238,7 +240,7 @@ impl Directory {
             return;
         };
         let mut job = Job::new(context.now, content, &self.roster, instance, bank_count);
-        (job.is_amendable, job.missed_range) = (!chain.has_ended, chain.missed_range);
+        job.follow_amendments(&chain);
         self.insert_job(context, content, id, job);
     }
 
@@ -281,6 +283,7 @@ impl Directory {
                 self.update_undecided_bundles(context, content, &key);
             }
         }
+        self.release_held_inputs(context, content, id);
         if let Some(program) = missing_program {
             self.programs.add_job(program, id.clone());
             content.load_blob(context, program, CLIENT_PRIORITY);
@@ -425,7 +428,7 @@ impl Directory {
             return None;
         }
         let job = self.jobs.get_mut(id)?;
-        (job.is_amendable, job.missed_range) = (!chain.has_ended, chain.missed_range);
+        job.follow_amendments(&chain);
         Some(())
     }
 

@@ -174,6 +174,8 @@ pub(crate) struct Directory {
     retained_blobs: RetainedBlobs,
     /// The jobs that must be removed, because an amendment or an archive entry replaces them.
     superseded_jobs: BTreeSet<JobId>,
+    /// The blobs of the late inputs of each superseded job, until it opens again.
+    held_inputs: BTreeMap<JobId, Vec<Digest>>,
     chain_ends: ChainEnds,
 }
 
@@ -212,6 +214,7 @@ impl Directory {
             list_changes: ListChanges::default(),
             retained_blobs: RetainedBlobs::default(),
             superseded_jobs: BTreeSet::new(),
+            held_inputs: BTreeMap::new(),
             chain_ends: ChainEnds::new(members.get_roster().get_version()),
             early_jobs: BTreeSet::new(),
             roster: members.get_roster().clone(),

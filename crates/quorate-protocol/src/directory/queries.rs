@@ -174,7 +174,7 @@ impl Directory {
         now: Timestamp,
         id: &JobId,
     ) -> Result<Option<&Job>, Refusal> {
-        let job = self.find_final_job(id)?;
+        let job = self.find_final_job(id)?.filter(|job| !job.is_amendable);
         let instance = (self.get_definition(id))
             .and_then(|definition| JobInstance::resolve_id(definition, id, now));
         let is_early = |instance: JobInstance| {
@@ -192,7 +192,7 @@ impl Directory {
     /// predecessor on.
     pub(crate) fn find_final_job(&self, id: &JobId) -> Result<Option<&Job>, Refusal> {
         let job = self.find_job(id)?;
-        Ok(job.filter(|job| self.registers.is_synced() && !job.is_amendable))
+        Ok(job.filter(|job| self.registers.is_synced() && job.has_final_definition()))
     }
 
     pub(crate) fn check_not_deleted(&self, id: &JobId) -> Result<(), Refusal> {
@@ -264,9 +264,8 @@ impl Directory {
         let (mut current, mut is_plan_missing) = (id.clone(), false);
         while let Some(predecessor) = self.find_preceding_job(&current) {
             current = predecessor.get_id();
-            is_plan_missing =
-                predecessor.get_plan().is_none() && predecessor.missed_range.is_some();
-            if is_plan_missing {
+            if predecessor.get_plan().is_none() && predecessor.missed_range.is_some() {
+                is_plan_missing = true;
                 continue;
             }
             let plan = &predecessor.get_plan()?.value;
@@ -421,5 +420,40 @@ impl Directory {
                 .chain([job.get_program_blob()])
         });
         self.retained_blobs.contains_blob(id, digest) || blobs.any(|blob| blob.digest == digest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::Outbox;
+    use crate::directory::fixture::{create_context, create_resources, decide_plan, get_job_id};
+
+    /// The first occurrence is gone, the second is cancelled, and only other parties know the plan of the skipped third.
+    #[test]
+    fn a_bank_is_not_absent_while_the_plan_of_a_skipped_occurrence_is_unknown() {
+        let mut outbox = Outbox::default();
+        let context = &mut create_context(&mut outbox);
+        let mut resources = create_resources(context);
+        decide_plan(
+            context,
+            &mut resources,
+            Closing::Cancelled { ends_series: false },
+        );
+        let directory = &mut resources.directory;
+        let [skipped, current] = [3, 4].map(|occurrence| JobInstance {
+            occurrence: Some(occurrence),
+            ..directory.jobs[&get_job_id()].instance.clone()
+        });
+        let mut job = Job::new(
+            context.now,
+            &mut resources.content,
+            &directory.roster,
+            skipped,
+            3,
+        );
+        job.missed_range = Some(MissedRange::new(3, 3, 0));
+        directory.jobs.insert(job.get_id(), job);
+        assert_eq!(directory.find_carried_value(&current, 0), None);
     }
 }

@@ -111,7 +111,7 @@ impl Directory {
         chain: &AmendmentChain,
     ) -> Option<usize> {
         let specification = instance.get_specification();
-        let version = match chain.has_ended {
+        let version = match chain.has_ended && !chain.awaits_banks {
             _ if !specification.follows_roster() => 0,
             true => chain.roster_version,
             false => chain.roster_version.max(self.roster.get_version()),

@@ -62,6 +62,7 @@ pub(super) fn read_amendment_register(
     }
     Ok((directory.find_amendment_register(id))
         .filter(|register| is_register_open(context, directory, register))
+        .filter(|register| !directory.await_earlier_banks(&register.job))
         .filter(|register| !directory.end_cancelled_chain(&register.job))
         .map(|register| ResponseBody::AmendmentRegister(Box::new(register))))
 }

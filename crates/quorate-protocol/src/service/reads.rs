@@ -147,7 +147,10 @@ pub(super) fn read_slot(
             ..status
         }
     });
-    resources.directory.request_final_definition(id);
+    match is_late {
+        true => resources.directory.request_end_of_amendments(id),
+        false => resources.directory.request_final_definition(id),
+    }
     Ok(status.map(|status| ResponseBody::Slot(status.into())))
 }
 
@@ -162,7 +165,7 @@ pub(super) fn inspect_late_slot(
     let Some(job) = directory.find_job(id)? else {
         return Ok(None);
     };
-    if !job.is_amendable() || directory.is_cancelled(id) {
+    if job.has_final_definition() || directory.is_cancelled(id) {
         return read_slot(context, resources, (id, member), true);
     }
     let status = SlotStatus {

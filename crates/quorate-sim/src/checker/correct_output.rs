@@ -13,7 +13,9 @@ pub(super) fn check_jobs(jobs: &Jobs, oracle: &impl Oracle) -> Vec<String> {
     let mut violations = Vec::new();
     for (id, job) in jobs {
         for (bank, source) in &job.input_sources {
-            if jobs.get(source).is_some_and(|source| source.is_cancelled) {
+            if jobs.get(source).is_some_and(|source| source.is_cancelled)
+                && !job.missed_jobs.contains_key(bank)
+            {
                 violations.push(format!(
                     "job {id} carries the input of {bank} from the cancelled job {source}"
                 ));
@@ -55,7 +57,12 @@ fn has_matching_inputs(
         .input_sources
         .get(&bank)
         .map_or(Some(job), |source| jobs.get(source));
-    let inputs = source.map(|source| list_admissible_inputs(source, bank));
+    let inputs = match job.missed_jobs.get(&bank) {
+        Some(missed) => {
+            (jobs.get(missed)).and_then(|missed| Some([missed.late_files.get(&bank)?.0].into()))
+        }
+        None => source.map(|source| list_admissible_inputs(source, bank)),
+    };
     inputs.unwrap_or_default().into_iter().any(|input| {
         chosen.insert(bank, input);
         has_matching_inputs(jobs, job, remaining, chosen, is_correct)

@@ -36,7 +36,7 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     violations
 }
 
-fn parse_occurrence(id: &str) -> Option<(&str, u32)> {
+pub(super) fn parse_occurrence(id: &str) -> Option<(&str, u32)> {
     let (series, number) = id.split_once('@')?;
     Some((series, number.parse().ok()?))
 }

@@ -40,9 +40,11 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
         let may_lack_bank = (source.iter().flat_map(|source| &source.results))
             .any(|(banks, _)| banks.iter().any(may_be_removed));
         for (banks, _) in &job.results {
-            let missing = saved_times
-                .keys()
-                .filter(|bank| !banks.contains(bank) || job.input_sources.contains_key(bank));
+            let missing = saved_times.keys().filter(|bank| {
+                !banks.contains(bank)
+                    || job.input_sources.contains_key(bank)
+                    || job.missed_jobs.contains_key(bank)
+            });
             violations.extend(
                 missing.map(|bank| format!("job {id}: the result omits the saved input of {bank}")),
             );

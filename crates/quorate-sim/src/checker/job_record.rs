@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate_types::ids::{BankId, Digest, PlanDigest};
 
 use super::removed_banks::collect_removals;
-use crate::history::{EventKind, History, Submission, SubmitOutcome};
+use crate::history::{EventKind, History, InputSeed, Submission, SubmitOutcome};
 use crate::list_variant::ListVariant;
 
 pub(super) type Jobs<'a> = BTreeMap<&'a str, JobRecord<'a>>;
@@ -23,6 +23,12 @@ pub(super) struct JobRecord<'a> {
     pub results: BTreeSet<(&'a [BankId], Digest)>,
     /// The job that each stale bank's input was submitted to.
     pub input_sources: BTreeMap<BankId, &'a str>,
+    /// The occurrence that each late input of the result has missed.
+    pub missed_jobs: BTreeMap<BankId, &'a str>,
+    /// The late file of each bank for this occurrence, with the occurrence that is known to have saved it.
+    pub late_files: BTreeMap<BankId, (InputSeed, Option<&'a str>)>,
+    /// The maximum input age in periods, if the history states it.
+    pub max_age_period_count: Option<u32>,
     pub plans: BTreeSet<PlanDigest>,
     pub lists: BTreeSet<ListVariant>,
     /// The source and the correcting bank of a restatement.
@@ -155,6 +161,28 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
                     .or_default()
                     .input_sources
                     .insert(*bank, source_job);
+            }
+            EventKind::InputAgeLimited { job, period_count } => {
+                jobs.entry(job).or_default().max_age_period_count = Some(*period_count);
+            }
+            EventKind::LateSubmitStarted { job, bank, input } => {
+                (jobs.entry(job).or_default().late_files).insert(*bank, (*input, None));
+            }
+            EventKind::LateInputSaved {
+                job,
+                bank,
+                saving_job,
+            } => {
+                if let Some(file) = jobs.entry(job).or_default().late_files.get_mut(bank) {
+                    file.1 = Some(saving_job);
+                }
+            }
+            EventKind::LateInputUsed {
+                job,
+                bank,
+                missed_job,
+            } => {
+                (jobs.entry(job).or_default().missed_jobs).insert(*bank, missed_job);
             }
             EventKind::SuppliersReported { job, banks } => {
                 let added_banks = banks

@@ -1,6 +1,7 @@
 //! Tests a [`History`] against the promises, with one module per promise or invariant.
 
 mod availability;
+mod carried_inputs;
 mod correct_output;
 mod corrections;
 mod durable_input;
@@ -88,6 +89,10 @@ pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> 
         (
             Property::CorrectOutput,
             removed_banks::check_jobs(history, &jobs),
+        ),
+        (
+            Property::CorrectOutput,
+            carried_inputs::check_jobs(history, &jobs),
         ),
         (Property::SingleResult, single_result::check_jobs(&jobs)),
         (

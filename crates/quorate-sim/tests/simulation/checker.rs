@@ -385,3 +385,70 @@ fn a_job_that_is_open_after_a_removal_must_omit_that_bank() {
         );
     }
 }
+
+#[test]
+fn an_occurrence_must_have_the_newest_saved_input_within_the_maximum_age() {
+    let bank = BankId(0);
+    // The bank saves the input 2 for occurrence 2 in time, and the input 1 for occurrence 1 late.
+    let check_result = |occurrence: u32, source: Option<u32>| {
+        let job = format!("series@{occurrence}");
+        let submission = Submission {
+            id: 1,
+            job: "series@2".into(),
+            bank,
+            input: InputSeed(2),
+            is_replacement: false,
+        };
+        let mut events = vec![
+            EventKind::SubmitStarted(submission.clone()),
+            EventKind::SubmitEnded(submission, SubmitOutcome::Saved),
+            EventKind::LateSubmitStarted {
+                job: "series@1".into(),
+                bank,
+                input: InputSeed(1),
+            },
+            EventKind::InputAgeLimited {
+                job: job.clone(),
+                period_count: 2,
+            },
+            EventKind::ResultReceived {
+                job: job.clone(),
+                is_recipient: true,
+                included_banks: Vec::from_iter(source.map(|_| bank)),
+                output: Digest([source.unwrap_or(0) as u8; 32]),
+            },
+        ];
+        events.extend(source.map(|source| match source {
+            1 => EventKind::LateInputUsed {
+                job,
+                bank,
+                missed_job: "series@1".into(),
+            },
+            _ => EventKind::InputCarried {
+                job,
+                bank,
+                source_job: "series@2".into(),
+            },
+        }));
+        check_events(
+            events
+                .into_iter()
+                .map(|kind| (2, kind))
+                .chain([build_result(3, 4, 4)]),
+        )
+    };
+    for (occurrence, source, is_valid) in [
+        (3, Some(2), true),
+        (3, Some(1), false),
+        (4, None, false),
+        (5, None, true),
+        (5, Some(2), false),
+    ] {
+        let expected = Vec::from_iter((!is_valid).then_some(Property::CorrectOutput));
+        assert_eq!(
+            check_result(occurrence, source),
+            expected,
+            "{occurrence} {source:?}"
+        );
+    }
+}

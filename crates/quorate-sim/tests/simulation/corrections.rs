@@ -1,7 +1,7 @@
 //! Amendments, restatements and archived jobs under the faults of random scenarios.
 
 use quorate_sim::history::EventKind;
-use quorate_sim::{FIRST_DEALT_SEED, Scenario};
+use quorate_sim::{FIRST_DEALT_SEED, FIRST_LATE_INPUT_SEED, Scenario};
 use rayon::prelude::*;
 
 /// In the seed, a party that was frozen learns the closing of an occurrence before its amendments.
@@ -36,5 +36,21 @@ fn amended_and_restated_series_keep_the_promises_in_both_modes() {
         assert!(events.iter().any(
             |kind| matches!(kind, EventKind::ResultReceived { job, .. } if job.contains("-fix-"))
         ));
+    }
+}
+
+#[test]
+#[ignore = "second tier"]
+fn series_with_late_inputs_keep_the_promises_in_both_modes() {
+    for first_seed in [0, FIRST_DEALT_SEED].map(|seed| seed + FIRST_LATE_INPUT_SEED) {
+        let run_seed = |seed: u64| match Scenario::from_seed(seed).run_simulation() {
+            Ok(history) => history.events.into_iter().map(|event| event.kind),
+            Err(error) => panic!("seed {seed}: {error}"),
+        };
+        let events = (first_seed..first_seed + 6)
+            .into_par_iter()
+            .flat_map_iter(run_seed);
+        let late_events = events.filter(|kind| matches!(kind, EventKind::LateInputUsed { .. }));
+        assert!(late_events.count() > 0);
     }
 }

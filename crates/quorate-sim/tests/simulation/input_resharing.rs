@@ -290,7 +290,6 @@ fn a_job_fails_at_its_deadline_with_the_name_of_a_bank_that_has_not_approved() -
 }
 
 #[test]
-#[should_panic(expected = "the second change waits for the silent bank")]
 fn an_unapproved_input_of_the_previous_change_blocks_no_change_that_drops_it() {
     let simulation = &mut save_unapproved_input().unwrap();
     simulation.start_party_changes(&[PartyChange {

@@ -4,6 +4,7 @@ mod agreement;
 mod amendments;
 mod export;
 mod groups;
+mod late_inputs;
 mod outcomes;
 mod programs;
 mod recipients;

@@ -57,6 +57,7 @@ impl MissedRange {
             last: None,
             position: 0,
             has_ended: true,
+            awaits_banks: false,
             roster_version: self.roster_version,
             missed_range: Some(self),
         }

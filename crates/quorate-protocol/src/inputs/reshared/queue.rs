@@ -83,6 +83,12 @@ impl MoveQueue {
             self.retired_at.is_some() && registers.get_caught_up_time() >= self.retired_at;
         let roster = directory.get_roster();
         let first_roster = roster.get_ancestor(roster.get_epoch_version());
+        // An approved change is decided only after the retirement, which must not wait for what that change erases.
+        let is_dropped_next = |need: &NeededInput| {
+            (members.list_successors().iter()).any(|successor| {
+                !need.awaits_approval(successor) || !successor.get_banks().contains(need.bank)
+            })
+        };
         let previous_inputs = std::mem::take(&mut self.inputs);
         for (header, need) in directory.list_needed_inputs(context.get_confirmed_time(), is_unmoved)
         {
@@ -94,7 +100,8 @@ impl MoveQueue {
                 is_requested: previous.is_some_and(|input| input.is_requested),
                 awaits_approval: first_roster
                     .as_ref()
-                    .is_none_or(|roster| need.awaits_approval(roster)),
+                    .is_none_or(|roster| need.awaits_approval(roster))
+                    && !is_dropped_next(&need),
             };
             self.inputs.insert(header, input);
         }

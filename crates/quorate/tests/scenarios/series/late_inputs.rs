@@ -284,9 +284,7 @@ async fn a_restored_late_input_refuses_an_older_one() {
     assert_eq!(run_occurrence(cluster, &series, 4).await, (403, true));
 }
 
-/// A known issue: `SlotStatus` has only the `amounts_tag` of the discarded input.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repetition is refused: Refused(AlreadySubmitted")]
 async fn a_restored_late_input_is_repeated_without_a_replacement() {
     let cluster = &Cluster::start_default().await;
     let series = create_series(cluster, 10 * PERIOD).await;
@@ -298,6 +296,7 @@ async fn a_restored_late_input_is_repeated_without_a_replacement() {
     cancel_job(cluster, "hourly@3").await;
     let outcome = submit_late(cluster, &missed, 200, false).await;
     outcome.expect("the repetition is refused");
+    assert_eq!(run_occurrence(cluster, &series, 4).await, (203, true));
 }
 
 #[tokio::test(start_paused = true)]
