@@ -50,6 +50,9 @@ pub const ACCEPTED_LOSS_KEY: [u8; 2] = [b'u', 2];
 /// certified successor. The lost records may have had the seal, so the successor may be running.
 pub const FORCED_SEAL_KEY: [u8; 2] = [b'u', 3];
 
+/// The key of the only record of a store from `party bootstrap`, until its peers have confirmed that the party never ran.
+pub const BOOTSTRAP_KEY: [u8; 2] = [b'u', 4];
+
 impl StoredState {
     /// Returns whether a file may be incomplete, or older than the records that describe it.
     pub fn has_unchecked_files(&self) -> bool {

@@ -1,14 +1,15 @@
 //! Declares the storage of a party of a new cluster complete.
 
-use std::fs;
 use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
 use quorate_api::names::get_party_name;
 use quorate_api::request::{Request, RequestBody, Response, ResponseBody};
 use quorate_transport::membership::{ConfigError, Membership};
-use quorate_transport::{ClientEndpoint, ClientEvent, Dialing};
-use quorate_types::ids::{Digest, PartyId};
+use quorate_transport::{ClientEndpoint, ClientEvent, Dialing, TransportConfig};
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::roster::Roster;
 
 use crate::config::NO_PARTY_CAUSE;
 use crate::storage::{IntactReason, Storage, StorageConfig, StoreOwner, write_durably};
@@ -26,11 +27,12 @@ struct StoppedParty {
 
 /// Records that the party of the file at `config_path` has never voted. The caller has just generated its keys.
 pub fn create_first_store(config_path: &Path) -> Result<(), NodeError> {
-    StoppedParty::load_files(config_path)?.declare_intact()
+    StoppedParty::load_files(config_path)?.declare_intact(IntactReason::NewCluster)
 }
 
 /// Records that the party has never voted, unless there is evidence of a lost volume: the marker of an
 /// earlier bootstrap beside `config_path`, or a peer that reports an earlier start within `timeout`.
+/// The record applies only after the first start has the answers of enough peers.
 pub async fn bootstrap_party(config_path: &Path, timeout: Duration) -> Result<(), NodeError> {
     let party = StoppedParty::load_files(config_path)?;
     let roster = &party.membership.roster;
@@ -50,8 +52,13 @@ pub async fn bootstrap_party(config_path: &Path, timeout: Duration) -> Result<()
         let evidence = format!("{} records an earlier bootstrap", marker_path.display());
         return Err(NodeError::LostVolume(evidence));
     }
-    (tokio::time::timeout(timeout, party.check_peers()).await).unwrap_or(Ok(()))?;
-    party.declare_intact()?;
+    let (transport, peer_count) = (
+        party.membership.transport.clone(),
+        roster.get_parties().len() - 1,
+    );
+    let check = check_peers((roster, party.party), transport, peer_count);
+    (tokio::time::timeout(timeout, check).await).unwrap_or(Ok(()))?;
+    party.declare_intact(IntactReason::UnconfirmedBootstrap)?;
     let marker = format!("{}\n", roster.get_epoch());
     if let Err(error) = write_durably(&marker_path, marker.as_bytes()) {
         tracing::warn!(%error, "cannot record the bootstrap, so only a running peer can refuse a second one");
@@ -71,8 +78,8 @@ impl StoppedParty {
         })
     }
 
-    fn declare_intact(&self) -> Result<(), NodeError> {
-        let (roster, reason) = (&self.membership.roster, IntactReason::NewCluster);
+    fn declare_intact(&self, reason: IntactReason) -> Result<(), NodeError> {
+        let roster = &self.membership.roster;
         self.storage.verify_known_epochs(roster)?;
         Ok(Storage::declare_intact(
             &self.storage,
@@ -80,41 +87,41 @@ impl StoppedParty {
             reason,
         )?)
     }
+}
 
-    /// Waits for the status of every peer, and fails at the first that has seen this party run.
-    async fn check_peers(&self) -> Result<(), NodeError> {
-        let roster = &self.membership.roster;
-        let (endpoint, mut events) =
-            ClientEndpoint::start_dialing(self.membership.transport.clone(), Dialing::AllParties)?;
-        let body = RequestBody::GetPartyStatus;
-        let frame = Request { id: 0, body }.to_frame();
-        let mut pending_peers = roster.get_parties().without_party(self.party);
-        while !pending_peers.is_empty()
-            && let Some(event) = events.recv().await
-        {
-            let (peer, response) = match event {
-                ClientEvent::Connected(peer) => {
-                    endpoint.send_request(peer, frame.clone());
-                    continue;
-                }
-                ClientEvent::Response { party, frame } => (party, frame.into_bytes()),
-                _ => continue,
-            };
-            let evidence = match Response::from_frame(response).map(|response| response.body) {
-                Ok(ResponseBody::PartyStatus(status))
-                    if status.started_parties.contains(self.party) =>
-                {
-                    "has seen this party run"
-                }
-                Ok(ResponseBody::Moved) => "reports that the parties have changed",
-                _ => {
-                    pending_peers = pending_peers.without_party(peer);
-                    continue;
-                }
-            };
-            let name = get_party_name(roster, peer);
-            return Err(NodeError::LostVolume(format!("{name} {evidence}")));
-        }
-        Ok(())
+/// Waits for the answers of `peer_count` peers, and fails at the first that has seen `party` run.
+pub(crate) async fn check_peers(
+    (roster, party): (&Roster, PartyId),
+    transport: TransportConfig,
+    peer_count: usize,
+) -> Result<(), NodeError> {
+    let (endpoint, mut events) = ClientEndpoint::start_dialing(transport, Dialing::AllParties)?;
+    let body = RequestBody::GetPartyStatus;
+    let frame = Request { id: 0, body }.to_frame();
+    let mut confirming_peers = PartySet::default();
+    while confirming_peers.without_party(party).len() < peer_count {
+        let (peer, response) = match events.recv().await {
+            Some(ClientEvent::Connected(peer)) => {
+                endpoint.send_request(peer, frame.clone());
+                continue;
+            }
+            Some(ClientEvent::Response { party, frame }) => (party, frame.into_bytes()),
+            Some(_) => continue,
+            None => return Err(io::Error::from(io::ErrorKind::BrokenPipe).into()),
+        };
+        let evidence = match Response::from_frame(response).map(|response| response.body) {
+            Ok(ResponseBody::PartyStatus(status)) if status.started_parties.contains(party) => {
+                "has seen this party run"
+            }
+            Ok(ResponseBody::Moved) => "reports that the parties have changed",
+            Ok(ResponseBody::PartyStatus(_) | ResponseBody::Busy) => {
+                confirming_peers.insert(peer);
+                continue;
+            }
+            _ => continue,
+        };
+        let name = get_party_name(roster, peer);
+        return Err(NodeError::LostVolume(format!("{name} {evidence}")));
     }
+    Ok(())
 }

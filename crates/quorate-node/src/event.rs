@@ -20,6 +20,8 @@ pub(crate) enum Event {
     Chain(ChainUpdate),
     /// The outcome of a [`crate::store_task::StoreTask`] is available.
     StoreTaskEnded,
+    /// Whether the peers have confirmed that this party has never run.
+    BootstrapChecked(bool),
     /// The answer is `None` before a party has started.
     Inspect(oneshot::Sender<Option<Snapshot>>),
     Shutdown,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use quorate_math::allocator::Allocator;
 use quorate_protocol::host::{Host, HostAction};
+use quorate_protocol::party::PartyEvent;
 use quorate_transport::create_ticker;
 
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
@@ -132,6 +133,18 @@ impl EventLoop {
         let started_at = Instant::now();
         let now = self.clock.read_time();
         match event {
+            Event::BootstrapChecked(is_confirmed) => self.layout.record_bootstrap(is_confirmed),
+            Event::Party(epoch, PartyEvent::Written(_, outcome), _)
+                if let Some(start) = self
+                    .layout
+                    .first_start
+                    .take_if(|start| start.epoch == epoch) =>
+            {
+                match outcome {
+                    Ok(()) => self.host.handle_opened_store(now, epoch, start.stored),
+                    Err(_) => self.layout.first_start.insert(start).schedule_retry(),
+                }
+            }
             Event::Party(epoch, event, _frame) => self.host.handle_event(now, epoch, event),
             Event::Handover(sender, message, _frame) => {
                 self.host.handle_link_frame(now, sender, message)

@@ -19,6 +19,7 @@ use crate::NodeError;
 use crate::clock::Clock;
 use crate::epoch::EpochIo;
 use crate::event::{Event, EventSender};
+use crate::first_start::FirstStart;
 use crate::handover_link::LinkEndpoint;
 use crate::listener::bind_listener;
 use crate::member_files::{admit_own_client, find_member_name, reload_identities};
@@ -39,6 +40,7 @@ pub(crate) struct Layout {
     pub epochs: BTreeMap<Digest, EpochIo>,
     /// The statistics of the stores of retired epochs.
     pub closed_stores: Vec<Arc<StorageStatistics>>,
+    pub first_start: Option<FirstStart>,
     files: MemberFiles,
     stores: PartyStores,
     listen_address: SocketAddr,
@@ -67,6 +69,7 @@ impl Layout {
         Self {
             epochs: BTreeMap::new(),
             closed_stores: Vec::new(),
+            first_start: None,
             files,
             stores,
             listen_address,
@@ -129,6 +132,15 @@ impl Layout {
         self.disk_state.erased_count < chain.iter_retired_epochs().count()
     }
 
+    /// Writes the outcome of the check of [`Self::first_start`], unless its epoch has retired meanwhile.
+    pub(crate) fn record_bootstrap(&mut self, is_confirmed: bool) {
+        if let Some(start) = &mut self.first_start
+            && let Some(io) = self.epochs.get(&start.epoch)
+        {
+            start.write_outcome(&io.storage, is_confirmed);
+        }
+    }
+
     pub(crate) fn send_frame(&self, link: LinkId, receivers: PartySet, frame: &LinkFrame) {
         if let Some(endpoint) = self.links.get(&link) {
             endpoint.send_frame(receivers, frame);
@@ -187,7 +199,10 @@ impl Layout {
             blob_count = stored.blobs.len(),
             "starting"
         );
-        if stored.condition == DiskCondition::Damaged && roster.get_epoch_version() == 0 {
+        if stored.condition == DiskCondition::Damaged
+            && roster.get_epoch_version() == 0
+            && !FirstStart::is_needed(stored)
+        {
             tracing::warn!(
                 "the data is missing or damaged, and is recovered from the peers; the parties of a new cluster need `quorate party bootstrap` before their first start"
             );
@@ -352,6 +367,12 @@ impl Layout {
         for (role, storage, stored) in outcome.opened_stores {
             let names = role.roster.build_display_names();
             names.run_in_scope(|| self.start_epoch(&role, (storage, &stored)))?;
+            if FirstStart::is_needed(&stored) {
+                let transport = self.files.build_transport(&role.roster, &role.identity);
+                let start = FirstStart::start_check((role, transport), stored, self.sender.clone());
+                self.first_start = Some(start);
+                continue;
+            }
             host.handle_opened_store(clock.read_time(), role.roster.get_epoch(), stored);
         }
         (outcome.opening_error.map(NodeError::from))

@@ -11,6 +11,7 @@ mod epoch;
 mod error;
 mod event;
 mod event_loop;
+mod first_start;
 mod handover_link;
 mod layout;
 mod listener;

@@ -38,8 +38,8 @@ pub(crate) use files::{lock_file, write_durably};
 pub use health::DiskHealth;
 pub use owner::StoreOwner;
 use quorate_component::storage::{
-    ACCEPTED_LOSS_KEY, BlobName, DiskCondition, FORCED_SEAL_KEY, ReadResult, RecordKey,
-    StoredState, UNCHECKED_FILES_KEY, WriteError, WriteId,
+    ACCEPTED_LOSS_KEY, BOOTSTRAP_KEY, BlobName, DiskCondition, FORCED_SEAL_KEY, ReadResult,
+    RecordKey, StoredState, UNCHECKED_FILES_KEY, WriteError, WriteId,
 };
 pub use record_log::read_records;
 use record_store::RecordStore;
@@ -81,6 +81,8 @@ impl Default for StorageConfig {
 pub enum IntactReason {
     /// The cluster is new, so the party has never voted.
     NewCluster,
+    /// The operator says so. The store stays damaged until the peers have confirmed it.
+    UnconfirmedBootstrap,
     /// Too few disks are intact for a recovery, and the loss of what they lack is accepted.
     AcceptedDataLoss,
     /// The same for an epoch with a certified successor, which may have started after the backup.
@@ -199,13 +201,18 @@ impl Storage {
         let directory = &config.data_directory;
         let _directory_lock = lock_directory(directory)?;
         let (mut store, stored) = RecordStore::open_directory(config, owner, Arc::default())?;
-        if reason == IntactReason::NewCluster && store.is_used() {
+        if matches!(
+            reason,
+            IntactReason::NewCluster | IntactReason::UnconfirmedBootstrap
+        ) && store.is_used()
+        {
             return Err(StorageError::AlreadyUsed(directory.clone()));
         }
         // The party starts as intact, so only these records make it check the files of a backup, and
         // accept a removal of which one copy is left.
         let keys = match reason {
             IntactReason::NewCluster => &[][..],
+            IntactReason::UnconfirmedBootstrap => &[BOOTSTRAP_KEY],
             IntactReason::AcceptedDataLoss => &[UNCHECKED_FILES_KEY, ACCEPTED_LOSS_KEY],
             IntactReason::AcceptedDataLossBeforeRetirement => match stored.condition {
                 DiskCondition::Intact => return Ok(()),
@@ -215,7 +222,8 @@ impl Storage {
             },
         };
         let markers = keys.iter().map(|key| (key.into(), Some(Bytes::new())));
-        (store.mark_intact(markers.collect())).with_path(directory)
+        let is_marked_intact = reason != IntactReason::UnconfirmedBootstrap;
+        (store.commit_changes(markers.collect(), is_marked_intact)).with_path(directory)
     }
 
     /// Atomically applies `changes` after all earlier ones; `None` deletes a record.

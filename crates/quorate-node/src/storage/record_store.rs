@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_component::storage::{DiskCondition, StoredState, UNCHECKED_FILES_KEY};
+use quorate_component::storage::{BOOTSTRAP_KEY, DiskCondition, StoredState, UNCHECKED_FILES_KEY};
 
 use super::data_stamp::{DataStamp, DirectoryId, SnapshotListing};
 use super::error::{StorageError, WithPath};
@@ -127,12 +127,18 @@ impl RecordStore {
 
     /// Returns whether a party has run on this store.
     pub(super) fn is_used(&self) -> bool {
-        !self.is_new && (self.state.is_damaged || !self.log.get_records().is_empty())
+        let records = self.log.get_records();
+        let is_unused = self.is_new || records.keys().eq([&BOOTSTRAP_KEY]);
+        !is_unused && (self.state.is_damaged || !records.is_empty())
     }
 
-    /// Durably applies `changes`, and declares the records complete.
-    pub(super) fn mark_intact(&mut self, changes: RecordChanges) -> io::Result<()> {
-        let commit = self.start_commit(changes, true, None)?;
+    /// Durably applies `changes`, and declares the records complete if `is_marked_intact`.
+    pub(super) fn commit_changes(
+        &mut self,
+        changes: RecordChanges,
+        is_marked_intact: bool,
+    ) -> io::Result<()> {
+        let commit = self.start_commit(changes, is_marked_intact, None)?;
         self.finish_commit(commit)
     }
 

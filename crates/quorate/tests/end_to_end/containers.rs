@@ -38,26 +38,6 @@ fn fetch_text(url: &str) -> String {
         .unwrap()
 }
 
-/// The party's files and its silent peers are those of the first bootstrap of a new cluster.
-#[test]
-#[should_panic(expected = "the party is bootstrapped again")]
-fn a_bootstrap_is_refused_after_the_loss_of_all_evidence() {
-    let mut consortium = Consortium::create_members();
-    consortium.start_parties();
-    BANKS
-        .into_iter()
-        .for_each(|bank| consortium.stop_party(bank));
-    let bank = BANKS[3];
-    fs::remove_dir_all(consortium.get_path("state")).unwrap();
-    fs::remove_file(consortium.get_path(&format!("{bank}/party.bootstrapped"))).unwrap();
-    let arguments = format!("party bootstrap --timeout 100ms --config {bank}/party.toml");
-    let message = consortium.run_quorate(&arguments).stderr;
-    assert!(
-        !message.contains("Created the storage"),
-        "the party is bootstrapped again"
-    );
-}
-
 #[test]
 #[ignore = "second tier"]
 fn parties_in_containers_report_the_samples_through_a_lost_volume() {

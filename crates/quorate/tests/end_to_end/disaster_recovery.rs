@@ -148,3 +148,31 @@ fn replaced_roster_refuses_the_leaked_key() {
     assert!(keys.iter().all(|key| !roster.contains(key)));
     (consortium.run_as("leaked", "job list")).expect_error(1, "connection");
 }
+
+/// The party's files and its silent peers are those of the first bootstrap of a new cluster.
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_is_bootstrapped_again_recovers_before_it_votes() {
+    let mut consortium = Consortium::create_members();
+    consortium.start_parties();
+    consortium.stop_party("deodar");
+    create_job(&consortium, "daily");
+    finish_job(&consortium, "daily", 1);
+    (BANKS[..3].iter()).for_each(|bank| consortium.stop_party(bank));
+
+    for bank in &BANKS[..2] {
+        run_script(
+            &consortium,
+            bank,
+            "rm -r data party.state party.bootstrapped",
+        );
+        let command = format!("party bootstrap --timeout 0s --config {bank}/party.toml");
+        consortium.run_quorate(&command).expect_success();
+    }
+    (["alder", "birch", "deodar"].iter()).for_each(|bank| consortium.start_party(bank));
+    assert_no_quorum(&consortium, "daily");
+
+    consortium.start_party("cedar");
+    (consortium.run_as(DESK, "cluster status --wait --min-slack 1")).expect_success();
+    verify_result(&consortium, "daily", 1);
+}
