@@ -70,6 +70,7 @@ pub use self::prss::PROPERTIES as PRSS_PROPERTIES;
 use self::resources::{JobContext, Resources};
 use self::scheduler::Scheduler;
 pub use self::slots::list_snapshot_names;
+pub use self::snapshot::is_result_snapshot;
 pub use self::source::RandomnessSource;
 use self::stored::StoredJobs;
 pub use self::stored::has_result_summary;

@@ -223,6 +223,14 @@ pub(crate) fn find_certificate_end(data: &[u8]) -> Option<usize> {
     Some(data.len() - rest.len())
 }
 
+/// Returns whether the stored snapshot `data` is the last one of its job. It verifies nothing.
+pub fn is_result_snapshot(data: &[u8]) -> bool {
+    decode_prefix(data).is_some_and(|(_, content)| {
+        postcard::from_bytes::<(Certificate, Position)>(content)
+            .is_ok_and(|(_, position)| position.is_result)
+    })
+}
+
 /// Returns the compiler version of an encoded snapshot, and the remaining bytes.
 fn decode_prefix(data: &[u8]) -> Option<(u32, &[u8])> {
     postcard::take_from_bytes(data.strip_prefix(&[FORMAT_VERSION])?).ok()

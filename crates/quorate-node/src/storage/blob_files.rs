@@ -15,7 +15,7 @@ use std::{fs, io};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_component::storage::{BlobName, ReadError, ReadResult, WriteError};
-use quorate_engine::engine::list_snapshot_names;
+use quorate_engine::engine::{is_result_snapshot, list_snapshot_names};
 use quorate_types::ids::{Digest, PlanDigest};
 use rustix::fs::StatVfs;
 
@@ -431,7 +431,7 @@ pub(super) fn is_blob_file(path: &Path) -> bool {
 }
 
 /// Renames the whole temporary files in the order of their writes, and removes the others.
-/// Returns the change time that each renamed file had before.
+/// Returns the change time that each renamed file had before, or zero for a last snapshot, which cannot be outdated.
 fn finish_interrupted_writes(
     directory: &Path,
     to_name: fn(Digest) -> BlobName,
@@ -451,11 +451,15 @@ fn finish_interrupted_writes(
     for (write, path) in writes {
         let mut finish_write = || match write {
             Some((_, digest))
-                if verify_content(to_name(digest), &fs::read(&path)?.into()).is_some() =>
+                if let Some(data) = verify_content(to_name(digest), &fs::read(&path)?.into()) =>
             {
                 // A killed process may have left the content in the page cache only.
                 fs::File::open(&path)?.sync_all()?;
-                change_times.insert(digest, get_change_time(&fs::metadata(&path)?));
+                let changed_at = match to_name(digest) {
+                    BlobName::Checkpoint(_) if is_result_snapshot(&data) => Duration::ZERO,
+                    _ => get_change_time(&fs::metadata(&path)?),
+                };
+                change_times.insert(digest, changed_at);
                 fs::rename(&path, directory.join(digest.to_string()))
             }
             _ => fs::remove_file(&path),

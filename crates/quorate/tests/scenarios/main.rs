@@ -25,6 +25,7 @@ mod retention_period;
 mod roles;
 mod series;
 mod series_results;
+mod snapshot_files;
 mod stalls;
 mod submission;
 mod upgrade;
