@@ -39,12 +39,13 @@ pub(crate) fn reload_identities(
 
 /// Returns whether the organization has a party in `roster`, with a key that `files` lack.
 fn is_key_missing(files: &MemberFiles, roster: &Roster) -> bool {
-    let member =
-        std::iter::successors(Some(roster.clone()), Roster::get_parent).find_map(|version| {
-            (files.identities.iter())
-                .find_map(|identity| version.find_by_keys(&identity.get_public_keys()))
-        });
-    member.is_some_and(|member| roster.get_party(member).is_some()) && !has_party(files, roster)
+    is_party_member(files, roster) && !has_party(files, roster)
+}
+
+/// Returns whether the organization has a party in `roster`, with any key.
+fn is_party_member(files: &MemberFiles, roster: &Roster) -> bool {
+    let member = find_member_name(files, roster).and_then(|name| roster.find_by_name(&name));
+    member.is_some_and(|member| roster.get_party(member).is_some())
 }
 
 /// Returns the name of the member that has one of the keys of `files` in any version of `roster`.
@@ -81,7 +82,7 @@ pub(crate) fn erase_replaced_key(files: &MemberFiles, chain: &Chain) -> Result<(
     }
     match promote_next_identity(path, &Vec::from_iter(chain.iter_live_epochs())) {
         // A removed party must exit, and the next `key rotate` of its organization repeats the step.
-        Err(error) if !has_party(files, chain.get_roster()) => {
+        Err(error) if !is_party_member(files, chain.get_roster()) => {
             tracing::warn!(%error, "cannot erase the replaced key");
             Ok(())
         }

@@ -1,7 +1,7 @@
 //! Opens and erases the stores of a simulated process, and passes its frames to their epochs.
 
 use bytes::Bytes;
-use quorate_protocol::host::{LinkFrame, LinkId};
+use quorate_protocol::host::{Chain, LinkFrame, LinkId};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyEvent;
 use quorate_types::delivery::Delivery;
@@ -112,7 +112,11 @@ impl Simulation {
         };
         match (channel, peer, machine.roles.get(&epoch)) {
             (Channel::ChainQuery(known_version), ..) => {
-                let update = encode_value(&host.get_chain().build_update(known_version));
+                let chain = match peer {
+                    Endpoint::Party(_) => host.get_chain(),
+                    _ => &Chain::new(host.get_chain().get_effective_roster()),
+                };
+                let update = encode_value(&chain.build_update(known_version));
                 self.send_on_channel(route, Channel::ChainUpdate, update.into());
             }
             (Channel::ChainUpdate, ..) => {

@@ -80,6 +80,8 @@ pub struct Host {
     /// By successor, and by the side of the local party.
     meshes: BTreeMap<(Digest, Side), Mesh>,
     actions: VecDeque<HostAction>,
+    /// Whether a party has had an intact store, or has synced. A new party's roster file has no certificate of a
+    /// retirement, so its process may start an empty party of a retired epoch.
     has_run_party: bool,
     next_fetch_at: Timestamp,
     fetch_count: usize,
@@ -239,6 +241,7 @@ impl Host {
                 earlier_bytes += party.get_budgeted_bytes();
             }
             let (retirement, members) = (party.take_retirement(), party.get_members());
+            self.has_run_party |= party.is_in_contact();
             let candidates = party.is_in_contact().then(|| members.list_successors());
             has_changed |= (self.chain).advance_to(&members.get_chain(), retirement, candidates);
             has_changed |=
@@ -361,6 +364,7 @@ impl Host {
             directory: self.directory,
         };
         let entropy = (self.create_entropy)();
+        self.has_run_party |= stored.condition == DiskCondition::Intact;
         let is_recovering =
             stored.condition == DiskCondition::Damaged && role.roster.get_epoch_version() > 0;
         let mut party = names.run_in_scope(|| Party::new(config, stored, now, entropy));
@@ -368,7 +372,7 @@ impl Host {
             party.retire_predecessor();
         }
         let hosted = &mut self.epochs[index];
-        (hosted.party, hosted.activation, self.has_run_party) = (Some(party), None, true);
+        (hosted.party, hosted.activation) = (Some(party), None);
         if is_recovering {
             hosted.recovery = Recovery::Pending;
         }

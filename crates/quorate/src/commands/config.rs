@@ -104,13 +104,25 @@ impl CreateCommand {
         {
             return Err(ConfigError::new(path, "the file exists; edit it or remove it").into());
         }
+        // Any client extends the roster file, also by changes that its organization has refused.
+        let confirmed = (self.fingerprint.parse().ok())
+            .and_then(|fingerprint| roster.find_version(fingerprint))
+            .ok_or_else(|| UsageError::new("the roster has no version with this fingerprint"))?;
         let client_file = ClientConfig {
             membership: config,
-            policy: build_policy(roster),
-            consent: PartyConsent::new(roster),
+            policy: build_policy(&confirmed),
+            consent: PartyConsent::new(&confirmed),
         };
         if !keeps_client_file {
             write_config_file(&client_path, &client_file)?;
+            if confirmed != *roster {
+                print_progress(format_args!(
+                    "It accepts the parties and recipients of roster version {}, and the roster file has version {}. \
+                     To accept those of a later version, pass its confirmed fingerprint, or approve it",
+                    confirmed.get_version(),
+                    roster.get_version()
+                ));
+            }
         }
         if let Some(party_file) = party_file {
             write_config_file(&party_path, &party_file)?;

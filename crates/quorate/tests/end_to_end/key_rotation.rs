@@ -18,7 +18,7 @@ fn start_consortium() -> Consortium {
 }
 
 /// Makes `path` readable and irreplaceable, also for root, while the returned file is open.
-fn make_irreplaceable(path: &Path) -> File {
+pub fn make_irreplaceable(path: &Path) -> File {
     let file = File::open(path).unwrap();
     fs::remove_file(path).unwrap();
     let target = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
