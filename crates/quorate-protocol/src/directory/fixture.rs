@@ -155,6 +155,11 @@ pub(crate) fn install_report_program(directory: &mut Directory) {
     directory.install_program(DecodedProgram(jobs, Ok(decoded)), usize::MAX);
 }
 
+pub(crate) fn reject_program(directory: &mut Directory) {
+    let jobs = vec![(get_job_id(), directory.jobs[&get_job_id()].digest)];
+    directory.install_program(DecodedProgram(jobs, Err("invalid".to_owned())), usize::MAX);
+}
+
 /// Replaces the registers by those of a synced party that has these `decisions`.
 pub(crate) fn decide_with_peers(directory: &mut Directory, decisions: &[(RegisterKey, Vec<u8>)]) {
     let mut cluster = Cluster::start_cluster(3, 1);

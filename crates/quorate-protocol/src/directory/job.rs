@@ -638,8 +638,11 @@ impl Job {
         self.program_state.is_outcome_provisional
     }
 
+    /// A job that has ended keeps its outcome.
     pub(super) fn reject_program(&mut self, cause: String) {
-        self.failure = Some(JobFailure::Execution(cause));
+        if !self.has_ended() {
+            self.failure = Some(JobFailure::Execution(cause));
+        }
         self.program_state.is_rejected = true;
     }
 

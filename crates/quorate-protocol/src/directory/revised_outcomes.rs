@@ -1,8 +1,9 @@
-//! The outcomes that a party records or revokes because a job has a stored result.
+//! The outcomes that a party records or revokes because a job has, or may have, a stored result.
 
+use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 
-use super::{Directory, JobId};
+use super::{Directory, InheritedOutcome, JobId, JobRegister, JobRegisters};
 use crate::context::Context;
 
 impl Directory {
@@ -24,6 +25,22 @@ impl Directory {
                 self.failure_times.remove_job(context, id);
                 self.changed_jobs.insert(id.clone());
             }
+        }
+    }
+
+    /// Proposes to look for the result of the job `id`, if it is inherited and has no outcome after the retirement.
+    /// That is so for the reports of a set that had failed without its program, and for the jobs that release 0.4.0
+    /// has overlooked. They would otherwise never end, and block the next retirement.
+    pub(crate) fn propose_missing_outcome(&mut self, id: &JobId) {
+        let key = id.to_register_key(JobRegister::InheritedOutcome);
+        if self.is_synced()
+            && (self.jobs.get(id)).is_some_and(|job| self.find_inherited_plan(job).is_some())
+            && self.registers.get_decision(&key).is_none()
+            && !self.registers.is_pending(&key)
+            && let value = encode_value(&InheritedOutcome::Finished)
+            && let Err(error) = self.registers.propose_value(key, value.into())
+        {
+            tracing::debug!(job = %id, %error, "the proposal of an outcome will be repeated");
         }
     }
 

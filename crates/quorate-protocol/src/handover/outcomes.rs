@@ -12,9 +12,7 @@ use quorate_types::ids::{PartyId, PlanDigest};
 use super::keys::propose_value;
 use super::message::{OldOutcome, Query};
 use super::predecessor::Predecessor;
-use crate::directory::{
-    Directory, InheritedFailure, InheritedOutcome, Job, JobRegister, JobRegisters,
-};
+use crate::directory::{Directory, InheritedFailure, InheritedOutcome, JobRegister, JobRegisters};
 use crate::runs::Resources;
 
 /// The most jobs in one query.
@@ -56,10 +54,13 @@ pub(super) fn list_outcomes(
             }
             None => {
                 let job = directory.get_job(&id).filter(|job| job.has_ended())?;
-                let has_finished =
-                    |report: &Job| report.has_ended() && report.get_failure().is_none();
+                let has_report = |has_failed| {
+                    (directory.iter_reports(&id)).any(|report| {
+                        report.has_ended() && report.get_failure().is_some() == has_failed
+                    })
+                };
                 let failure = (job.get_failure().cloned())
-                    .filter(|_| !directory.iter_reports(&id).any(has_finished));
+                    .filter(|_| !(has_report(true) && has_report(false)));
                 let plan = job.get_plan()?.digest;
                 (plan, failure, job.is_single() || resources.has_result(plan))
             }

@@ -1,7 +1,7 @@
-//! Keeps a committed result when this party's evaluation of its plan fails.
+//! Keeps a committed result when its plan cannot run again.
 //!
 //! Every start evaluates the plans of the unarchived jobs again, perhaps under the stricter rules of a later
-//! release. The engine cannot run such a plan, so its result is final, and the result store serves and repairs it.
+//! release, or without their inputs. The engine cannot run such a plan, so its result is final, and the result store serves and repairs it.
 
 use quorate_api::job_id::JobId;
 use quorate_circuit::report::MAX_REPORT_COUNT;
@@ -50,17 +50,15 @@ impl Runs {
         let Some((job, plan)) = job.and_then(|job| Some((job, job.get_plan()?.digest))) else {
             return false;
         };
-        let (is_held, is_decided) = (
-            resources.has_any_result(job),
-            resources.has_decided_success(id),
-        );
-        if !is_held && !is_decided {
+        let is_held = resources.has_any_result(job);
+        if !is_held && !resources.has_decided_success(id) {
             return false;
         }
         // A set ends with its reports, and a job with an unknown program may be one.
         let has_own_result = job.is_single()
             || resources.has_result(plan)
             || (job.is_program_rejected() && !is_held);
+        let is_finished = resources.find_outcome(id).is_some();
         let directory = &mut resources.directory;
         directory.revoke_failure(context, id);
         if has_own_result && self.unrunnable_results.insert(plan) {
@@ -68,12 +66,28 @@ impl Runs {
             directory.revoke_failure(context, &id.with_report(None));
             directory.record_own_result(id);
             directory.mark_changed([id.clone()]);
-            if !is_decided {
+            if !is_finished {
                 // The parties that lack the result would otherwise fail the job.
                 (resources.outcomes).propose_outcome(context, directory, id, Outcome::Finished);
             }
         }
         true
+    }
+
+    /// Takes the job `id`, whose inputs are lost, from the engine if this party has a file of its result, or a peer
+    /// has said so. Without snapshots, the engine could only fail it.
+    pub(super) fn keep_result_without_inputs(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        id: &JobId,
+    ) {
+        let plan = resources.directory.get_job(id).and_then(Job::get_plan);
+        if plan.is_some_and(|plan| resources.results.get_record(plan.digest).is_some())
+            || resources.find_outcome(id) == Some(Outcome::Finished)
+        {
+            self.keep_committed_result(context, resources, id);
+        }
     }
 
     /// Revokes the failure of the job `id` if a register has since shown that it has a result.

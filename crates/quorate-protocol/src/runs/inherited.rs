@@ -138,7 +138,15 @@ impl Runs {
         let Some(plan) = directory.find_inherited_plan(job) else {
             return false;
         };
-        if job.has_ended() {
+        // The reports of a set can end before its own outcome is decided.
+        if job.has_ended() && (job.get_report_set().is_none() || job.get_failure().is_some()) {
+            return true;
+        }
+        // The archive entry has replaced the outcome's register, and the job has loaded its failure from it.
+        if directory.get_archive().contains_job(id) {
+            if let Some(failure) = job.get_failure().cloned() {
+                (resources.directory).record_outcome(context.now, id, Some(failure));
+            }
             return true;
         }
         let is_undecodable =

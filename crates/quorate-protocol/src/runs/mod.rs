@@ -68,7 +68,7 @@ pub(crate) struct Runs {
     register_lag: RegisterLag,
     /// The plans of the unarchived jobs that have finished in an earlier roster epoch.
     inherited_results: BTreeSet<PlanDigest>,
-    /// The plans of the unarchived jobs that have a result, although this party's evaluation fails them.
+    /// The plans of the unarchived jobs that have a result, although they cannot run again.
     unrunnable_results: BTreeSet<PlanDigest>,
     pub(crate) inherited_progress: BTreeMap<JobId, inherited::InheritedProgress>,
     /// Whether the jobs without a plan continue in the next roster epoch.
@@ -305,7 +305,9 @@ impl Runs {
     pub(crate) fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {
         (self.register_lag).handle_tick(context, &mut resources.directory);
         (self.register_lag).take_sample(context.now, &resources.directory, &resources.content);
-        (self.repair_order).handle_tick(context, resources, &self.backlog);
+        for id in (self.repair_order).handle_tick(context, resources, &self.backlog) {
+            self.keep_result_without_inputs(context, resources, &id);
+        }
     }
 
     pub(crate) fn advance_archive(&mut self, context: &mut Context, resources: &mut Resources) {

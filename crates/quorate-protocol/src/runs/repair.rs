@@ -124,23 +124,30 @@ impl RepairOrder {
         })
     }
 
+    /// Returns the jobs whose inputs a scan has found lost.
     pub(crate) fn handle_tick(
         &mut self,
         context: &mut Context,
         resources: &mut Resources,
         backlog: &Backlog,
-    ) {
+    ) -> Vec<JobId> {
+        let mut lost_input_ids = Vec::new();
         if context.now >= self.next_scan_at {
             self.next_scan_at = context.now + SCAN_INTERVAL;
             self.prioritize_blobs(context, resources, backlog);
             resources.query_failures(context);
             for id in Vec::from_iter(self.iter_scanned_ids().cloned()) {
-                self.detect_loss(context, resources, id);
+                self.detect_loss(context, resources, id.clone());
+                lost_input_ids.extend(self.jobs[&id].lost_since.map(|_| id));
             }
             let ids = self.iter_scanned_ids();
             end_stored_jobs(context.now, resources, ids.clone());
+            if !resources.content.has_predecessor() {
+                (ids.clone()).for_each(|id| resources.directory.propose_missing_outcome(id));
+            }
             self.lost_programs.propose_failures(context, resources, ids);
         }
+        lost_input_ids
     }
 
     pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {

@@ -97,3 +97,16 @@ fn a_plan_that_fails_its_evaluation_keeps_a_result_that_the_party_or_a_peer_has(
         assert_eq!(runs.check_invariants(&resources.directory), Ok(()));
     }
 }
+
+#[test]
+fn a_rejected_program_does_not_fail_a_job_that_has_finished_by_its_stored_result() {
+    let (mut outbox, id) = (Outbox::default(), get_job_id());
+    let context = &mut create_context(&mut outbox);
+    let resources = &mut create_resources(context);
+    let closing = Closing::new_run(resources.directory.get_roster(), 0);
+    decide_plan(context, resources, closing);
+    (resources.directory).record_provisional_success(context.now, &id);
+    reject_program(&mut resources.directory);
+    let job = resources.directory.get_job(&id).unwrap();
+    assert!(job.is_program_rejected() && job.has_ended() && job.get_failure().is_none());
+}

@@ -88,3 +88,27 @@ fn a_result_outlasts_the_list_of_a_carried_input() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn the_reports_of_a_set_that_failed_without_its_program_block_no_later_retirement() -> TestResult {
+    let simulation = &mut start_parties(4, 4)?;
+    simulation.start_job(JobScript {
+        report_count: Some(2),
+        deadline: 10 * SECOND,
+        ..JobScript::new("set", SHAPE, BankSet::with_all(3).iter())
+    });
+    simulation.run_for(7 * SECOND);
+    let content = simulation.get_job_content("set");
+    simulation.delete_public_blob(content.program);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(fetch_state(simulation, "set")?, JobState::Failed);
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    wait_for_retirement(simulation, 1, PartySet::default())?;
+    for digest in content.tables.into_iter().chain([content.program]) {
+        simulation.restore_public_blob(digest);
+    }
+    simulation.start_party_changes(&[rekey_parties([1])]);
+    wait_for_retirement(simulation, 2, PartySet::default())?;
+    assert_eq!(fetch_state(simulation, "set")?, JobState::Failed);
+    Ok(())
+}

@@ -152,6 +152,24 @@ fn a_set_with_a_failed_report_keeps_its_other_result_although_its_program_moves_
     Ok(())
 }
 
+#[test]
+fn the_new_parties_report_the_failure_of_an_archived_job() -> TestResult {
+    let (mut simulation, machines) = start_with_spares(SECOND)?;
+    simulation.start_job(JobScript {
+        deadline: 3 * SECOND,
+        ..build_set(1)
+    });
+    simulation.run_until("the job is archived", TIMEOUT, |simulation| {
+        (simulation.get_statistics(PartyId(0))).is_some_and(|party| party.archived_job_count == 1)
+    })?;
+    replace_parties(&mut simulation, machines);
+    wait_for_retirement(&mut simulation, 1, PartySet::default())?;
+    simulation.finish_run()?;
+    let is_failure = |kind: &_| matches!(kind, EventKind::JobFailed { .. });
+    assert_eq!(simulation.count_events(is_failure), 2);
+    Ok(())
+}
+
 /// Changes the parties while banks submit `lead_hop_count` hops before the deadlines of several series, and then
 /// `submitter_count` banks to their next occurrences. Returns whether the seal has reopened an occurrence whose
 /// successor had those inputs.

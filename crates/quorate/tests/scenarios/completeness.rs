@@ -7,6 +7,7 @@ mod lost_content;
 mod lost_lists;
 pub mod lost_snapshots;
 mod old_results;
+mod result_files;
 mod returned_holders;
 mod unknown_needs;
 mod waiting;
