@@ -84,6 +84,10 @@ impl ListChanges {
             let Some(blob @ None) = blobs.get_mut(&digest) else {
                 continue;
             };
+            // A copy that was corrupted in memory would give another map, or fail the jobs.
+            if Digest::from_bytes(data) != digest {
+                return content.load_blob(context, digest, CLIENT_PRIORITY);
+            }
             *blob = Some(data.clone());
             if rows.rows.iter().any(|rows| rows.list.digest == digest) {
                 content.record_list(context.now, digest, data);
@@ -214,7 +218,10 @@ mod tests {
                 changes.request_change(context, content, &ids[index], changed),
                 Ok(None)
             );
-            changes.handle_blob(context, content, rows[index].list.digest, &lists[index]);
+            // A copy that was corrupted in memory precedes the intact one.
+            for data in [&encode_list(&["corrupted"]), &lists[index]] {
+                changes.handle_blob(context, content, rows[index].list.digest, data);
+            }
         }
         let mut waiting_jobs = Vec::new();
         while let Some(action) = context.outbox.poll_action() {
