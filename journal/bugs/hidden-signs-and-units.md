@@ -17,3 +17,8 @@ generated exports. Ignoring every value of a zero row refused a `unit` column of
 **Tests.** `stated_terms.rs` of the exports, and `python/tests/test_misreads.py`.
 
 **Cost.** A column that 0.4.0 accepted only because of a placeholder or a zero row is now refused like the same column without it.
+
+**Comparison with 0.4.0.** A model's generator wrote CSV files and workbooks of 2 to 2,000 counterparties, with columns, titles, formats and formulas chosen to resemble units, signs
+and currencies. The first 500 had 31 new refusals, which led to the rejections above. Of the last 500, with new seeds, 481 gave the exact total in both
+releases, and both refused 18. One was newly refused: its `denomination` had only `1000` and `NULL`, which 0.4.0 refuses too with empty cells in place of `NULL`. An earlier round also had a
+`factor` of only 1.0, 0.0 and 0.01, which 0.4.0 refuses if it is written 1, 0 and 0.01.

@@ -341,7 +341,7 @@ impl Client {
             selector,
             flags,
             timeout,
-            || Ok(table),
+            || Ok(table.load_arrays(options)?),
             move |table, job| {
                 let digest = compute_program_digest(&program);
                 let job_digest = job.instance.get_specification().get_program_digest();
@@ -353,9 +353,8 @@ impl Client {
                     return Err(RefusedError::new_err(message));
                 }
                 let reader = move |job: &Job| {
-                    let (values, _) = client.compute_program_values(job, |target| {
-                        table.read_input(target, options.clone())
-                    })?;
+                    let (values, _) =
+                        client.compute_program_values(job, |target| table.read_input(target))?;
                     sender.send(values.skipped_ids.clone()).ok();
                     Ok(values)
                 };

@@ -108,7 +108,9 @@ fn evaluate_tables(
         let target = InputTarget::new(&program, bank, list.as_ref());
         inputs.insert(
             bank,
-            table.read_input(target, InputOptions::default())?.arrays,
+            (table.load_arrays(InputOptions::default())?)
+                .read_input(target)?
+                .arrays,
         );
     }
     Ok(program.evaluate_outputs(&inputs)?)

@@ -91,6 +91,11 @@ pub(crate) enum ParsedExposures {
 pub(crate) enum ArrayTable {
     Content(PyBackedBytes),
     File(PathBuf),
+    Memory(MemoryArrays),
+}
+
+#[derive(FromPyObject)]
+pub(crate) enum MemoryArrays {
     /// The arrays, the other columns of their data frame, and the names of those that were a Series.
     Arrays(
         EncodedInput,
@@ -177,12 +182,40 @@ impl ParsedExposures {
     }
 }
 
+/// A program's input whose file has been read, so that every occurrence gets the same content.
+pub(crate) enum LoadedArrays {
+    File(Box<InputFile>),
+    Memory(MemoryArrays, Box<InputOptions>),
+}
+
 impl ArrayTable {
+    pub(crate) fn load_arrays(self, options: InputOptions) -> Result<LoadedArrays, FileError> {
+        let file = match self {
+            Self::Content(bytes) => {
+                InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into(), options)
+            }
+            Self::File(path) => InputFile::read_file(&path, options),
+            Self::Memory(arrays) => return Ok(LoadedArrays::Memory(arrays, options.into())),
+        };
+        Ok(LoadedArrays::File(Box::new(file?)))
+    }
+}
+
+impl LoadedArrays {
     /// Returns the input to the program of `target`.
-    pub(crate) fn read_input(
+    pub(crate) fn read_input(&self, target: InputTarget<'_>) -> Result<ProgramInput, FileError> {
+        match self {
+            Self::File(file) => file.parse_arrays(target),
+            Self::Memory(arrays, options) => arrays.read_input(target, options),
+        }
+    }
+}
+
+impl MemoryArrays {
+    fn read_input(
         &self,
         target: InputTarget<'_>,
-        options: InputOptions,
+        options: &InputOptions,
     ) -> Result<ProgramInput, FileError> {
         let require_list = || {
             target.find_input_list().ok_or_else(|| FileError {
@@ -192,29 +225,24 @@ impl ArrayTable {
             })
         };
         match self {
-            Self::Content(bytes) => {
-                InputFile::parse_bytes(TABLE_NAME, bytes.to_vec().into(), options)?
-                    .parse_arrays(target)
-            }
-            Self::File(path) => InputFile::read_file(path, options)?.parse_arrays(target),
             Self::Arrays(arrays, columns, names) => {
-                target.check_array_names(TABLE_NAME, names, &options)?;
+                target.check_array_names(TABLE_NAME, names, options)?;
                 let arrays = decode_input(arrays);
-                target.check_array_columns(TABLE_NAME, &arrays, columns, &options)?;
+                target.check_array_columns(TABLE_NAME, &arrays, columns, options)?;
                 Ok(ProgramInput {
                     arrays,
                     ..ProgramInput::default()
                 })
             }
             Self::ArraysById(ids, arrays, names) => {
-                target.check_array_names(TABLE_NAME, names, &options)?;
+                target.check_array_names(TABLE_NAME, names, options)?;
                 let ids = Vec::from_iter(ids.iter().map(MemoryCell::get_text));
                 let arrays = (&ids[..], decode_input(arrays));
-                target.align_arrays(TABLE_NAME, arrays, &options, require_list()?)
+                target.align_arrays(TABLE_NAME, arrays, options, require_list()?)
             }
             Self::Frame(columns) => {
                 let source = TableSource::Columns(columns);
-                target.parse_table(TABLE_NAME, source, &options, require_list()?)
+                target.parse_table(TABLE_NAME, source, options, require_list()?)
             }
         }
     }

@@ -4,6 +4,7 @@ import csv
 import io
 import itertools
 import json
+import os
 import re
 import subprocess
 import tomllib
@@ -190,14 +191,14 @@ class Interfaces:
             raise RefusalError(process.stderr)
         assert process.returncode == 0, process.stderr
 
-    def put_body(self, member, path, body, options, media_type="text/csv"):
+    def send_body(self, member, path, body, options, media_type="text/csv", method="PUT"):
         server = self.servers[member]
         query = urllib.parse.urlencode(options | {"timeout": f"{TIMEOUT_SECONDS}s"})
         headers = {"Authorization": f"Bearer {server.token}", "Content-Type": media_type}
         url = urllib.parse.urljoin(server.url, f"/v1/jobs/{path}?{query}")
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            with opener.open(urllib.request.Request(url, body, headers, method="PUT")) as response:
+            with opener.open(urllib.request.Request(url, body, headers, method=method)) as response:
                 return json.load(response)
         except urllib.error.HTTPError as error:
             with error:
@@ -220,11 +221,11 @@ class Interfaces:
                 program.save_file(options["program"])
             self.run_command(RISK_DESK, ["job", "create", job_id], options)
         elif form == "HTTP file" and reader == "limit":
-            self.put_body(RISK_DESK, job_id, content, options | {"reports": reports})
+            self.send_body(RISK_DESK, job_id, content, options | {"reports": reports})
         elif form == "HTTP file":
             program.save_file(path := self.cluster.directory / "program.json")
             body = json.loads(path.read_text()) | {"counterparties": content.decode(table.encoding)}
-            self.put_body(RISK_DESK, f"{job_id}/program", json.dumps(body).encode(), options)
+            self.send_body(RISK_DESK, f"{job_id}/program", json.dumps(body).encode(), options)
         elif reader == "limit":
             desk.create_report(job_id, content, reports=tomllib.loads(reports)["report"], **options)
         else:
@@ -245,11 +246,11 @@ class Interfaces:
             self.run_command(BANK, ["input", "submit", job_id, path], options)
         elif form == "HTTP file":
             path = f"{job_id}/{'input' if reader == 'report' else 'arrays'}"
-            self.put_body(BANK, path, encode_file(frame, table), options)
+            self.send_body(BANK, path, encode_file(frame, table), options)
         elif form == "HTTP JSON":
             rows = [{"counterparty_id": id_, "exposure": amount} for id_, amount in pairs]
             body = json.dumps(rows).encode()
-            self.put_body(BANK, f"{job_id}/input", body, options, "application/json")
+            self.send_body(BANK, f"{job_id}/input", body, options, "application/json")
         elif form == "Python file":
             submit(job_id, encode_file(frame, table), **options)
         elif form == "Python frame":
@@ -341,7 +342,7 @@ def test_late_arrays_name_the_ids_that_the_later_list_lacks(interfaces):
     desk.amend_series("late", IDS[1:])
     content = b"counterparty_id,amount\nA,1\nB,2\nC,4\n"
     options = {"carry_if_late": "true", "skip_unknown": "true"}
-    answer = interfaces.put_body(BANK, "late@1/arrays", content, options)
+    answer = interfaces.send_body(BANK, "late@1/arrays", content, options)
     assert (answer["job_id"], answer.get("skipped_ids")) == ("late@2", ["A"])
 
 
@@ -361,3 +362,37 @@ def test_a_positional_frame_has_the_checks_of_its_other_columns():
     assert program.evaluate_outputs({BANK: frame})["total"] == 7
     with pytest.raises(quorate.InvalidInputError, match="states a unit"):
         program.evaluate_outputs({BANK: frame.rename(columns={"weight": "multiplier"})})
+
+
+def test_a_late_input_has_the_content_that_its_file_had_at_the_call(interfaces):
+    desk, program = interfaces.clients[RISK_DESK], build_program("column", interfaces.cluster.banks)
+    schedule = {"every": "1h", "deadline": "1s", "start_at": datetime.now(UTC)}
+    desk.create_program_job("replaced", program, IDS, **schedule)
+    with pytest.raises(quorate.JobFailedError):
+        desk.get_outputs("replaced@1")
+    # A pipe has its content once, so a second reading would find no header.
+    read_end, write_end = os.pipe()
+    with os.fdopen(write_end, "wb") as pipe:
+        pipe.write(b"counterparty_id,amount\nA,1\n")
+    with os.fdopen(read_end, "rb"):
+        path = f"/dev/fd/{read_end}"
+        interfaces.clients[BANK].submit_arrays("replaced@1", path, carry_if_late=True)
+
+
+def test_a_json_list_is_read_with_the_columns_that_its_series_keeps(interfaces):
+    desk = interfaces.clients[RISK_DESK]
+    content, rows = b"counterparty_id,Parent\nA,\nB,A\n", [{"counterparty_id": "A"}]
+
+    def amend_series(series, options):
+        body = json.dumps([*rows, {"counterparty_id": "B", "group_id": options.pop("group", None)}])
+        path = f"{series}/amend"
+        interfaces.send_body(RISK_DESK, path, body.encode(), options, "application/json", "POST")
+        return [row.group_id for row in desk.get_counterparties(f"{series}@2")]
+
+    schedule = {"every": "1h", "start_at": datetime.now(UTC)}
+    desk.create_report("grouped", content, column={"group_id": "Parent"}, **schedule)
+    with pytest.raises(RefusalError, match="the series keeps"):
+        amend_series("grouped", {})
+    assert amend_series("grouped", {"column": "group_id="}) == [None, None]
+    desk.create_report("ungrouped", content, column={"group_id": ""}, **schedule)
+    assert amend_series("ungrouped", {"group": "A"}) == [None, None]

@@ -69,13 +69,20 @@ impl CategoryColumn {
         }
     }
 
-    /// Returns two of `cells` that spell one decimal number differently.
+    /// Returns two of `cells` that spell one decimal number differently, or differ only in their spaces.
     pub(crate) fn find_split_group<'a>(
         &self,
         cells: impl Iterator<Item = &'a ListCell>,
     ) -> Option<[&'a ListCell; 2]> {
-        let mut first_cells = HashMap::default();
+        let (mut first_cells, mut first_texts) = (HashMap::default(), HashMap::default());
         cells.take_while(|_| !self.has_codes).find_map(|cell| {
+            if cell.text.contains(char::is_whitespace) {
+                let text = normalize_id(&cell.text);
+                let first: &ListCell = first_texts.entry(join_words(&text)).or_insert(cell);
+                if normalize_id(&first.text) != text {
+                    return Some([first, cell]);
+                }
+            }
             let [number] = <[_; 1]>::try_from(self.list_readings(cell)).ok()?;
             let pair = [*first_cells.entry(number).or_insert(cell), cell];
             (pair[0].text != cell.text && pair.iter().any(|cell| cell.text.contains(['.', ','])))
@@ -90,10 +97,15 @@ impl CategoryColumn {
 }
 
 impl FilterValue<'_> {
+    /// Returns whether `text` is this value, apart from its letter case and its spaces.
+    pub(crate) fn matches_text(&self, text: &str) -> bool {
+        (normalize_id(text).split_whitespace()).eq(self.text.split_whitespace())
+    }
+
     /// Returns whether `cell` has this value, or `None` if that is ambiguous.
     pub(crate) fn matches_cell(&self, cell: &ListCell) -> Option<bool> {
         let texts = [&*normalize_id(&cell.text), &*self.text];
-        if texts[0] == texts[1] {
+        if self.matches_text(&cell.text) {
             return Some(true);
         }
         let is_one_flag = [["true", "1"], ["false", "0"]]
@@ -126,6 +138,11 @@ impl FilterValue<'_> {
             || may_be_outline_numbers && !cell.is_number && !self.column.has_quantities;
         (!is_ambiguous).then_some(true)
     }
+}
+
+/// Returns `text` with one space between its words.
+fn join_words(text: &str) -> String {
+    Vec::from_iter(text.split_whitespace()).join(" ")
 }
 
 /// Returns the number of zeros that pad `text`: 2 for `007`, and none for `0.5`.

@@ -352,6 +352,11 @@ pub enum FileErrorKind {
         /// The number of cells in the header.
         expected: usize,
     },
+    /// Two cells may be one text with an unquoted comma.
+    #[error(
+        "the row may have an unquoted comma within a cell, since a space follows only that comma and other rows have fewer cells; quote each value that contains the separator, or remove the space"
+    )]
+    SplitText,
     /// Two cells may be one number with an unquoted comma.
     #[error(
         "{0:?} may be one number or two cells; quote each value that contains the separator, and write amounts with 2 decimal places"

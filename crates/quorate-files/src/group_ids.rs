@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 
 use crate::counterparties::{CounterpartyList, normalize_id};
 use crate::error::{FileErrorKind, truncate_cell};
-use crate::table::cell::{is_any_of, iter_words};
+use crate::table::cell::{is_any_of, iter_words, normalize_heading};
 
 /// How databases, data frames and people write a missing value, without punctuation and spaces.
 const MISSING_VALUES: &[&str] = &["null", "nan", "nat", "undefined"];
@@ -52,6 +52,9 @@ const REGION_WORDS: &[&str] = &[
     "oceania", "nordics", "latin", "middle", "north", "south", "east", "west", "central", "rest",
     "of", "world",
 ];
+
+/// The words of the headings under which any text is the ID or the name of a group.
+const PARENT_WORDS: &[&str] = &["parent", "group", "lei"];
 
 /// The error values of spreadsheets that do not end in `!` or `?`.
 const ERROR_VALUES: &[&str] = &[
@@ -110,12 +113,13 @@ pub(crate) fn check_group_ids<'a>(
     list: &CounterpartyList,
     groups: impl Iterator<Item = (usize, &'a str)> + Clone,
 ) -> Result<(), (usize, FileErrorKind)> {
-    check_cells(column, list, groups.clone(), groups)
+    check_cells((column, column), list, groups.clone(), groups)
 }
 
-/// Like [`check_group_ids`] for the `selected` ones among all `groups` of a column.
+/// Like [`check_group_ids`] for the `selected` ones among all `groups` of a column, given by its
+/// name in errors and its heading.
 pub(crate) fn check_selected_group_ids<'a>(
-    column: &'static str,
+    column: (&'static str, &str),
     list: &CounterpartyList,
     groups: impl Iterator<Item = (usize, &'a str)> + Clone,
     selected: impl Iterator<Item = (usize, &'a str)> + Clone,
@@ -130,7 +134,7 @@ pub(crate) fn check_selected_group_ids<'a>(
 
 /// Checks `cells` against what all `groups` show about the values of `column`.
 fn check_cells<'a>(
-    column: &'static str,
+    (column, heading): (&'static str, &str),
     list: &CounterpartyList,
     groups: impl Iterator<Item = (usize, &'a str)> + Clone,
     cells: impl Iterator<Item = (usize, &'a str)>,
@@ -162,8 +166,14 @@ fn check_cells<'a>(
     };
     // A lookup of an empty cell gives 0, and other defaults are -1 and `FALSE`. Groups that are numbered from 0 also have 1.
     let is_zero_missing = LazyCell::new(|| {
+        let has_parent_heading =
+            iter_words(&normalize_heading(heading)).any(|word| is_any_of(PARENT_WORDS, word));
+        // `GRP100` is an ID under any heading, and `5y` is not.
         let is_id = |text: &str| {
-            is_listed(text) || column == "group_id" && text.contains(char::is_alphabetic)
+            is_listed(text)
+                || has_parent_heading && text.contains(char::is_alphabetic)
+                || text.starts_with(char::is_alphabetic)
+                    && text.matches(char::is_numeric).count() > 2
         };
         texts.clone().any(is_id)
             && !texts
@@ -207,10 +217,9 @@ fn check_cells<'a>(
         check_exported_id(column, text).map_err(|kind| (index, kind))?;
         let is_missing = is_missing_value(text)
             || is_spelling_of(AMBIGUOUS_VALUES, text) && !is_category(text)
-            || (text.bytes().all(|byte| byte == b'0')
-                || is_any_of(&["0.0", "false"], text)
+            || (parse_integer(text).is_some_and(|(digits, _)| digits.is_empty())
+                || is_any_of(&["false"], text)
                 || column != "group_id" && text == "-1")
-                && !*has_empty_cell
                 && *is_zero_missing
             || text.starts_with('-') && *negative_default == Some(text);
         if is_missing && !is_listed(text) {

@@ -78,6 +78,8 @@ fn may_fit_program(error: &FileError, bytes: &[u8], options: &InputOptions) -> b
         FileErrorKind::MissingHeader(_) | FileErrorKind::InvalidOption("column", _) => {
             has_program_header(bytes, options) || has_id_column(bytes, options)
         }
+        // A program may round its input `exposure` to fewer decimal places.
+        FileErrorKind::UnexpectedTotal { .. } if options.round => true,
         _ => names_totals,
     }
 }

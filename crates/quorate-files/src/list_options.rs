@@ -6,7 +6,7 @@ use crate::counterparties::{COLUMNS, CounterpartyList, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError};
 use crate::options::InputOptions;
 use crate::report_set::{ListFile, ReportDefinition};
-use crate::table::{Column, ColumnType, TableSource, read_table};
+use crate::table::{Column, ColumnType, MemoryCell, MemoryColumn, TableSource, read_table};
 
 /// The columns of a list, and the names that the option `column` can dismiss for its numbers.
 const OPTION_COLUMNS: [Column; 6] = {
@@ -84,6 +84,23 @@ impl ListFileOptions {
         }
         let build_variant = |headings| Self::from_headings(self.sheet.clone(), headings);
         Ok(variants.iter().map(build_variant).collect())
+    }
+}
+
+impl CounterpartyList {
+    /// Returns the list as a table, so that it can be read with the options that a series keeps. It has
+    /// the column `group_id` only if it has groups.
+    pub fn to_columns(&self) -> Vec<MemoryColumn> {
+        let columns = COLUMNS[..2 + usize::from(self.has_groups())]
+            .iter()
+            .enumerate();
+        Vec::from_iter(columns.map(|(position, column)| {
+            let cells = self.iter_counterparties().map(|row| {
+                let texts = [row.id, row.name, row.group_id.unwrap_or_default()];
+                MemoryCell::Text(texts[position].to_owned())
+            });
+            (column.name.to_owned(), cells.collect())
+        }))
     }
 }
 

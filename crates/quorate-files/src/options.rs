@@ -79,24 +79,33 @@ impl InputOptions {
                     "{name} is required and needs a heading"
                 )));
             }
-            if headings[index].replace(heading.trim().to_owned()).is_some() {
-                return Err(build_error(format!("{name} is assigned twice")));
+            // Beside an assigned column of scales or signs, an empty heading dismisses the others.
+            let is_combinable = matches!(name, "scale" | "sign");
+            match (headings[index].as_deref(), heading.trim()) {
+                (Some(_), "") if is_combinable => {}
+                (Some(first), _) if !(is_combinable && first.is_empty()) => {
+                    return Err(build_error(format!("{name} is assigned twice")));
+                }
+                (_, heading) => headings[index] = Some(heading.to_owned()),
             }
         }
         Ok(headings)
     }
 
-    /// Returns the heading that the option `column` assigns to `name`.
+    /// Returns the heading that the option `column` assigns to `name`. It is empty only if no other is.
     pub(crate) fn find_heading(&self, name: &str) -> Option<String> {
-        (split_assignments(self.column.as_deref()).into_iter())
-            .find(|(other, _)| matches_column(other, name))
-            .map(|(_, heading)| heading.trim().to_owned())
+        self.iter_headings(name).max()
     }
 
     /// Returns whether the option `column` assigns the empty heading to `name`.
     pub(crate) fn is_dismissed(&self, name: &str) -> bool {
-        self.find_heading(name)
-            .is_some_and(|heading| heading.is_empty())
+        self.iter_headings(name).any(|heading| heading.is_empty())
+    }
+
+    fn iter_headings(&self, name: &str) -> impl Iterator<Item = String> {
+        (split_assignments(self.column.as_deref()).into_iter())
+            .filter(move |(other, _)| matches_column(other, name))
+            .map(|(_, heading)| heading.trim().to_owned())
     }
 
     /// Refuses the options that select a sheet or a heading, for an input without a header.

@@ -10,10 +10,13 @@ use jiff::tz::Offset;
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::FormatCurrencies;
 use crate::options::InputOptions;
-use crate::stated_currencies::{StatedCurrency, is_minor_unit, is_same_text};
+use crate::stated_currencies::{
+    StatedCurrency, check_unit_currencies, is_minor_unit, is_same_text,
+};
 use crate::table::cell::iter_words;
 use crate::table::{
-    Cell, Column, ColumnType, MemoryColumn, TableSource, matches_column, read_table_with_headings,
+    Cell, Column, ColumnType, MemoryColumn, OutsideRow, RowLocation, TableSource, matches_column,
+    read_table_with_headings,
 };
 
 pub(crate) const CURRENCY_COLUMN: Column = Column {
@@ -123,6 +126,30 @@ impl Qualifiers {
     /// Takes the currencies that the heading of the amounts, titles and notes state.
     pub(crate) fn set_stated_currencies(&mut self, currencies: Vec<StatedCurrency>) {
         self.stated_currencies = currencies;
+    }
+
+    /// Refuses a column of units with several currencies.
+    pub(crate) fn check_unit_currencies(&self) -> Result<(), LineError> {
+        check_unit_currencies(&self.stated_currencies)
+    }
+
+    /// Takes the date of a `row` like `As of: 2027-01-06` above the header. A `Report date` there may be that of the run.
+    pub(crate) fn add_title(&mut self, row: &OutsideRow) {
+        if !matches!(row.location, RowLocation::AboveHeader) {
+            return;
+        }
+        let text = Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str())).join(" ");
+        let (label, date) =
+            text.split_at(text.find(|first: char| first.is_ascii_digit()).unwrap_or(0));
+        let name = find_qualifier_name(label.trim_end().trim_end_matches(':'));
+        if let Some(name) = name.filter(|name| name.starts_with("as_"))
+            && matches!(parse_times(date, false)[..], [StatedTime::Day(_), ..])
+        {
+            self.columns.push(Qualifier {
+                first_value: Some((row.line, date.to_owned())),
+                ..Qualifier::new(name)
+            });
+        }
     }
 
     /// Takes the heading of the column whose as-of times [`Self::add_row`] got.

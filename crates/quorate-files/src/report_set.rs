@@ -14,7 +14,7 @@ use crate::list_columns::{ListCell, ListColumns, ListCurrencies};
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
 use crate::output::escape_terminal_text;
-use crate::table::{ColumnType, TableSource};
+use crate::table::{ColumnType, TableSource, matches_column};
 
 const MAX_DEFINITION_BYTES: usize = 64 << 10;
 
@@ -166,8 +166,16 @@ impl ReportDefinition {
             let cells = columns.read_text(column, ColumnType::Category)?;
             let categories = CategoryColumn::new(column, &cells);
             let filter = categories.parse_filter(value);
+            let has_groups = (self.group_by.iter().map(String::as_str).chain(["group_id"]))
+                .any(|name| matches_column(column, name));
             for source in std::mem::take(&mut sources) {
-                let is_match = filter.matches_cell(&cells[source]);
+                // A parent without a group belongs to the group of its own ID.
+                let is_parent = has_groups
+                    && cells[source].text.is_empty()
+                    && filter.matches_text(list.get_counterparty(source).id);
+                let is_match = is_parent
+                    .then_some(true)
+                    .or_else(|| filter.matches_cell(&cells[source]));
                 if is_match.is_none() {
                     ambiguous_rows.insert(source, (column, cells.clone(), value));
                 }
@@ -192,7 +200,7 @@ impl ReportDefinition {
                 .iter()
                 .map(|&source| (source, cells[source].text.as_str()));
             let all_texts = cells.iter().map(|cell| cell.text.as_str()).enumerate();
-            check_selected_group_ids("group_by", list, all_texts, texts)
+            check_selected_group_ids(("group_by", column), list, all_texts, texts)
                 .map_err(|(source, kind)| kind.attach_line(cells[source].line))?;
             let listed_ids = HashSet::from_iter(list.iter_counterparties().map(|row| row.id));
             let unlisted_cells = (sources.iter().map(|&source| &cells[source]))

@@ -29,9 +29,22 @@ pub(crate) struct StatedCurrency {
     pub(crate) text: String,
     /// Each code or symbol in the text. Any of them may be that of the amounts.
     pub(crate) labels: Vec<String>,
+    /// Whether the text is a cell of a column of units.
+    pub(crate) is_unit: bool,
 }
 
 impl StatedCurrency {
+    /// Returns the currency in the cell `text` of a column of units.
+    pub(crate) fn from_unit(line: usize, text: &str) -> Option<Self> {
+        let labels = list_heading_currencies(text);
+        (!labels.is_empty()).then(|| Self {
+            line: Some(line),
+            text: text.to_owned(),
+            labels,
+            is_unit: true,
+        })
+    }
+
     pub(crate) fn check_currency(&self, currency: &str) -> Result<(), LineError> {
         let expected = currency.to_ascii_uppercase();
         if (self.labels.iter()).any(|label| matches_label(&expected, label)) {
@@ -43,6 +56,25 @@ impl StatedCurrency {
             kind: FileErrorKind::StatedCurrency { text, expected },
         })
     }
+}
+
+/// Refuses the cells of a column of units if they have different currency codes.
+pub(crate) fn check_unit_currencies(currencies: &[StatedCurrency]) -> Result<(), LineError> {
+    let mut cells = (currencies.iter())
+        .filter(|cell| cell.is_unit && find_currency_code(&cell.labels[0]).is_some());
+    let first = cells.next();
+    let other = first.and_then(|first| cells.find(|cell| cell.labels[0] != first.labels[0]));
+    first.zip(other).map_or(Ok(()), |(first, other)| {
+        Err(LineError {
+            line: other.line,
+            kind: FileErrorKind::MixedValues {
+                column: "currency",
+                text: truncate_cell(&other.text).into(),
+                first_text: truncate_cell(&first.text).into(),
+                first_line: first.line.unwrap_or_default(),
+            },
+        })
+    })
 }
 
 /// Returns the labels of the currencies that the `heading` of the amounts names.

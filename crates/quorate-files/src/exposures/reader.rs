@@ -107,6 +107,7 @@ pub(super) fn read_exposures(
     } = reader;
     let unit = 10i64.pow(term_checks.units.get_file_scale().get_place_count().into());
     let unit_source = term_checks.check_terms(&mut summary, &columns, &parser, &mut qualifiers)?;
+    qualifiers.check_unit_currencies()?;
     deferred_outcome?;
     disregard_bookkeeping_columns(&mut row_checks.rows, &columns, |visit_cell| {
         read_table_with_headings(source, &COLUMNS, headings.clone(), options, |row| {

@@ -110,9 +110,8 @@ pub(super) fn check_sign_column(column: &OtherColumn) -> Result<(), LineError> {
         let is_ledger_word = is_spelling(NOTATIONS[1][1], &value.text);
         // In a row without an amount, `medium` still shows that a column of any name has terms.
         let is_other = |value: &ColumnValue| {
-            let is_closed = has_indicator_heading
-                || has_type_heading
-                || is_ledger_word
+            let is_closed = (has_indicator_heading || has_type_heading || is_ledger_word)
+                && values.clone().any(is_positive)
                 || is_placeholder(&value.text)
                 || is_spelling(CLOSED_POSITIONS, &value.text);
             value.is_significant() || !is_closed

@@ -78,6 +78,7 @@ impl Statement {
             line: self.line,
             text: self.text,
             labels: self.currencies,
+            is_unit: false,
         })
     }
 }

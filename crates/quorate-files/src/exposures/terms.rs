@@ -4,7 +4,7 @@
 use super::other_columns::{OtherColumn, OtherColumns};
 use super::signs::{check_sign_column, refuse_format_sign};
 use super::statements::{Notes, Scope, Statement, list_statements};
-use super::units::{UnitReader, UnitSource, check_scale_column};
+use super::units::{UnitReader, UnitSource, check_scale_column, list_unit_currencies};
 use crate::amount::{DecimalParser, Rounding, get_text_sign};
 use crate::error::{FileErrorKind, LineError};
 use crate::options::InputOptions;
@@ -42,7 +42,9 @@ impl<'a> TermChecks<'a> {
         qualifiers: &mut Qualifiers,
     ) -> Result<UnitSource, LineError> {
         let heading = (self.options.amount_name.as_ref()).unwrap_or(&summary.headings[1]);
-        if let Some(scale) = self.units.find_column_scale() {
+        let checks_unit_columns = !self.options.is_dismissed("scale");
+        if checks_unit_columns {
+            let scale = self.units.get_common_scale();
             (columns.iter())
                 .try_for_each(|column| check_scale_column(column, heading, scale, parser))?;
         }
@@ -53,9 +55,15 @@ impl<'a> TermChecks<'a> {
         );
         let unit_source = (self.units).check_statements(&statements, &summary.formats)?;
         qualifiers.accept_minor_unit();
-        if self.options.find_heading("sign").is_none() {
+        // The amounts have the signs of an assigned column by now, so a column that agrees with it passes.
+        if !self.options.is_dismissed("sign") {
             columns.iter().try_for_each(check_sign_column)?;
+        }
+        if self.options.find_heading("sign").is_none() {
             refuse_format_sign(&summary.formats)?;
+        }
+        if self.options.find_heading("as_of").is_none() {
+            (summary.outside_rows.iter()).for_each(|row| qualifiers.add_title(row));
         }
         if !self.options.is_dismissed("currency") {
             qualifiers.set_format_currencies(std::mem::take(&mut summary.formats.currencies))?;
@@ -64,6 +72,13 @@ impl<'a> TermChecks<'a> {
             let currencies = (statements.into_iter())
                 .filter(|statement| !has_heading || statement.scope.is_specific())
                 .filter_map(Statement::into_currency);
+            let unit_currencies = (columns
+                .iter()
+                .filter(|_| checks_unit_columns && !has_heading))
+            .flat_map(|column| list_unit_currencies(column, heading));
+            let currencies = currencies
+                .chain(self.units.currencies)
+                .chain(unit_currencies);
             qualifiers.set_stated_currencies(currencies.collect());
         }
         Ok(unit_source)

@@ -9,7 +9,7 @@ use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::group_ids::is_placeholder;
 use crate::options::InputOptions;
 use crate::scale::{AMOUNT_WORDS, Scale, ScaleCell};
-use crate::stated_currencies::is_minor_unit;
+use crate::stated_currencies::{StatedCurrency, is_minor_unit};
 use crate::table::cell::{contains_word, iter_words, normalize_heading, trim_decimal_zeros};
 use crate::table::{AmountFormats, Cell, matches_column};
 
@@ -40,6 +40,8 @@ pub(super) struct UnitReader {
     /// The scales that the rows with an amount state, and whether one states none.
     row_scales: Vec<Scale>,
     has_unstated_row: bool,
+    /// The first cell of that column with each currency.
+    pub(super) currencies: Vec<StatedCurrency>,
 }
 
 impl UnitReader {
@@ -50,6 +52,7 @@ impl UnitReader {
             parser: DecimalParser::new(Rounding::Exact),
             row_scales: Vec::new(),
             has_unstated_row: false,
+            currencies: Vec::new(),
         };
         if reader.scale.is_some() && reader.reads_column() {
             let cause = "it excludes --column scale=HEADING".to_owned();
@@ -81,6 +84,14 @@ impl UnitReader {
             return Ok(Some(self.get_file_scale()));
         }
         self.parser.record_mark(line, cell);
+        if let Some(currency) = StatedCurrency::from_unit(line, cell.text)
+            && self
+                .currencies
+                .iter()
+                .all(|other| other.labels[0] != currency.labels[0])
+        {
+            self.currencies.push(currency);
+        }
         let parser = final_parser.filter(|_| !self.parser.has_proven_mark());
         match ScaleCell::classify_cell(cell, parser.unwrap_or(&self.parser)) {
             ScaleCell::Unit(scale) => {
@@ -99,11 +110,12 @@ impl UnitReader {
         }
     }
 
-    /// Returns the scale that the other columns may state, unless an option has answered them.
-    pub(super) fn find_column_scale(&self) -> Option<Scale> {
-        let has_only_currencies =
-            self.reads_column() && self.has_unstated_row && self.row_scales.is_empty();
-        (self.heading.is_none() || has_only_currencies).then(|| self.get_file_scale())
+    /// Returns the scale that another column may state: that of all rows, or else 1.
+    pub(super) fn get_common_scale(&self) -> Scale {
+        match self.row_scales[..] {
+            [scale] if !self.has_unstated_row => scale,
+            _ => self.get_file_scale(),
+        }
     }
 
     /// Refuses the first of `statements` whose scale the options neither apply nor dismiss.
@@ -221,6 +233,25 @@ pub(super) fn check_scale_column(
         }
         .attach_line(value.first_line))
     })
+}
+
+/// Returns the currencies in `column`, if it has only units and they are those of the amounts.
+pub(super) fn list_unit_currencies(
+    column: &OtherColumn,
+    amount_heading: &str,
+) -> Vec<StatedCurrency> {
+    let values = column.values.iter().filter(|value| value.is_significant());
+    let has_scale = |value: &ColumnValue| {
+        !is_minor_unit(&value.text) && Scale::find_statement(&value.text).is_some()
+    };
+    let has_units = (is_scale_heading(&column.heading, amount_heading)
+        || !has_other_subject(&column.heading) && values.clone().any(has_scale))
+        && values
+            .clone()
+            .all(|value| Scale::parse_text(&value.text).is_some());
+    (values.filter(|_| has_units))
+        .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
+        .collect()
 }
 
 /// Returns whether `heading` names the unit of something else, as `limit_unit` does.

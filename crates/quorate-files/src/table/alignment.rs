@@ -3,6 +3,7 @@
 //! A missing cell shifts the following ones to the left, and an unquoted `1,234.56` shifts them to
 //! the right. Both must be told from harmless rows that omit or add empty cells at their end.
 
+use super::ColumnType;
 use super::header::{Header, Schema};
 use super::records::Record;
 use super::split_numbers::{NextColumn, build_split_error};
@@ -26,6 +27,10 @@ pub(super) struct AlignmentCheck {
     /// Whether any column to the right of `number_index` has a number.
     has_later_number: bool,
     next_column: NextColumn,
+    /// The index of the column of groups or categories, if there is one.
+    group_index: Option<usize>,
+    /// The first line in which a comma within text may have shifted a cell into that column.
+    split_text_line: Option<usize>,
 }
 
 impl AlignmentCheck {
@@ -42,8 +47,15 @@ impl AlignmentCheck {
         let number_index = (schema.find_number_column())
             .and_then(|position| header.indices[position])
             .filter(|index| index + 1 < header.named_count);
+        let group_index = (schema.columns.iter().zip(header.indices).skip(1))
+            .filter(|(column, _)| {
+                matches!(column.column_type, ColumnType::Id | ColumnType::Category)
+            })
+            .find_map(|(_, index)| index);
         Self {
             separator,
+            group_index: group_index.filter(|_| separator == b','),
+            split_text_line: None,
             header_cell_count,
             named_count: header.named_count,
             has_other_columns: header.named_count > required_indices.len(),
@@ -68,6 +80,14 @@ impl AlignmentCheck {
         if cell_count != self.named_count || cell_count != first_row.1 {
             self.check_cell_count(record, first_row)?;
         }
+        if let Some(index) = self
+            .group_index
+            .filter(|&index| index > 1 && index < cell_count)
+            && !record.has_leading_space(1)
+            && (2..=index).any(|index| record.has_leading_space(index))
+        {
+            self.split_text_line.get_or_insert(record.line);
+        }
         match self.number_index {
             Some(index) => self.examine_later_cells(record, index),
             None => Ok(()),
@@ -80,6 +100,10 @@ impl AlignmentCheck {
         let may_be_shifted = self.has_later_number
             || !(self.are_required_columns_first || self.next_column.is_text());
         self.next_column.check_splits()?;
+        // If no row omits a cell, a split one has made its row too long.
+        if let Some(line) = self.split_text_line.filter(|_| self.short_row.is_some()) {
+            return Err(FileErrorKind::SplitText.attach_line(line));
+        }
         match self.short_row {
             Some((line, actual)) if may_be_shifted => Err(FileErrorKind::MissingCells {
                 actual,

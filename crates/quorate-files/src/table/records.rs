@@ -39,6 +39,12 @@ impl<'a> Record<'a> {
         }
     }
 
+    /// Returns whether the cell at `index` starts with one space and a letter, as text after a comma does.
+    pub(super) fn has_leading_space(&self, index: usize) -> bool {
+        (self.text[self.cell_ranges[index].clone()].strip_prefix(' '))
+            .is_some_and(|text| text.starts_with(char::is_alphabetic))
+    }
+
     /// Returns the text of the cells from `first_index` on.
     pub(super) fn iter_texts(&self, first_index: usize) -> impl Iterator<Item = &'a str> + Clone {
         (first_index..self.get_cell_count()).map(|index| self.get_text(index))

@@ -8,6 +8,7 @@ mod amounts;
 mod arrays;
 mod filters;
 mod formulas;
+mod further_columns;
 mod ids;
 mod input_files;
 mod lines;

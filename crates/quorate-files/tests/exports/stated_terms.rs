@@ -142,6 +142,7 @@ fn an_unknown_value_does_not_disable_the_check_of_its_column() {
             "exposure,bucket\nA,1,long\nA,0,medium\nA,4,short\n",
             "[A 5.00]",
         ),
+        ("exposure,entry\nA,1,Credit\nA,0,Manual\n", "[A 1.00]"),
         ("exposure,unit\nA,1,MM\nA,0,FX\n", "[A 1.00]"),
         ("exposure,factor\nA,1,0.01\nA,0,0.5\n", "[A 1.00]"),
         ("exposure,default_flag\nA,1,1\nA,2,0\nA,4,-1\n", "[A 7.00]"),

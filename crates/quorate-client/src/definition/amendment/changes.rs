@@ -209,14 +209,17 @@ impl AmendmentOptions {
             Some(ListSource::Columns(columns)) => {
                 self.parse_list(job, "table", TableSource::Columns(columns), definitions)?
             }
+            Some(ListSource::Rows(list)) if definitions.is_empty() => {
+                let columns = list.to_columns();
+                self.parse_list(job, "counterparties", TableSource::Columns(&columns), &[])?
+            }
             _ if !definitions.is_empty() || self.sheet.is_some() || self.column.is_some() => {
                 return Err(build_error(
                     "counterparties",
                     "this amendment needs the list as a file",
                 ));
             }
-            Some(ListSource::Rows(list)) => list.clone().into(),
-            None => CounterpartyList::clone(job.require_counterparties()?).into(),
+            _ => CounterpartyList::clone(job.require_counterparties()?).into(),
         };
         let mut parameters =
             JobParameters::new_report(job.get_id().with_occurrence(None), list, &options)?;
