@@ -150,12 +150,13 @@ impl ConfigFiles {
             );
             // The version alone is no reason to write the file, which may be read-only.
             let old_version = std::mem::replace(&mut old.policy.version, policy.version);
-            (policy.recipients).extend(
-                recipients
-                    .keys()
-                    .filter(|name| !old.policy.recipients.contains(name))
-                    .cloned(),
-            );
+            // The operator has deleted a name whose addition the file has recorded already.
+            let added = recipients.iter().filter(|(name, fingerprint)| {
+                let known = old.consent.added_recipients.get(*name);
+                !old.policy.recipients.contains(name)
+                    && known.is_none_or(|known| !known.contains(&fingerprint.to_string()))
+            });
+            (policy.recipients).extend(added.map(|(name, _)| name.clone()));
             approved.inspect(|roster| consent.approve_parties(roster));
             let mut document: DocumentMut = text
                 .parse()

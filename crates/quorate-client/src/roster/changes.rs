@@ -142,7 +142,9 @@ impl<E: Environment> Client<E> {
                 .await?;
             let roster = find_roster(&chain, &views, fingerprint)?;
             let versions = Vec::from_iter(iter_unapproved_versions(&roster, &views));
-            let recipients = BTreeMap::from_iter(versions.iter().flat_map(|version| {
+            // The stored policy may be older than the parties' record of an approval of `roster`.
+            let applied = (versions.iter()).chain([&roster]);
+            let recipients = BTreeMap::from_iter(applied.flat_map(|version| {
                 (version.get_change().into_iter())
                     .flat_map(|change| change.added_clients.keys())
                     .filter(|name| roster.find_by_name(name).is_some())

@@ -76,12 +76,14 @@ impl ProposalOptions {
             change
                 .added_parties
                 .extend(address.clone().map(|address| (name.clone(), address)));
-            let has_lacked_party = std::iter::successors(Some(roster.clone()), Roster::get_parent)
-                .any(|version| {
-                    version.find_by_name(&name).is_some_and(|id| {
-                        roster.get_member(id) == Some(member) && version.get_party(id).is_none()
+            let mut versions = std::iter::successors(Some(roster.clone()), Roster::get_parent);
+            // A rotation leaves the earlier key in the member file.
+            let has_lacked_party = roster.find_by_name(&name).is_some_and(|id| {
+                (versions.clone()).any(|version| version.get_member(id) == Some(member))
+                    && versions.any(|version| {
+                        version.get_member(id).is_some() && version.get_party(id).is_none()
                     })
-                });
+            });
             match address {
                 Some(_) if has_lacked_party => None,
                 None if !is_bank => change.added_clients.insert(name, member.keys),

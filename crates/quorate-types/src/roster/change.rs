@@ -153,11 +153,15 @@ fn derive_parameters(
     party_count: usize,
     change: &RosterChange,
 ) -> Result<SharingParameters, RosterError> {
-    let min_threshold = SharingParameters::with_default_threshold(party_count)?.threshold;
+    // A cluster that has chosen dealt randomness keeps it, which needs n <= 3t+1.
+    let keeps_dealing = old.is_dealt && old.party_count <= MAX_PRSS_PARTY_COUNT;
+    let mut min_threshold = SharingParameters::with_default_threshold(party_count)?.threshold;
+    if keeps_dealing {
+        min_threshold = min_threshold.max((party_count - 1).div_ceil(3));
+    }
     let nearest_threshold = old.threshold.clamp(min_threshold, (party_count - 1) / 2);
     let new = SharingParameters::new(party_count, change.threshold.unwrap_or(nearest_threshold))?;
-    // A cluster that has chosen dealt randomness keeps it.
-    match old.is_dealt && old.party_count <= MAX_PRSS_PARTY_COUNT {
+    match keeps_dealing {
         true => Ok(new.with_dealt_randomness()?),
         false => Ok(new),
     }

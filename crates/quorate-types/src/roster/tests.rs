@@ -224,3 +224,16 @@ fn a_live_roster_follows_only_its_own_chain_and_epoch() {
     assert!(!live.advance_to(&fork.unwrap()) && !live.advance_to(&first));
     assert_eq!(*live, added);
 }
+
+#[test]
+fn an_added_party_raises_the_threshold_as_far_as_dealt_randomness_requires() {
+    let parameters = SharingParameters::new(7, 2).unwrap();
+    let parameters = parameters.with_dealt_randomness().unwrap();
+    let (roster, _) = Roster::generate_with_banks(parameters, 8, &mut rand::rng());
+    let change = RosterChange {
+        added_parties: [("bank-08".to_owned(), "host:1".to_owned())].into(),
+        ..RosterChange::default()
+    };
+    let parameters = roster.apply_change(change).unwrap().get_parameters();
+    assert_eq!((parameters.threshold, parameters.is_dealt), (3, true));
+}

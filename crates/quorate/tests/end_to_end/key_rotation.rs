@@ -149,8 +149,9 @@ fn a_party_that_cannot_read_its_next_key_waits_for_it() {
     let next_path = consortium.get_path("alder/identity.key.next");
     fs::set_permissions(&next_path, Permissions::from_mode(0o644)).unwrap();
     complete_change(&consortium, &fingerprint, &BANKS[1..]);
+    // The party stores the roster just before it tries to replace the key.
     wait_until("the party has erased the old store", || {
-        !consortium.get_path("alder/data/records.log").exists()
+        consortium.read_file("alder/roster.toml").contains("links")
     });
     let log = consortium.read_file("alder/party.log");
     assert!(log.contains("identity.key.next"), "{log}");

@@ -264,3 +264,42 @@ fn a_client_does_not_follow_a_change_before_its_seal() {
     assert_eq!(outcome.exit_status, Some(3), "{outcome:?}");
     assert_eq!(consortium.read_file("a-desk/roster.toml"), old_roster);
 }
+
+#[test]
+#[ignore = "second tier"]
+fn a_repeated_approval_updates_a_restored_policy_and_keeps_a_deleted_recipient_out() {
+    let mut consortium = Consortium::create_members();
+    consortium.start_parties();
+    (consortium.run_quorate("key generate auditor --no-party --directory auditor"))
+        .expect_success();
+    let (name, backup) = (
+        "alder/client.toml",
+        consortium.read_file("alder/client.toml"),
+    );
+    let command = "roster propose --add auditor/auditor.member.toml";
+    let fingerprint = propose_change(&consortium, DESK, command);
+    complete_change(&consortium, &fingerprint, &BANKS);
+    let list_recipients_after_approval = || {
+        complete_change(&consortium, &fingerprint, &["alder"]);
+        let config: ClientConfig = read_toml_file(&consortium.get_path(name)).unwrap();
+        config.policy.recipients
+    };
+    consortium.write_file(name, backup);
+    assert_eq!(list_recipients_after_approval(), [DESK, "auditor"]);
+    consortium.edit_file(name, ", \"auditor\"", "");
+    assert_eq!(list_recipients_after_approval(), [DESK]);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_member_file_from_before_a_rotation_gives_its_bank_a_party() {
+    let mut consortium = Consortium::create_members();
+    consortium.start_parties();
+    let removal = propose_change(&consortium, DESK, "roster propose --remove-party cedar");
+    complete_change(&consortium, &removal, &BANKS);
+    consortium.run_as("cedar", "key rotate").expect_success();
+    let command = "roster propose --json --add cedar/cedar.member.toml";
+    let changes = consortium.run_as(DESK, command).parse_json()["changes"].take();
+    let expected = format!("add a party of cedar at {}", consortium.addresses[2]);
+    assert_eq!(changes, serde_json::json!([expected]));
+}
