@@ -201,7 +201,7 @@ fn the_input_of_a_late_bank_follows_its_ids_across_an_amendment() {
 
     let table = desk.call_api(&format!("GET /v1/jobs/{id}/outputs?format=csv"), "");
     let expected = format!(
-        "output,index,value,id,absent_banks,stale_banks\ntotal,0,{},C151,,bank-04\n",
+        "output,index,value,id,absent_banks,stale_banks,missing_banks\ntotal,0,{},C151,,bank-04,bank-04\n",
         totals[0].1
     );
     assert!(table.body.starts_with(&expected), "{}", table.body);
