@@ -61,7 +61,7 @@ pub(super) fn count_files(
     })
 }
 
-pub(super) fn assert_converted(
+fn assert_converted(
     cluster: &Cluster,
     indices: impl IntoIterator<Item = usize>,
     names: &BTreeSet<PlanDigest>,

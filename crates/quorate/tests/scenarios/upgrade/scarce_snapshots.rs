@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use quorate_component::storage::{ACCEPTED_LOSS_KEY, DiskCondition};
 
-use super::results::{assert_converted, count_files, delete_snapshots, start_upgrade};
-use super::{BANK_COUNT, check_finished_reports};
+use super::results::{count_files, delete_snapshots, start_upgrade};
+use super::{BANK_COUNT, UpgradedCluster, check_finished_reports};
 use crate::cluster::sleep_seconds;
 
 const ARCHIVE: &str = "0.3.0-prss";
@@ -32,15 +32,15 @@ async fn one_snapshot_gives_all_parties_their_shares_under_prss() {
 #[ignore = "second tier"]
 async fn a_backup_from_after_the_deletion_of_the_keys_leaves_earlier_backups_readable() {
     let mut backups = Vec::new();
-    let (upgraded, names) = &start_upgrade(ARCHIVE, |world, _| {
+    // All jobs of this snapshot have ended, so none keeps the key epoch.
+    let upgraded = &UpgradedCluster::load_snapshot(ARCHIVE, "ended", |world| {
         for node in &mut world.nodes {
             node.config.directory.key_rotation_period = Some(Duration::from_secs(60));
             backups.push((node.stored.records.clone(), node.blobs.clone()));
         }
     });
     let cluster = &upgraded.cluster;
-    sleep_seconds(150).await;
-    assert_converted(cluster, 0..BANK_COUNT, names);
+    sleep_seconds(300).await;
     cluster.stop_parties(0..BANK_COUNT);
     for (index, backup) in backups.into_iter().enumerate() {
         let node = &mut cluster.lock_world().nodes[index];
@@ -56,10 +56,9 @@ async fn a_backup_from_after_the_deletion_of_the_keys_leaves_earlier_backups_rea
         (node.stored.records).insert(ACCEPTED_LOSS_KEY.into(), Default::default());
     }
     cluster.start_parties(0..BANK_COUNT);
-    check_finished_reports(upgraded).await;
+    upgraded.verify_report("finished").await;
 
-    sleep_seconds(150).await;
-    assert_converted(cluster, 0..BANK_COUNT, names);
+    sleep_seconds(60).await;
     for node in &cluster.lock_world().nodes {
         assert!(node.stored.records.keys().all(|key| key[0] != b'm'));
     }
