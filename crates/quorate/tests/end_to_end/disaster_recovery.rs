@@ -54,27 +54,37 @@ pub fn assert_no_quorum(consortium: &Consortium, id: &str) {
     assert_eq!(outcome.exit_status, Some(3), "{outcome:?}");
 }
 
-#[test]
-#[ignore = "second tier"]
-fn lost_hosts_with_new_configurations_recover_before_they_vote() {
+/// Returns a stopped consortium with the finished job `daily`, which deodar has missed.
+fn finish_job_without_last_party() -> Consortium {
     let mut consortium = Consortium::create_members();
     consortium.start_parties();
     consortium.stop_party("deodar");
     create_job(&consortium, "daily");
     finish_job(&consortium, "daily", 1);
     (BANKS[..3].iter()).for_each(|bank| consortium.stop_party(bank));
+    consortium
+}
 
-    let script = "rm -r data party.state client.toml party.toml";
-    run_script(&consortium, "alder", script);
-    let options = format!("--address-override deodar={}", consortium.addresses[4]);
-    (consortium.create_config("alder", &consortium.fingerprint, &options)).expect_success();
-    run_script(&consortium, "birch", "rm -r data party.state");
+/// Checks that no quorum forms without cedar, the only party that still has the job `daily`.
+fn check_recovery_from_cedar(mut consortium: Consortium) {
     (["alder", "birch", "deodar"].iter()).for_each(|bank| consortium.start_party(bank));
     assert_no_quorum(&consortium, "daily");
 
     consortium.start_party("cedar");
     (consortium.run_as(DESK, "cluster status --wait --min-slack 1")).expect_success();
     verify_result(&consortium, "daily", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn lost_hosts_with_new_configurations_recover_before_they_vote() {
+    let consortium = finish_job_without_last_party();
+    let script = "rm -r data party.state client.toml party.toml";
+    run_script(&consortium, "alder", script);
+    let options = format!("--address-override deodar={}", consortium.addresses[4]);
+    (consortium.create_config("alder", &consortium.fingerprint, &options)).expect_success();
+    run_script(&consortium, "birch", "rm -r data party.state");
+    check_recovery_from_cedar(consortium);
 }
 
 #[test]
@@ -153,13 +163,7 @@ fn replaced_roster_refuses_the_leaked_key() {
 #[test]
 #[ignore = "second tier"]
 fn a_party_that_is_bootstrapped_again_recovers_before_it_votes() {
-    let mut consortium = Consortium::create_members();
-    consortium.start_parties();
-    consortium.stop_party("deodar");
-    create_job(&consortium, "daily");
-    finish_job(&consortium, "daily", 1);
-    (BANKS[..3].iter()).for_each(|bank| consortium.stop_party(bank));
-
+    let consortium = finish_job_without_last_party();
     for bank in &BANKS[..2] {
         run_script(
             &consortium,
@@ -169,10 +173,5 @@ fn a_party_that_is_bootstrapped_again_recovers_before_it_votes() {
         let command = format!("party bootstrap --timeout 0s --config {bank}/party.toml");
         consortium.run_quorate(&command).expect_success();
     }
-    (["alder", "birch", "deodar"].iter()).for_each(|bank| consortium.start_party(bank));
-    assert_no_quorum(&consortium, "daily");
-
-    consortium.start_party("cedar");
-    (consortium.run_as(DESK, "cluster status --wait --min-slack 1")).expect_success();
-    verify_result(&consortium, "daily", 1);
+    check_recovery_from_cedar(consortium);
 }
