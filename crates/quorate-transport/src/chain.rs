@@ -191,6 +191,15 @@ pub enum FetchError {
     Deferred,
 }
 
+impl FetchError {
+    pub(crate) fn from_connection_error(error: ConnectionError) -> Self {
+        match error.get_refusal_reason() {
+            Some(_) => Self::Refused,
+            None => Self::Unanswered,
+        }
+    }
+}
+
 /// Returns the answer of the [`ChainServer`] at the address of `party` in `config` to a member that knows `roster`.
 pub async fn fetch_chain(
     config: TransportConfig,
@@ -219,10 +228,7 @@ pub async fn fetch_chain(
     let (connector, _shutdown) = Connector::new(config, sockets).or(Err(FetchError::Unanswered))?;
     (request_answer(&connector, party, (reader, roster.get_version()), limiter).await)
         .inspect_err(|error| tracing::debug!(%party, %error, "cannot fetch the chain"))
-        .map_err(|error| match error.get_refusal_reason() {
-            Some(_) => FetchError::Refused,
-            None => FetchError::Unanswered,
-        })?
+        .map_err(FetchError::from_connection_error)?
         .ok_or(FetchError::Deferred)
 }
 

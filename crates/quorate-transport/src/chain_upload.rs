@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 
 use crate::TransportError;
+use crate::chain::FetchError;
 use crate::config::TransportConfig;
 use crate::connector::{Connector, SocketFactory, apply_handshake_timeout, run_handshakes};
 use crate::error::ConnectionError;
@@ -115,7 +116,11 @@ impl Service for ReceiverState {
 }
 
 /// Sends the links of `roster` that `party` lacks to its address in `config`. Returns the version that it had before.
-pub async fn upload_chain(config: TransportConfig, party: PartyId, roster: &Roster) -> Option<u32> {
+pub async fn upload_chain(
+    config: TransportConfig,
+    party: PartyId,
+    roster: &Roster,
+) -> Result<u32, FetchError> {
     let member = config.find_own_member().unwrap_or(MemberId(0));
     let sockets = SocketFactory::new(member, config.links_file.clone(), false);
     let config = TransportConfig {
@@ -123,10 +128,11 @@ pub async fn upload_chain(config: TransportConfig, party: PartyId, roster: &Rost
         roster_fingerprint: derive_fingerprint(roster),
         ..config
     };
-    let (connector, _shutdown) = Connector::new(config, sockets.ok()?).ok()?;
+    let sockets = sockets.or(Err(FetchError::Unanswered))?;
+    let (connector, _shutdown) = Connector::new(config, sockets).or(Err(FetchError::Unanswered))?;
     (send_links(&connector, party, roster).await)
         .inspect_err(|error| tracing::debug!(%party, %error, "cannot upload the chain"))
-        .ok()
+        .map_err(FetchError::from_connection_error)
 }
 
 async fn send_links(

@@ -141,8 +141,11 @@ impl ChainFetcher {
         }
         match upload_chain(self.transport.clone(), party, &self.roster).await {
             // The party applies the links later, so a refusal now would prove nothing.
-            Some(version) if version < self.roster.get_version() => Err(FetchError::Unanswered),
-            _ => fetch().await,
+            Ok(version) if version < self.roster.get_version() => Err(FetchError::Unanswered),
+            Ok(_) => fetch().await,
+            Err(FetchError::Refused) => answer,
+            // The next refusal repeats an upload that has been interrupted.
+            Err(error) => Err(error),
         }
     }
 
