@@ -22,6 +22,9 @@ pub struct JobFilter {
     pub after: Option<(Timestamp, JobId)>,
     /// The size of the page, if it is below [`crate::limits::MAX_LISTED_JOB_COUNT`].
     pub max_count: Option<usize>,
+    /// Only the jobs that had not ended at this time, and whose creation may have been decided after their
+    /// opening time: single jobs, and the occurrences that opened before the first of their series ended.
+    pub backdated_ends_since: Option<Timestamp>,
 }
 
 /// Selects jobs by their state.
@@ -30,7 +33,7 @@ pub enum StateFilter {
     /// Every job.
     #[default]
     Any,
-    /// The jobs of which the party has stored a result, or may have.
+    /// The jobs of which the party has stored a result, or may have. That of one report of a set counts.
     Finished,
     /// The jobs that have a result or can still get one.
     NotFailed,

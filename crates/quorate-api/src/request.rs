@@ -243,6 +243,9 @@ pub enum ResponseBody {
     InputHeld,
     /// By bank, the newest input to a series that the parties keep.
     NewestInputs(Vec<Option<InputRecord>>),
+    /// Replaces `Status` and `Jobs` while the party may lack jobs or decisions that other parties have
+    /// confirmed. The views count as lower bounds, and an omitted job may exist.
+    ProvisionalJobs(Vec<JobView>),
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].

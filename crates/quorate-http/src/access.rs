@@ -1,6 +1,5 @@
 //! Authenticates a request, checks its token's role, and logs who reads a result or changes anything.
 
-use std::future::ready;
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
@@ -8,13 +7,15 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use quorate_client::{OWNER_TOKEN_NAME, TokenRole, TokenStore};
 
 use crate::error::{ApiError, ErrorCode};
 use crate::guard::get_header;
 use crate::token::{Token, hash_bearer_token};
 
+/// The route whose stream reports an error in its last line.
+const RESULT_STREAM_ROUTE: &str = "/v1/jobs/{id}/results";
 /// The query parameters that name the object of a request. Others can hold an amount.
 const LOGGED_PARAMETERS: [&str; 8] = [
     "report",
@@ -157,13 +158,36 @@ pub(crate) async fn authorize_request(
     if permission == Permission::ReadResults {
         identify_caller()?;
         if response.size_hint().exact().is_none() {
-            let is_valid = move |_: &_| ready(identify_caller().is_ok());
-            response = response
-                .map(|body| Body::from_stream(body.into_data_stream().take_while(is_valid)));
+            let has_error_line = route.as_str() == RESULT_STREAM_ROUTE;
+            response = response.map(|body| guard_stream(body, identify_caller, has_error_line));
         }
     }
     response.extensions_mut().insert(caller);
     Ok(response)
+}
+
+/// Ends `body` in place of its first chunk for which `identify_caller` fails. With `has_error_line`, the error
+/// is the last line. Otherwise the response is aborted, so that it never looks complete.
+fn guard_stream(
+    body: Body,
+    identify_caller: impl Fn() -> Result<Caller, ApiError> + Send + 'static,
+    has_error_line: bool,
+) -> Body {
+    let state = Some((body.into_data_stream(), identify_caller));
+    Body::from_stream(stream::unfold(state, move |state| async move {
+        let (mut chunks, identify_caller) = state?;
+        let chunk = chunks.next().await?;
+        let Err(error) = identify_caller() else {
+            return Some((chunk, Some((chunks, identify_caller))));
+        };
+        let last_chunk = match serde_json::to_string(&error) {
+            Ok(line) if has_error_line => Ok((line + "\n").into()),
+            _ => Err(axum::Error::new(
+                "the token of the request is no longer valid",
+            )),
+        };
+        Some((last_chunk, None))
+    }))
 }
 
 /// Returns the path of `uri` with the [`LOGGED_PARAMETERS`].

@@ -78,6 +78,8 @@ use crate::register::context::Context;
 pub enum RegisterEvent {
     /// The party has caught up and votes. It repeats if a peer reveals a rollback of this party.
     Synced,
+    /// [`Registers::has_recovered_decisions`] has become true later than `Synced`.
+    Recovered,
     /// This party votes for `value`, which is decided unless the register is contested.
     Probable {
         /// The register.
@@ -134,6 +136,8 @@ pub struct Registers {
     is_source: bool,
     /// Present until this incarnation may vote.
     sync: Option<SyncProgress>,
+    /// The registers that had an accepted value at the end of the sync. Decided ones are removed lazily.
+    recovering_keys: Vec<RegisterKey>,
     open_registers: BTreeMap<RegisterKey, OpenRegister>,
     /// The open registers to which the voting rules must be applied again.
     changed_keys: BTreeSet<RegisterKey>,
@@ -169,6 +173,7 @@ impl Registers {
             incarnations: Incarnations::default(),
             is_source: false,
             sync: None,
+            recovering_keys: Vec::new(),
             open_registers: BTreeMap::new(),
             conflicts: Conflicts::new(),
             changed_keys: BTreeSet::new(),
@@ -238,9 +243,15 @@ impl Registers {
         self.log.iter_archive_entries()
     }
 
-    /// Returns whether the party has caught up since its start, so that it may answer clients.
+    /// Returns whether the party has caught up since its start, so that it votes.
     pub fn is_synced(&self) -> bool {
         self.sync.is_none()
+    }
+
+    /// Returns whether the party knows every decision that was made before its start, so that it may answer
+    /// clients. A power loss at all parties can leave only the votes of a decision.
+    pub fn has_recovered_decisions(&self) -> bool {
+        self.is_synced() && self.recovering_keys.is_empty()
     }
 
     /// Returns the continuity value, or `None` while this party recovers it.
@@ -379,6 +390,9 @@ impl Registers {
             self.apply_seal(context);
         }
         self.events.extend(self.continuity.poll_event());
+        if self.events.is_empty() {
+            self.advance_recovery();
+        }
         if self.events.is_empty() {
             self.start_write(context);
             self.answer_pull_requests(context);

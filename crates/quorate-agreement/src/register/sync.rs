@@ -161,6 +161,24 @@ impl Registers {
             self.writer.mark_vote_dirty(key.clone());
             self.changed_keys.insert(key.clone());
         }
+        // A decision needs 2t+1 acceptances, so the sync has read the decision or an acceptance.
+        self.recovering_keys = (self.open_registers.iter())
+            .filter(|(_, register)| register.instance.vote.get_accepted_ballot().is_some())
+            .map(|(key, _)| key.clone())
+            .collect();
         self.events.push_back(RegisterEvent::Synced);
+    }
+
+    /// Removes the last `recovering_keys` while they are decided. The parties that have removed a group
+    /// never vote in it, so a removal that lacks its proof is not awaited.
+    pub(super) fn advance_recovery(&mut self) {
+        while let Some(key) = self.recovering_keys.last()
+            && (!self.is_pending(key) || self.removals.claims.covers_key(key))
+        {
+            self.recovering_keys.pop();
+            if self.has_recovered_decisions() {
+                self.events.push_back(RegisterEvent::Recovered);
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The operations that give an auditor evidence: the proof of an input's file, and the export of a period.
 
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use quorate_api::statement::InputReceipt;
 use quorate_circuit::Program;
 use quorate_files::FileSource;
 use quorate_transport::membership::ConfigError;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -60,6 +62,8 @@ pub struct AuditExport<E: Environment> {
     timeout: Duration,
     /// The next page, or `None` after the last line.
     filter: Option<JobFilter>,
+    /// The period, from its inclusive start to its exclusive end.
+    period: Range<Timestamp>,
     /// The scope, until the first line has it.
     scope: Option<ExportScope>,
     signer: LineSigner,
@@ -125,6 +129,7 @@ impl<E: Environment> Client<E> {
                 max_count: Some(BATCH_JOB_COUNT),
                 ..JobFilter::default()
             }),
+            period: since..until,
             scope: Some(ExportScope {
                 since: format_precise_time(since),
                 until: format_precise_time(until),
@@ -140,23 +145,41 @@ impl<E: Environment> Client<E> {
 impl<E: Environment> AuditExport<E> {
     /// Returns the next lines, or `None` after the last one. After an error, the call can be repeated.
     pub async fn read_lines(&mut self) -> Result<Option<String>, ClientError> {
-        let Some(filter) = &self.filter else {
+        let Some(mut filter) = self.filter.clone() else {
             return Ok(None);
         };
         let (client, timeout) = (&self.client, self.timeout);
-        let deadline = client.compute_deadline(timeout);
-        let read_page =
-            |client| async move { list_confirmed_jobs(&client, filter.clone(), deadline).await };
-        let jobs = client.follow_epochs(read_page).await?;
-        let batch = try_join_all(
-            jobs.iter()
-                .map(|job| build_statements(client, job, timeout)),
-        )
-        .await?;
-        self.filter = jobs.get(BATCH_JOB_COUNT - 1).map(|last| JobFilter {
-            after: Some((last.opened_at, last.id.clone())),
-            ..filter.clone()
-        });
+        let mut jobs = Vec::new();
+        let next_filter = loop {
+            let (page_filter, deadline) = (&filter, client.compute_deadline(timeout));
+            let read_page = |client| async move {
+                list_confirmed_jobs(&client, page_filter.clone(), deadline).await
+            };
+            let page = client.follow_epochs(read_page).await?;
+            let after =
+                (page.get(BATCH_JOB_COUNT - 1)).map(|last| (last.opened_at, last.id.clone()));
+            let is_backdated = filter.backdated_ends_since.is_some();
+            let has_ended_in_period = |job: &JobStatus| {
+                job.state >= JobState::Failed
+                    && (job.finished_at).is_none_or(|time| self.period.contains(&time))
+            };
+            jobs.extend((page.into_iter()).filter(|job| !is_backdated || has_ended_in_period(job)));
+            if after.is_some() || is_backdated {
+                break after.is_some().then_some(JobFilter { after, ..filter });
+            }
+            // A creation can be decided after the export of the period in which its job opens. The job then
+            // ends after that period, so the export of the period in which it ends has it too.
+            filter = JobFilter {
+                since: None,
+                until: Some(self.period.start),
+                after: None,
+                backdated_ends_since: Some(self.period.start),
+                ..filter
+            };
+        };
+        let batch =
+            try_join_all((jobs.iter()).map(|job| build_statements(client, job, timeout))).await?;
+        self.filter = next_filter;
         let statements = (self.scope.take().map(Statement::Start).into_iter())
             .chain(batch.into_iter().flatten())
             .chain(self.filter.is_none().then_some(Statement::End));

@@ -333,14 +333,16 @@ impl<E: Environment> Client<E> {
         .await
     }
 
-    /// Returns the newest occurrence of the series `id` that has a result, or else `id`.
+    /// Returns the newest occurrence of the series `id` that has a result, or else `id`. Of a set, only
+    /// the result of `report` counts.
     pub async fn find_last_finished(
         &self,
         id: &JobId,
+        report: Option<&str>,
         deadline: Timestamp,
     ) -> Result<JobId, ClientError> {
         self.follow_epochs(|client| async move {
-            let last_id = find_last_result(&client, id, deadline).await?;
+            let last_id = find_last_result(&client, id, report, deadline).await?;
             Ok(last_id.unwrap_or_else(|| id.clone()))
         })
         .await

@@ -15,7 +15,7 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::output::result::JobResult;
-use crate::state::job::{Job, download_job, read_instance, read_schedule};
+use crate::state::job::{Job, download_job, read_definition, read_instance, read_schedule};
 use crate::state::status::find_last_occurrence;
 
 /// A position in the results of a series.
@@ -136,14 +136,22 @@ pub(crate) async fn wait_for_comparison<E: Environment>(
             Err(ClientError::Unfinished(_) | ClientError::Timeout { .. }) => {}
             outcome => return outcome,
         }
-        // This needs the answer of one party, so it fails only if none answers.
-        let (id, deadline) = (&result.job.get_id(), client.compute_deadline(timeout));
-        client
-            .follow_epochs(
-                |client| async move { read_schedule(&client, id, false, deadline).await },
-            )
-            .await?;
+        check_connection(client, &result.job.get_id(), timeout).await?;
     }
+}
+
+/// Reads the definition of the job `id`. That needs the answer of one party, so it times out only if none answers.
+async fn check_connection<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    timeout: Duration,
+) -> Result<(), ClientError> {
+    let deadline = client.compute_deadline(timeout);
+    client
+        .follow_epochs(
+            |client| async move { read_definition(&client, id, deadline).await.map(drop) },
+        )
+        .await
 }
 
 pub(crate) async fn wait_for_next_result<E: Environment>(
@@ -152,12 +160,22 @@ pub(crate) async fn wait_for_next_result<E: Environment>(
     timeout: Duration,
 ) -> Result<Option<Result<JobResult, FailedJob>>, ClientError> {
     // A repeated attempt would restart a download, so one that makes progress does not time out.
-    let client = &client.clone().with_progress_timeout(timeout);
+    let mut client = client.clone().with_progress_timeout(timeout);
+    // The ID of a series names the occurrence of the call's start, however long the parties' time is unknown.
+    (client.started_at).get_or_insert(client.environment.get_time());
+    let client = &client;
     while let Some(id) = &cursor.id {
         let deadline = client.compute_deadline(timeout);
-        let (_, instance) = client
-            .follow_epochs(|client| async move { read_schedule(&client, id, true, deadline).await })
-            .await?;
+        let read_instance =
+            |client| async move { read_schedule(&client, id, true, deadline).await };
+        let instance = match client.follow_epochs(read_instance).await {
+            // Parties that have started without a quorum do not know the time that selects the occurrence.
+            Err(ClientError::Timeout { .. }) if id.get_occurrence().is_none() => {
+                check_connection(client, id, timeout).await?;
+                continue;
+            }
+            outcome => outcome?.1,
+        };
         let id = cursor.id.insert(instance.get_id()).clone();
         match fetch_next_result(client, id, cursor, client.compute_deadline(timeout)).await {
             Ok(None) => cursor.advance_job(),

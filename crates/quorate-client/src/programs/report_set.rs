@@ -121,7 +121,7 @@ fn find_report(job: &Job, name: Option<&str>) -> Result<(u8, Arc<SetReport>), Cl
 }
 
 /// Like [`find_report`], and refuses a report that `member` does not receive.
-fn find_own_report(
+pub(crate) fn find_own_report(
     job: &Job,
     member: MemberId,
     name: Option<&str>,

@@ -26,9 +26,12 @@ const MIN_LINK_BYTES_PER_MILLISECOND: usize = 100;
 pub(crate) struct JobViews {
     quorum_size: usize,
     party_count: usize,
+    threshold: usize,
     max_answer_bytes: usize,
     /// The latest answer of each party.
     answers: BTreeMap<PartyId, BTreeMap<JobId, JobView>>,
+    /// The parties whose latest answers are provisional.
+    provisional_parties: BTreeSet<PartyId>,
     /// The first known progress that each party has reported for each job that has not ended there.
     first_progress: BTreeMap<(PartyId, JobId), StoredProgress>,
 }
@@ -63,6 +66,8 @@ impl JobViews {
         let mut views = Self {
             quorum_size: client.get_quorum_size(),
             party_count: client.roster.get_parties().len(),
+            threshold: client.roster.get_parameters().threshold,
+            provisional_parties: BTreeSet::new(),
             max_answer_bytes: 0,
             answers: BTreeMap::new(),
             first_progress: BTreeMap::new(),
@@ -105,6 +110,13 @@ impl JobViews {
         self.answers.len() >= self.quorum_size
     }
 
+    /// Returns whether 2t+1 parties have answered, and every quorum that has confirmed a command has a
+    /// member whose answer is not provisional. More than t such answers outvote fast clocks.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        let count = self.answers.len() - self.provisional_parties.len();
+        self.has_quorum() && count > self.threshold.max(self.party_count - self.quorum_size)
+    }
+
     pub(crate) fn count_answers(&self) -> usize {
         self.answers.len()
     }
@@ -130,7 +142,7 @@ impl JobViews {
     /// Returns whether the views of the job `id` show all progress that 2t+1 parties can have stored.
     pub(crate) fn is_conclusive(&self, id: &JobId) -> bool {
         let views = self.list_views(id);
-        let silent_count = self.party_count - self.answers.len();
+        let silent_count = self.party_count - self.answers.len() + self.provisional_parties.len();
         let get_progress = |party: &PartyId| {
             let progress = self.first_progress.get(&(*party, id.clone()));
             progress.copied().unwrap_or(StoredProgress::Layer(0))
@@ -138,19 +150,27 @@ impl JobViews {
         let exceeds_commit = |progress: &StoredProgress| {
             (views.iter()).all(|view| *progress > StoredProgress::Layer(view.committed_layer))
         };
-        let progress = self.answers.keys().map(get_progress);
-        self.has_quorum()
+        let progress = (self.answers.keys())
+            .filter(|party| !self.provisional_parties.contains(party))
+            .map(get_progress);
+        self.is_confirmed()
             && (views.iter().any(|view| view.state >= JobState::Failed)
                 || silent_count + progress.filter(exceeds_commit).count() < self.quorum_size)
     }
 
     fn is_confirmation_expected(&self) -> bool {
-        (self.list_ids().into_iter())
-            .any(|id| !self.is_conclusive(id) && self.list_views(id).into_iter().any(is_advancing))
+        let is_expected = |id| {
+            !self.provisional_parties.is_empty()
+                || self.list_views(id).into_iter().any(is_advancing)
+        };
+        !self.is_confirmed()
+            || (self.list_ids().into_iter()).any(|id| !self.is_conclusive(id) && is_expected(id))
     }
 
     fn get_grace_period(&self) -> Duration {
-        if (self.answers.values().flat_map(BTreeMap::values)).any(is_advancing) {
+        if (self.answers.values().flat_map(BTreeMap::values)).any(is_advancing)
+            || (self.has_quorum() && !self.provisional_parties.is_empty())
+        {
             RUNNING_GRACE_PERIOD
         } else {
             GRACE_PERIOD
@@ -165,12 +185,17 @@ impl JobViews {
     fn insert_answer(&mut self, (party, answer): (PartyId, ResponseBody)) {
         let size_bytes = postcard::experimental::serialized_size(&answer).unwrap_or(0);
         self.max_answer_bytes = self.max_answer_bytes.max(size_bytes);
-        let views = match answer {
-            ResponseBody::Status(view) => vec![*view],
-            ResponseBody::Jobs(views) => views,
+        let (views, is_provisional) = match answer {
+            ResponseBody::Status(view) => (vec![*view], false),
+            ResponseBody::Jobs(views) => (views, false),
+            ResponseBody::ProvisionalJobs(views) => (views, true),
             _ => return,
         };
-        for view in views.iter().filter(|view| view.state < JobState::Failed) {
+        match is_provisional {
+            true => self.provisional_parties.insert(party),
+            false => self.provisional_parties.remove(&party),
+        };
+        for view in (views.iter()).filter(|view| !is_provisional && view.state < JobState::Failed) {
             let progress = self.first_progress.entry((party, view.id.clone()));
             let progress = progress.or_insert(StoredProgress::Unknown);
             *progress = view.stored_progress.min(*progress);

@@ -8,6 +8,7 @@ use quorate_api::job_filter::{JobFilter, StateFilter};
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::{JobFailure, Participation};
+use quorate_api::refusal::Refusal;
 use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
 use quorate_files::StaleInput;
 use quorate_types::ids::{BankId, BankSet, PartySet};
@@ -18,7 +19,9 @@ use crate::client::{Client, get_bank_name, get_bank_names, get_party_names};
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::output::stale_inputs::describe_stale_input;
+use crate::programs::report_set::find_own_report;
 use crate::requests::exchange::Exchange;
+use crate::state::job::{download_job, read_instance};
 use crate::state::job_views::JobViews;
 
 /// How long the client waits for a quorum after the first answer.
@@ -202,10 +205,11 @@ pub(crate) async fn list_confirmed_jobs<E: Environment>(
     read_page(client, filter, "listing the jobs", deadline, |_| false).await
 }
 
-/// Returns the newest occurrence of the series `id` whose result can be fetched.
+/// Returns the newest occurrence of the series `id` whose result, or whose `report` of a set, can be fetched.
 pub(crate) async fn find_last_result<E: Environment>(
     client: &Client<E>,
     id: &JobId,
+    report: Option<&str>,
     deadline: Timestamp,
 ) -> Result<Option<JobId>, ClientError> {
     let mut filter = JobFilter {
@@ -217,10 +221,49 @@ pub(crate) async fn find_last_result<E: Environment>(
     loop {
         let activity = "finding the last result";
         match (read_page(client, filter.clone(), activity, deadline, |_| false).await?).pop() {
-            Some(status) if status.state != JobState::Finished => {
+            Some(status)
+                if status.state != JobState::Finished
+                    && !has_finished_report(client, &status.id, report, deadline).await? =>
+            {
                 filter.after = Some((status.opened_at, status.id));
             }
             status => return Ok(status.map(|status| status.id)),
+        }
+    }
+}
+
+/// Returns whether the job `id` is a set whose report `name` has finished. Without `name`, that is the
+/// report which a request for the result would select.
+async fn has_finished_report<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    name: Option<&str>,
+    deadline: Timestamp,
+) -> Result<bool, ClientError> {
+    let (party, instance) = read_instance(client, id, false, deadline).await?;
+    if !instance.get_specification().is_report() {
+        return Ok(false);
+    }
+    let job = match download_job(client, party, instance, deadline).await {
+        Err(ClientError::Refused(Refusal::ContentMissing | Refusal::DeletedJob(_))) => {
+            return Ok(false);
+        }
+        job => job?,
+    };
+    let Ok((index, _)) = find_own_report(&job, client.member, name) else {
+        return Ok(false);
+    };
+    let request = RequestBody::GetStatus(id.with_report(Some(index)));
+    let mut exchange =
+        Exchange::start_request(client, "finding the last result", request, deadline);
+    loop {
+        let views = JobViews::collect_answers(client, &mut exchange).await?;
+        let status = merge_views(client, &views, &id.with_report(Some(index)));
+        if let Some(status) = status.filter(|status| status.has_quorum) {
+            return Ok(status.state == JobState::Finished);
+        }
+        for party in client.roster.get_parties().iter() {
+            exchange.repeat_request(party, PAGE_RETRY_DELAY);
         }
     }
 }
@@ -262,7 +305,7 @@ async fn read_page<E: Environment>(
             remove_deleted_jobs(client, &views, &mut jobs, activity, deadline).await?;
             page.extend(jobs);
         }
-        let is_confirmed = views.has_quorum() && page.iter().all(|status| status.has_quorum);
+        let is_confirmed = views.is_confirmed() && page.iter().all(|status| status.has_quorum);
         if is_confirmed || is_sufficient(&page) {
             return Ok(page);
         }
@@ -326,13 +369,16 @@ pub(crate) async fn find_last_occurrence<E: Environment>(
         ..filter
     });
     // A result is released by 2t+1 parties, so every quorum has a party that knows of it.
-    let answers = Exchange::start_request(client, "finding the last result", request, deadline)
-        .collect_quorum(|_, answer| match answer {
-            ResponseBody::Jobs(views) => Some(views),
-            _ => None,
-        })
-        .await?;
-    let views = answers.into_iter().flat_map(|(_, views)| views);
+    let mut exchange =
+        Exchange::start_request(client, "finding the last result", request, deadline);
+    let mut answers = Vec::new();
+    while answers.len() < client.get_quorum_size() {
+        match exchange.receive_answer().await? {
+            (_, ResponseBody::Jobs(views)) => answers.push(views),
+            (party, _) => exchange.repeat_request(party, PAGE_RETRY_DELAY),
+        }
+    }
+    let views = answers.into_iter().flatten();
     Ok(views.map(|view| view.id).max())
 }
 

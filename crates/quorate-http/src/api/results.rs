@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use quorate_client::{AuditDocument, FailedJob, JobId, JobResult, ResultCursor};
+use quorate_client::{AuditDocument, ClientError, FailedJob, JobId, JobResult, ResultCursor};
 use quorate_files::{
     CsvColumn, CsvColumns, Report, ReportChanges, ReportComparison, format_amount,
 };
@@ -253,7 +253,7 @@ async fn get_changes(
         content_type = "application/x-ndjson"),
     ErrorResponses))]
 async fn follow_reports(
-    State(state): State<ApiState>,
+    State(mut state): State<ApiState>,
     JobPath(id): JobPath,
     Parameters {
         query,
@@ -262,12 +262,23 @@ async fn follow_reports(
         ..
     }: Parameters<FollowQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
+    state.client = state.client.with_elapsed_time(Duration::ZERO);
     // Like the later downloads of a follower, this one continues while it makes progress.
     let client = state.client.clone().with_progress_timeout(timeout);
-    let job = client.get_job_for_display(&id, deadline).await?;
-    job.require_report()?;
-    job.check_recipient(state.client.get_member(), query.report.as_deref())?;
-    let cursor = ResultCursor::new(job.get_id(), query.report);
+    let id = match client.get_job_for_display(&id, deadline).await {
+        // Below quorum the stream waits, and a refusal becomes its last line.
+        Err(ClientError::Timeout {
+            is_disconnected: false,
+            ..
+        }) => id,
+        job => {
+            let job = job?;
+            job.require_report()?;
+            job.check_recipient(state.client.get_member(), query.report.as_deref())?;
+            job.get_id()
+        }
+    };
+    let cursor = ResultCursor::new(id, query.report);
     let lines = futures_util::stream::unfold(Some((state, cursor)), move |position| async move {
         let (state, mut cursor) = position?;
         let line = read_result_line(&state, &mut cursor, timeout)
@@ -314,7 +325,9 @@ pub(super) async fn fetch_result(
 ) -> Result<(JobResult, AuditDocument), ApiError> {
     let client = &state.client;
     if query.last_finished {
-        id = client.find_last_finished(&id, deadline).await?;
+        id = client
+            .find_last_finished(&id, query.report.as_deref(), deadline)
+            .await?;
     }
     let result = client
         .get_named_result(&id, query.report.as_deref(), query.wait, deadline)

@@ -475,7 +475,9 @@ impl Directory {
         }
         loop {
             match self.registers.poll_event(context)? {
-                RegisterEvent::Synced => return Some(Command::AdvanceAllJobs),
+                RegisterEvent::Synced | RegisterEvent::Recovered => {
+                    return Some(Command::AdvanceAllJobs);
+                }
                 RegisterEvent::ContinuityChanged => return Some(Command::UpdateContinuity),
                 RegisterEvent::Decided { key, .. } if is_roster_key(&key) => {
                     if let Some(members) = self.advance_roster() {

@@ -89,6 +89,11 @@ impl Directory {
         self.registers.is_synced()
     }
 
+    /// See [`Registers::has_recovered_decisions`].
+    pub(crate) fn has_recovered_decisions(&self) -> bool {
+        self.registers.has_recovered_decisions()
+    }
+
     /// Returns whether the party has synchronized its registers and holds any PRSS keys it needs.
     pub(crate) fn is_ready(&self) -> bool {
         self.registers.is_synced() && self.keys.find_plan_epoch().is_some()
@@ -192,7 +197,7 @@ impl Directory {
     /// predecessor on.
     pub(crate) fn find_final_job(&self, id: &JobId) -> Result<Option<&Job>, Refusal> {
         let job = self.find_job(id)?;
-        Ok(job.filter(|job| self.registers.is_synced() && job.has_final_definition()))
+        Ok(job.filter(|job| self.has_recovered_decisions() && job.has_final_definition()))
     }
 
     pub(crate) fn check_not_deleted(&self, id: &JobId) -> Result<(), Refusal> {

@@ -64,7 +64,7 @@ impl Directory {
             RosterRequest::Read { known_version } => {
                 Ok(self.build_roster_answer(member, *known_version))
             }
-            _ if !self.registers.is_synced() => Ok(ResponseBody::Busy),
+            _ if !self.has_recovered_decisions() => Ok(ResponseBody::Busy),
             RosterRequest::Propose(proposal) => {
                 self.members.accept_proposal(&mut self.registers, proposal)
             }

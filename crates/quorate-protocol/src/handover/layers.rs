@@ -18,6 +18,9 @@ pub(super) fn answer_query(
     id: JobId,
     sent_at: Timestamp,
 ) -> Option<Answer> {
+    if !resources.directory.has_recovered_decisions() {
+        return None;
+    }
     match read_status(context, resources, runs, &id).ok()?? {
         ResponseBody::Status(view) => {
             Some(Answer::Layers(id, sent_at, RunProgress::from_view(&view)))

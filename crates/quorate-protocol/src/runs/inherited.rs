@@ -20,6 +20,8 @@ pub struct RunProgress {
     committed_layer: u32,
     stored_progress: Option<StoredProgress>,
     is_finished: bool,
+    /// Whether an old party reports a failure. This epoch shows that only once it has decided the outcome.
+    has_failed: bool,
     finished_at: Option<Timestamp>,
 }
 
@@ -31,7 +33,10 @@ impl RunProgress {
             stored_progress: Some(view.stored_progress)
                 .filter(|&progress| progress != StoredProgress::Unknown),
             is_finished: view.state == JobState::Finished,
-            finished_at: view.finished_at,
+            has_failed: view.state == JobState::Failed,
+            finished_at: view
+                .finished_at
+                .filter(|_| view.state == JobState::Finished),
         }
     }
 
@@ -40,6 +45,7 @@ impl RunProgress {
         self.committed_layer = self.committed_layer.max(other.committed_layer);
         self.stored_progress = self.stored_progress.max(other.stored_progress);
         self.is_finished |= other.is_finished;
+        self.has_failed |= other.has_failed;
         self.finished_at = self.finished_at.into_iter().chain(other.finished_at).min();
     }
 
@@ -52,6 +58,8 @@ impl RunProgress {
             .map_or(committed, |stored| stored.max(committed));
         if self.is_finished {
             (view.state, view.finished_at) = (JobState::Finished, self.finished_at);
+        } else if self.has_failed {
+            view.stored_progress = StoredProgress::Unknown;
         }
     }
 }

@@ -41,7 +41,8 @@ fn is_register_open(
     directory: &Directory,
     register: &AmendmentRegister,
 ) -> bool {
-    directory.is_synced() && register.job.get_amendment_deadline() > Some(context.get_wall_time())
+    directory.has_recovered_decisions()
+        && register.job.get_amendment_deadline() > Some(context.get_wall_time())
 }
 
 /// Answers once the first undecided amendment register of the series `id` can still be won.
@@ -68,7 +69,8 @@ pub(super) fn read_amendment_register(
 }
 
 pub(super) fn read_newest_inputs(directory: &Directory, member: MemberId, id: &JobId) -> Outcome {
-    let is_known = find_own_series(directory, member, id)?.is_some() && directory.is_synced();
+    let is_known =
+        find_own_series(directory, member, id)?.is_some() && directory.has_recovered_decisions();
     Ok(is_known.then(|| ResponseBody::NewestInputs(directory.list_newest_inputs(id))))
 }
 

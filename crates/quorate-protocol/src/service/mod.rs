@@ -5,6 +5,7 @@ mod corrections;
 mod held_content;
 mod held_inputs;
 mod input_commit;
+mod listing;
 mod pending;
 mod proposals;
 mod reads;
@@ -36,6 +37,7 @@ use self::corrections::{amend_series, read_amendment_register, read_newest_input
 use self::held_content::lacks_content;
 use self::held_inputs::AwaitedInputs;
 use self::input_commit::commit_input;
+use self::listing::PageRequests;
 pub(crate) use self::pending::Requester;
 use self::pending::{Origin, PendingRequest, PendingRequests};
 use self::proposals::{cancel_job, create_job, reserve_jobs};
@@ -48,7 +50,7 @@ use self::relay::{Relay, forward_request};
 use self::release::Releases;
 pub(crate) use self::release::ViewShare;
 pub(crate) use self::status::{HostStatus, read_status};
-use self::status::{get_party_status, is_unfinished, list_jobs};
+use self::status::{get_party_status, is_unfinished, may_be_outdated};
 use self::upload::{Uploads, VerifiedUpload};
 use crate::context::Context;
 use crate::directory::Directory;
@@ -65,6 +67,7 @@ pub enum ServiceOutput {
 pub(crate) struct Service {
     identity: Arc<Identity>,
     requests: PendingRequests,
+    page_requests: PageRequests,
     relay: Relay,
     uploads: Uploads,
     awaited_inputs: AwaitedInputs,
@@ -85,6 +88,7 @@ impl Service {
     ) -> Self {
         Self {
             requests: PendingRequests::default(),
+            page_requests: PageRequests::default(),
             relay: Relay::new(party, roster.clone(), identity.clone()),
             uploads: Uploads::new(party, roster, identity.clone(), upload_strategy),
             awaited_inputs: AwaitedInputs::default(),
@@ -140,6 +144,7 @@ impl Service {
     pub(crate) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
         (self.uploads).handle_tick(context, resources);
         self.downloaded_blobs.expire_blobs(context.now);
+        self.page_requests.remove_expired_requests(context.now);
         self.awaited_inputs.handle_tick(context, resources);
         for origin in self.relay.take_expired_origins(context.now) {
             self.requests.remove_origin(origin);
@@ -219,7 +224,8 @@ impl Service {
                 return requester.send_response(context, ResponseBody::Busy);
             }
             RequestBody::ListJobs(filter) => {
-                let jobs = list_jobs(context, resources, runs, filter);
+                let state = (&*resources, runs, self.host.has_predecessor);
+                let jobs = (self.page_requests).answer_request(context, state, requester, filter);
                 return requester.send_response(context, jobs);
             }
             RequestBody::FindDeletedJobs(ids) => {
@@ -482,6 +488,9 @@ impl Service {
                 cancel_job(context, resources, (member, *received_at), (id, *signature))
             }
             RequestBody::GetStatus(_) => match read_status(context, resources, runs, id) {
+                Ok(Some(ResponseBody::Status(view))) if may_be_outdated(&resources.directory) => {
+                    Ok(Some(ResponseBody::ProvisionalJobs(vec![*view])))
+                }
                 Ok(Some(ResponseBody::Status(mut view))) if self.host.has_predecessor => {
                     let is_current =
                         runs.add_inherited_progress(resources, &mut view, *received_at);

@@ -36,7 +36,7 @@ pub(super) fn reserve_jobs(
                 return Ok(Some(ResponseBody::Reservation(ReservationState::Granted)));
             }
             Some(roster @ ResponseBody::Roster(_)) => return Ok(Some(roster)),
-            None if !resources.directory.is_synced() => return Ok(None),
+            None if !resources.directory.has_recovered_decisions() => return Ok(None),
             None if check_creation(context, &resources.directory, member, definition)? => {}
             _ => return Ok(Some(ResponseBody::Busy)),
         }
@@ -44,7 +44,7 @@ pub(super) fn reserve_jobs(
     let directory = &resources.directory;
     let reserve = || reservations.reserve_jobs(context.now, (directory, runs), id, job_count);
     Ok(directory
-        .is_synced()
+        .has_recovered_decisions()
         .then(reserve)
         .map(ResponseBody::Reservation))
 }
@@ -61,7 +61,7 @@ pub(super) fn create_job(
         return Ok(Some(answer));
     }
     let (directory, specification) = (&resources.directory, &definition.value.specification);
-    if !directory.is_synced() || std::mem::replace(is_started, true) {
+    if !directory.has_recovered_decisions() || std::mem::replace(is_started, true) {
         return Ok(None);
     }
     if !check_creation(context, directory, member, definition)? {
@@ -180,7 +180,7 @@ pub(super) fn cancel_job(
         Ok(None) => None,
         found => found?,
     };
-    let Some(job) = job.filter(|_| directory.is_synced()) else {
+    let Some(job) = job.filter(|_| directory.has_recovered_decisions()) else {
         return Ok(None);
     };
     match job.get_decided_closing() {
@@ -222,7 +222,7 @@ fn skip_future_occurrence(
     if directory.is_cancelled(id) {
         return Ok(Some(ResponseBody::Done));
     }
-    if context.wall_clock.is_unconfirmed || !directory.is_synced() {
+    if context.wall_clock.is_unconfirmed || !directory.has_recovered_decisions() {
         return Ok(Some(ResponseBody::Busy));
     }
     directory.propose_early_cancellation(id, cancellation);

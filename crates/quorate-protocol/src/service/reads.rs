@@ -34,7 +34,10 @@ pub(super) fn read_definition(directory: &Directory, id: &JobId) -> Outcome {
         .to_register_key(JobRegister::Definition);
     // After the seal, the next epoch may have the job.
     let registers = directory.get_registers();
-    if directory.is_synced() && !registers.is_sealed() && registers.get_probable(&key).is_none() {
+    if directory.has_recovered_decisions()
+        && !registers.is_sealed()
+        && registers.get_probable(&key).is_none()
+    {
         return Err(Refusal::UnknownJob(id.clone()));
     }
     Ok(None)
@@ -43,8 +46,9 @@ pub(super) fn read_definition(directory: &Directory, id: &JobId) -> Outcome {
 pub(super) fn read_occurrence(directory: &Directory, id: &JobId, requires_final: bool) -> Outcome {
     read_definition(directory, id)?;
     directory.find_job(id)?;
-    let found = (directory.find_instance(id))
-        .filter(|&(_, is_final)| is_final || (!requires_final && directory.is_synced()));
+    let found = (directory.find_instance(id)).filter(|&(_, is_final)| {
+        is_final || (!requires_final && directory.has_recovered_decisions())
+    });
     Ok(found.map(|(instance, _)| ResponseBody::Definition(Box::new(instance.definition))))
 }
 
@@ -173,7 +177,7 @@ pub(super) fn inspect_late_slot(
         approved_version: get_approved_version(directory, member),
         ..SlotStatus::default()
     };
-    let is_current = directory.is_synced() && !directory.get_registers().is_sealed();
+    let is_current = directory.has_recovered_decisions() && !directory.get_registers().is_sealed();
     Ok(is_current.then(|| ResponseBody::Slot(status.into())))
 }
 

@@ -1,12 +1,8 @@
 //! A party's view of its jobs and of the cluster. It is served below quorum too.
 
-use std::cmp::Reverse;
-
-use itertools::Itertools;
 use quorate_api::input_terms::list_missed_times;
-use quorate_api::job_filter::{JobFilter, StateFilter};
+use quorate_api::job_filter::JobFilter;
 use quorate_api::job_id::JobId;
-use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::{Closing, JobFailure, Participation};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{
@@ -84,6 +80,12 @@ pub(crate) fn read_status(
     Ok(job.map(|job| ResponseBody::Status(Box::new(build_view(context, resources, runs, job)))))
 }
 
+/// Returns whether the party may lack decisions that a client has seen: those from before its start, or
+/// those of the next roster epoch.
+pub(super) fn may_be_outdated(directory: &Directory) -> bool {
+    !directory.has_recovered_decisions() || directory.get_registers().is_sealed()
+}
+
 /// Returns whether the party has yet to read a stored snapshot of `job` or of one of its reports.
 fn is_restoring(resources: &Resources, job: &Job) -> bool {
     (resources.directory.iter_reports(&job.get_id()).chain([job]))
@@ -94,7 +96,7 @@ fn is_restoring(resources: &Resources, job: &Job) -> bool {
 
 /// Returns whether the party does not know yet what it has stored of `job`. It knows the reports of a
 /// set only after it has decoded the program.
-fn is_progress_unknown(resources: &Resources, job: &Job) -> bool {
+pub(super) fn is_progress_unknown(resources: &Resources, job: &Job) -> bool {
     let lacks_program = job.get_plan().is_some() && job.get_program().is_none();
     !job.has_ended() && (lacks_program || is_restoring(resources, job))
 }
@@ -110,81 +112,12 @@ fn has_committed_results(resources: &Resources, job: &Job) -> bool {
         .all(|plan| resources.engine.has_finished(plan.digest) || resources.has_result(plan.digest))
 }
 
-/// Returns the jobs of `filter` that collect inputs, in the order of a page.
-fn list_collecting_jobs(
-    context: &Context,
-    resources: &Resources,
-    runs: &Runs,
-    filter: &JobFilter,
-) -> Vec<JobView> {
-    let is_selected = |(id, job): &(&JobId, &Job)| {
-        let has_id = |selected: &JobId| selected == *id || *selected == id.with_occurrence(None);
-        id.get_report().is_none()
-            && filter.id.as_ref().is_none_or(has_id)
-            && filter.is_in_range(job.instance.get_opening_time(), id)
-            && has_opened(context, job)
-    };
-    let mut views: Vec<_> = (resources.directory.iter_open_jobs().filter(is_selected))
-        .map(|(_, job)| build_view(context, resources, runs, job))
-        .filter(|view| view.state == JobState::Collecting)
-        .collect();
-    views.sort_by_key(|view| Reverse(view.opened_at));
-    views
-}
-
-/// The first occurrence of a series is listed before it opens.
-fn has_opened(context: &Context, job: &Job) -> bool {
-    job.instance.occurrence <= Some(1) || job.instance.get_opening_time() <= context.get_wall_time()
-}
-
-pub(super) fn list_jobs(
-    context: &Context,
-    resources: &Resources,
-    runs: &Runs,
-    filter: &JobFilter,
-) -> ResponseBody {
-    let directory = &resources.directory;
-    let max_count = (filter.max_count.unwrap_or(usize::MAX)).min(MAX_LISTED_JOB_COUNT);
-    if filter.state == StateFilter::Collecting {
-        let mut views = list_collecting_jobs(context, resources, runs, filter);
-        views.truncate(max_count);
-        return ResponseBody::Jobs(views);
-    }
-    let is_listed = |has_opened, has_failed: bool, may_have_ended| {
-        (may_have_ended && !has_failed)
-            || match filter.state {
-                StateFilter::Any => has_opened,
-                StateFilter::NotFailed => has_opened && !has_failed,
-                StateFilter::Finished | StateFilter::Collecting => false,
-            }
-    };
-    let views = directory.iter_page(filter).filter_map(|id| {
-        if let Some(entry) = directory.get_archive().get_entry(id) {
-            return is_listed(true, entry.failure.is_some(), true)
-                .then(|| build_archived_view(context, resources, id, entry));
-        }
-        let job = directory.get_job(id)?;
-        let may_have_ended = job.has_ended() || is_progress_unknown(resources, job);
-        is_listed(
-            has_opened(context, job),
-            job.get_failure().is_some(),
-            may_have_ended,
-        )
-        .then(|| build_view(context, resources, runs, job))
-    });
-    // A skipped occurrence cannot get a result, so the other filters omit it.
-    let queued_jobs =
-        (filter.state == StateFilter::Any).then(|| directory.iter_queued_occurrences(filter));
-    let queued_views =
-        (queued_jobs.into_iter().flatten()).map(|job| build_queued_view(context, directory, &job));
-    let views = views.merge_by(queued_views, |left, right| {
-        (Reverse(left.opened_at), &left.id) < (Reverse(right.opened_at), &right.id)
-    });
-    ResponseBody::Jobs(views.take(max_count).collect())
-}
-
 /// Returns the view of a skipped occurrence that has not opened. It is due, and has decided nothing.
-fn build_queued_view(context: &Context, directory: &Directory, job: &JobInstance) -> JobView {
+pub(super) fn build_queued_view(
+    context: &Context,
+    directory: &Directory,
+    job: &JobInstance,
+) -> JobView {
     let bank_count = directory.get_roster().get_bank_count();
     JobView {
         id: job.get_id(),
@@ -276,7 +209,7 @@ pub(super) fn is_unfinished(context: &Context, resources: &Resources, id: &JobId
             run.is_some_and(|run| matches!(run.state, RunState::Running | RunState::Paused))
         })
     };
-    directory.is_synced()
+    directory.has_recovered_decisions()
         && !directory.get_archive().contains_job(id)
         && directory.get_job(id).is_none_or(is_active)
 }
@@ -301,7 +234,7 @@ fn select_run(
     })
 }
 
-fn build_archived_view(
+pub(super) fn build_archived_view(
     context: &Context,
     resources: &Resources,
     id: &JobId,
@@ -369,7 +302,12 @@ fn is_current_occurrence(directory: &Directory, job: &Job) -> bool {
     !job.is_skipped() && (job.instance.get_id().get_successor()).is_some_and(|id| !has_run(id))
 }
 
-fn build_view(context: &Context, resources: &Resources, runs: &Runs, job: &Job) -> JobView {
+pub(super) fn build_view(
+    context: &Context,
+    resources: &Resources,
+    runs: &Runs,
+    job: &Job,
+) -> JobView {
     let directory = &resources.directory;
     let started_plan = runs.get_started_plan(&job.get_id());
 

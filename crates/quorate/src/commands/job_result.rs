@@ -63,7 +63,9 @@ impl ResultCommand {
         self.connection.run_with_client(async |client, deadline| {
             let mut id = self.id.clone();
             if self.last_finished {
-                id = client.find_last_finished(&id, deadline).await?;
+                id = client
+                    .find_last_finished(&id, self.report.as_deref(), deadline)
+                    .await?;
             }
             if self.follow {
                 return self.follow_results(client, id, certificate_file).await;

@@ -162,6 +162,7 @@ fn a_token_has_the_operations_of_its_role_until_it_is_revoked() {
         assert!(text.contains(expected_status), "{text}");
         stream.read_to_string(&mut text).unwrap();
         assert!(!text.contains("22093557"), "{text}");
+        assert!(text.contains(r#""code":"unauthorized""#), "{text}");
     }
 
     (cluster.run_quorate(&format_command(&cluster, "risk-desk", "revoke analyst")))

@@ -22,6 +22,7 @@ mod harness;
 mod holders;
 mod http;
 mod http_cache;
+mod http_following;
 mod http_refusals;
 mod http_server;
 mod http_tokens;

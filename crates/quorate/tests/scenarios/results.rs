@@ -5,6 +5,7 @@ mod ended_jobs;
 mod input_ranges;
 mod long_verifications;
 mod overflow;
+mod provisional_answers;
 mod quorum_views;
 mod status;
 mod stored_shares;

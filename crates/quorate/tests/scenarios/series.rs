@@ -5,6 +5,7 @@ mod catch_up;
 mod clocks;
 mod ending;
 mod export;
+mod late_creation;
 mod late_inputs;
 mod skipping;
 

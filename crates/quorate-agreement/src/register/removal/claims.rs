@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{EndTimes, RemovalStatement};
 use crate::register::Registers;
 use crate::register::context::Context;
+use crate::register::key::RegisterKey;
 use crate::register::log::{CertifiedEntry, DecisionLog, Entry, Subject};
 use crate::register::message::{Body, select_page_delivery, split_pages};
 use crate::register::retirement::UsableEpochs;
@@ -59,6 +60,18 @@ impl Claims {
         (self.bytes_by_holder.iter())
             .filter_map(|(&peer, &size_bytes)| (size_bytes > 0).then_some(peer))
             .collect()
+    }
+
+    /// Returns whether a peer claims the removal of the register `key`.
+    pub(in crate::register) fn covers_key(&self, key: &RegisterKey) -> bool {
+        ([key.group.clone()]
+            .into_iter()
+            .chain(key.get_parent_group()))
+        .flat_map(|group| [Subject::Group(group.clone()), Subject::Archive(group)])
+        .any(|subject| {
+            let mut claims = self.claims.range((subject.clone(), Digest([0; 32]))..);
+            (claims.next()).is_some_and(|((other, _), _)| *other == subject)
+        })
     }
 
     pub(in crate::register) fn has_capacity(&self, peer: PartyId) -> bool {

@@ -8,6 +8,7 @@
 //! Once those have closed, the occurrence after the range opens, and carries what the range would pass
 //! on. The skipped ones open in order, a window at a time, and each decides its own plan.
 
+use quorate_api::job_filter::JobFilter;
 use quorate_api::job_id::JobId;
 use quorate_api::specification::JobInstance;
 use quorate_types::ids::encode_value;
@@ -112,6 +113,43 @@ impl Directory {
         jobs.count() * self.roster.get_bank_count() < MAX_WINDOW_SLOT_COUNT
     }
 
+    /// Returns whether an occurrence with the ID and within the times of `filter` has opened by its schedule at
+    /// the wall time `now`, while this party is still at an earlier one.
+    pub(crate) fn lacks_scheduled_occurrence(&self, now: Timestamp, filter: &JobFilter) -> bool {
+        let series = filter.id.as_ref().map(|id| id.with_occurrence(None));
+        let is_lagging = |(id, job): (&JobId, &Job)| {
+            let number = job.instance.occurrence?.checked_add(1)?;
+            let find_number = |time| job.instance.definition.value.find_occurrence(time);
+            let selected_number = filter.id.as_ref().and_then(JobId::get_occurrence);
+            let first = selected_number.max(filter.since.and_then(find_number));
+            let first = first.map_or(number, |first| first.max(number));
+            // The occurrence whose period contains `since` can have opened before that time.
+            let is_missing = |number| {
+                let occurrence = Some(number);
+                let definition = job.instance.definition.clone();
+                let opened_at = JobInstance {
+                    definition,
+                    occurrence,
+                }
+                .get_opening_time();
+                opened_at <= now
+                    && selected_number.is_none_or(|selected| selected == number)
+                    && filter.is_in_range(opened_at, &id.with_occurrence(occurrence))
+            };
+            Some(
+                find_number(now) >= Some(number)
+                    && series
+                        .as_ref()
+                        .is_none_or(|series| *series == id.with_occurrence(None))
+                    && self.iter_occurrences(id).next_back()?.0 == id
+                    && !self.has_series_ended(id)
+                    && (first..=first.saturating_add(1)).any(is_missing),
+            )
+        };
+        self.iter_open_jobs()
+            .any(|entry| is_lagging(entry) == Some(true))
+    }
+
     /// Proposes to end the series `id` with its first occurrence that is not due at the wall time `now`, if
     /// that should have opened but has not. If the chains lag too, the successor of the first undecided one
     /// ends the series, unless it was already due at `requested_at`. Returns whether such an end is decided.
@@ -125,7 +163,10 @@ impl Directory {
         let (_, last) = (self.iter_occurrences(id).next_back())
             .filter(|(id, _)| !self.archive.contains_job(id))?;
         let current = last.instance.definition.value.find_occurrence(now);
-        if current <= last.instance.occurrence || self.has_series_ended(id) || !self.is_synced() {
+        if current <= last.instance.occurrence
+            || self.has_series_ended(id)
+            || !self.has_recovered_decisions()
+        {
             return None;
         }
         let chains = Vec::from_iter(self.iter_chains(last));

@@ -119,7 +119,7 @@ impl Members {
         });
         RosterView {
             version: chain.get_version(),
-            is_synced: registers.is_synced(),
+            is_synced: registers.has_recovered_decisions(),
             links: chain
                 .get_certified_ancestor()
                 .iter_links(known_version)

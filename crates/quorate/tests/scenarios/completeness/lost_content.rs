@@ -121,7 +121,8 @@ async fn a_finished_set_keeps_its_status_after_a_table_is_lost() {
         };
         lose_blobs(cluster, |name| *name == lost_blob).await;
         assert_finished(cluster, &id).await;
-        let last_id = (cluster.desk).find_last_finished(&parameters.id, cluster.get_deadline());
+        let last_id =
+            (cluster.desk).find_last_finished(&parameters.id, None, cluster.get_deadline());
         assert_eq!(last_id.await.unwrap(), id);
 
         cluster.create_job(&parameters).await.unwrap();

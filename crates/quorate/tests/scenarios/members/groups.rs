@@ -256,6 +256,38 @@ async fn an_input_is_carried_into_larger_groups_only_within_its_bounds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_last_result_of_a_report_ignores_the_failure_of_another() {
+    const ROW_COUNT: usize = 2304;
+    let (cluster, series) = &start_series(build_list(0..ROW_COUNT, 2)).await;
+    let first = wait_for_occurrence(cluster, series, 2).await;
+    let outcome = submit_amounts(cluster, 0..5, &first, vec![MAX_AMOUNT; ROW_COUNT]).await;
+    outcome.unwrap();
+    let reports = "[[report]]\nname = 'groups'\ntop = 1\ngroup_by = 'sector'\n[[report]]\nname = 'rows'\ntop = 1\n";
+    let options = AmendmentOptions {
+        reports: Some(reports.to_owned()),
+        ..AmendmentOptions::default()
+    };
+    let (id, deadline) = (
+        series.get_id().with_occurrence(None),
+        cluster.get_deadline(),
+    );
+    let list = ListSource::File("list".into(), build_list(0..ROW_COUNT, 2303).into());
+    let amendment = (cluster.desk).amend_series(&id, options, Some(list), deadline);
+    let number = amendment.await.unwrap().instance.occurrence.unwrap();
+    // The carried input of the fifth bank was not checked for the large group.
+    let second = wait_for_occurrence(cluster, series, number).await;
+    let outcome = submit_amounts(cluster, 0..4, &second, vec![1; ROW_COUNT]).await;
+    outcome.unwrap();
+    let (second_id, deadline) = (second.get_id(), cluster.get_deadline());
+    let result = (cluster.desk).get_named_result(&second_id, Some("rows"), true, deadline);
+    result.await.unwrap();
+    for (report, expected) in [("rows", second_id), ("groups", first.get_id())] {
+        let last_id = (cluster.desk).find_last_finished(&id, Some(report), deadline);
+        assert_eq!(last_id.await.unwrap(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_series_with_large_groups_limits_the_sums_by_sign() {
     const ROW_COUNT: usize = 1000;
     let (cluster, series) = start_series(build_list(0..ROW_COUNT, 500)).await;

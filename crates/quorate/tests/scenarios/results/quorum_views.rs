@@ -39,7 +39,7 @@ impl Cluster {
 
     async fn find_last_finished(&self) -> Result<JobId, ClientError> {
         let (id, deadline) = (parse_id("hourly"), self.get_deadline());
-        self.desk.find_last_finished(&id, deadline).await
+        self.desk.find_last_finished(&id, None, deadline).await
     }
 }
 

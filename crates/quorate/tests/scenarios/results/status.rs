@@ -61,7 +61,7 @@ async fn a_series_is_found_behind_more_newer_jobs_than_a_list_holds() {
     creations.join_all().await;
     let (desk, id, deadline) = (&cluster.desk, &parameters.id, cluster.get_deadline());
     assert_eq!(
-        desk.find_last_finished(id, deadline).await.unwrap(),
+        desk.find_last_finished(id, None, deadline).await.unwrap(),
         first.get_id()
     );
     let options = ListOptions {
