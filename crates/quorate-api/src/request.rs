@@ -151,6 +151,8 @@ pub enum RequestBody {
     InspectLateSlot(JobId),
     /// The creator of a series reads each bank's newest input, for its terms. Answered with `NewestInputs`.
     GetNewestInputs(JobId),
+    /// Asks the parties whose own end time of each job is near the given one to propose that. Answered with `EndTimes`.
+    DecideEndTimes(Vec<(JobId, Timestamp)>),
 }
 
 impl RequestBody {
@@ -246,6 +248,8 @@ pub enum ResponseBody {
     /// Replaces `Status` and `Jobs` while the party may lack jobs or decisions that other parties have
     /// confirmed. The views count as lower bounds, and an omitted job may exist.
     ProvisionalJobs(Vec<JobView>),
+    /// The final end times of those of the requested jobs that have one.
+    EndTimes(Vec<(JobId, Timestamp)>),
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].
@@ -477,6 +481,8 @@ pub struct JobView {
     pub due_at: Option<Timestamp>,
     /// When its result became durable at this party.
     pub finished_at: Option<Timestamp>,
+    /// Whether the parties have agreed on `finished_at`. Until then it is this party's own time.
+    pub is_end_time_final: bool,
 }
 
 /// What one party knows about itself and its peers.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use quorate_api::plan::{InputRecord, Plan};
 use quorate_math::SharingParameters;
 use quorate_types::ids::{BankId, Digest, PartyId, PlanDigest};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::list_variant::ListVariant;
@@ -303,6 +304,19 @@ pub enum EventKind {
     },
     /// Recording stopped.
     RunEnded,
+    /// A status or a page with `has_quorum` arrived.
+    StateReported {
+        /// The job ID.
+        job: String,
+        /// When the request was sent.
+        requested_at: Duration,
+        /// Whether the state is `finished`.
+        is_finished: bool,
+        /// Whether the state is `failed`.
+        has_failed: bool,
+        /// The reported `finished_at`.
+        finished_at: Option<Timestamp>,
+    },
 }
 
 /// Returns an [`EventKind::InputCarried`] for each input of `plan` that was submitted to another job,

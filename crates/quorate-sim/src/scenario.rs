@@ -390,6 +390,7 @@ impl Scenario {
             REPAIR_TIMEOUT,
             Simulation::is_repaired,
         )?;
+        simulation.check_states()?;
         Ok(history)
     }
 

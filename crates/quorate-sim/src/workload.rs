@@ -397,6 +397,7 @@ impl Workload {
             let outcome = try_join_all(ids.iter().map(|id| client.get_status(id, deadline))).await;
             for status in outcome.iter().flatten() {
                 (self.forgeries.lock()).record_refused_banks(&status.refused_banks);
+                self.record_state(status, requested_at);
                 // A report ends four layers after its first commit.
                 if status.has_quorum && status.layer > 0 && status.committed_layer == 0 {
                     interval = STATUS_INTERVAL / 4;

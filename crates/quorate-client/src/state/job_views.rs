@@ -18,7 +18,7 @@ use crate::requests::exchange::Exchange;
 use crate::roster::chain::follow_chain;
 use crate::state::status::{GRACE_PERIOD, RUNNING_GRACE_PERIOD};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// 1 Mbit/s, less the share of other traffic.
 const MIN_LINK_BYTES_PER_MILLISECOND: usize = 100;
 

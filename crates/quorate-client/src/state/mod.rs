@@ -1,6 +1,7 @@
 //! Reads jobs, their status and the health of the cluster.
 
 pub(crate) mod cluster;
+mod end_times;
 pub(crate) mod job;
 pub(crate) mod job_views;
 pub(crate) mod listing;

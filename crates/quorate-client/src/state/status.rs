@@ -21,6 +21,7 @@ use crate::host::environment::Environment;
 use crate::output::stale_inputs::describe_stale_input;
 use crate::programs::report_set::find_own_report;
 use crate::requests::exchange::Exchange;
+use crate::state::end_times::finalize_end_times;
 use crate::state::job::{download_job, read_instance};
 use crate::state::job_views::JobViews;
 
@@ -94,7 +95,7 @@ pub struct JobStatus {
     #[serde(serialize_with = "serialize_time")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub due_at: Option<Timestamp>,
-    /// When it finished or failed.
+    /// When it finished or failed, once the parties have agreed on that time.
     #[serde(serialize_with = "serialize_time")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub finished_at: Option<Timestamp>,
@@ -177,8 +178,10 @@ async fn read_latest_status<E: Environment>(
         let views = JobViews::collect_answers(client, &mut exchange).await?;
         let median_id = views.find_median_id().unwrap_or(&id);
         if views.list_ids().len() == 1 || *median_id == id {
-            return merge_views(client, &views, median_id)
-                .ok_or_else(|| exchange.build_timeout_error());
+            let mut status = merge_views(client, &views, median_id)
+                .ok_or_else(|| exchange.build_timeout_error())?;
+            finalize_end_times(client, &views, std::slice::from_mut(&mut status), deadline).await?;
+            return Ok(status);
         }
         id = median_id.clone();
     }
@@ -307,6 +310,7 @@ async fn read_page<E: Environment>(
         }
         let is_confirmed = views.is_confirmed() && page.iter().all(|status| status.has_quorum);
         if is_confirmed || is_sufficient(&page) {
+            finalize_end_times(client, &views, &mut page, deadline).await?;
             return Ok(page);
         }
         for party in client.roster.get_parties().iter() {
@@ -478,7 +482,8 @@ fn merge_views<E: Environment>(
         };
         latest.submitters.contains(BankId::from_index(bank)) && !views.iter().any(has_input)
     };
-    let finished_at = trusted.filter_map(|view| view.finished_at).min();
+    let end_times = trusted.filter_map(|view| Some((!view.is_end_time_final, view.finished_at?)));
+    let finished_at = end_times.min().map(|(_, time)| time);
     Some(JobStatus {
         id: latest.id.clone(),
         state,
@@ -558,6 +563,7 @@ mod tests {
             deadline_at: Timestamp(0),
             due_at: None,
             finished_at: None,
+            is_end_time_final: false,
         }
     }
 

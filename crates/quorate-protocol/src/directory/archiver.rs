@@ -52,10 +52,8 @@ impl Archiver {
             .take(MAX_SCANNED_JOB_COUNT)
             .filter_map(|id| Some((id, directory.get_job(id)?)))
             .filter(|(id, job)| self.is_unused(context, directory, id, job))
-            .filter_map(|(id, job)| {
-                Some((id.to_group(), directory.build_archive_entry(context, job)?))
-            })
-            .filter_map(|(group, (mut entry, record))| {
+            .filter_map(|(id, job)| Some((id, directory.build_archive_entry(context, job)?)))
+            .filter_map(|(id, (mut entry, record))| {
                 let mut times = entry
                     .list_results()
                     .into_iter()
@@ -64,9 +62,12 @@ impl Archiver {
                     times.try_fold(None, |latest, time| Some(latest.max(Some(time?))))?;
                 // A restart moves the end of the job in memory, and not the times of its results.
                 entry.ended_at = latest_time
-                    .filter(|_| entry.failure.is_none())
+                    .filter(|_| {
+                        entry.failure.is_none()
+                            && directory.find_decided_end_time(id, false).is_none()
+                    })
                     .map_or(entry.ended_at, |time| time.min(entry.ended_at));
-                Some((group, entry, record))
+                Some((id.to_group(), entry, record))
             })
             .take(MAX_ANNOUNCED_ITEM_COUNT);
         let mut groups = Vec::new();

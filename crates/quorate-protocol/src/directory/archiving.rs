@@ -18,7 +18,7 @@ use super::archive::{
     ArchiveEntry, PlanSummary, decode_versioned, encode_versioned, find_encoding,
 };
 use super::list_changes::iter_carried_lists;
-use super::{Directory, FailureTimes, Job, JobRegisters};
+use super::{Directory, FAILURE_PREFIX, Job, JobRegisters, LocalEndTimes, SUCCESS_PREFIX};
 use crate::context::Context;
 
 impl Directory {
@@ -65,14 +65,15 @@ impl Directory {
         Some((entry, record))
     }
 
-    /// Indexes the archived jobs that the registers had at start, and loads the times of failures.
+    /// Indexes the archived jobs that the registers had at start, and loads the end times of the others.
     pub(crate) fn restore_archive(
         &mut self,
         context: &mut Context,
         content: &mut Content,
         stored: &StoredState,
     ) {
-        self.failure_times = FailureTimes::new(stored);
+        self.failure_times = LocalEndTimes::new(stored, FAILURE_PREFIX);
+        self.success_times = LocalEndTimes::new(stored, SUCCESS_PREFIX);
         let entries = self.registers.iter_archive_entries();
         let entries = entries.filter_map(|(group, data)| Some((JobId::from_group(group)?, data)));
         for (id, data) in Vec::from_iter(entries.map(|(id, data)| (id, data.clone()))) {
@@ -113,6 +114,7 @@ impl Directory {
         (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());
         self.history.remove_candidate(id);
         self.failure_times.remove_job(context, id);
+        self.success_times.remove_job(context, id);
         let is_equal = |job: &Job| {
             job.get_plan().is_some_and(|plan| plan.digest == entry.plan)
                 && job.get_failure().or(entry.failure.as_ref()).is_none()

@@ -1,12 +1,14 @@
 //! When a job ended. A register keeps that time until the archive entry has it.
 //!
 //! A party sees the end later after an absence or a lost disk, and uses only a confirmed clock.
-//! Every time that it knows is therefore an upper bound, and the earliest one applies.
+//! Its own time is therefore an upper bound, so the parties with the earliest times propose first.
+//! Clients show only the decided time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
+use quorate_api::limits::MAX_CLOCK_SKEW;
 use quorate_types::ids::{Digest, PlanDigest, encode_value};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -41,13 +43,12 @@ impl EndTimeProposals {
         self.new_jobs.insert(id);
     }
 
-    /// Queues the added jobs for this party's turn. The order of the parties varies with the job.
-    fn schedule_jobs(&mut self, context: &Context) {
-        for id in std::mem::take(&mut self.new_jobs) {
-            let offset = usize::from(Digest::from_bytes(&id.to_group()).0[0]);
-            let rank = (context.party.to_index() + offset) % (context.peers.len() + 1);
-            (self.queue).insert((context.now + PROPOSAL_DELAY * (rank as u32 + 1), id));
-        }
+    /// Queues the job `id`, which ended `age` ago, for this party's turn. The order of the parties varies with the job.
+    fn schedule_job(&mut self, context: &Context, id: JobId, age: Duration) {
+        let offset = usize::from(Digest::from_bytes(&id.to_group()).0[0]);
+        let rank = (context.party.to_index() + offset) % (context.peers.len() + 1);
+        let delay = (PROPOSAL_DELAY * (rank as u32 + 1)).saturating_sub(age);
+        (self.queue).insert((context.now + delay, id));
     }
 
     fn pop_due_job(&mut self, now: Timestamp) -> Option<JobId> {
@@ -61,12 +62,42 @@ impl Directory {
     pub(crate) fn find_end_time(&self, context: &Context, job: &Job) -> Option<Timestamp> {
         let (id, has_failed) = (job.get_id(), job.get_failure().is_some());
         let seen_at = context.wall_clock.offset.to_wall_time(job.get_end_time()?);
-        let local_time = (self.failure_times.get_time(&id).filter(|_| has_failed))
-            .or((!context.wall_clock.is_unconfirmed).then_some(seen_at));
-        let decided_time = (self.get_decided_end(&id))
-            .filter(|end| end.has_failed == has_failed)
-            .map(|end| end.time);
-        local_time.into_iter().chain(decided_time).min()
+        let local_times = match has_failed {
+            true => &self.failure_times,
+            false => &self.success_times,
+        };
+        let local_time =
+            (local_times.get_time(&id)).or((!context.wall_clock.is_unconfirmed).then_some(seen_at));
+        // A peer can claim any decision, and a time in the future would postpone the job's deletion.
+        let decided_time = (self.find_decided_end_time(&id, has_failed))
+            .filter(|&time| time <= context.get_wall_time() + MAX_CLOCK_SKEW);
+        match id.get_report() {
+            None => decided_time.or(local_time),
+            Some(_) => local_time.into_iter().chain(decided_time).min(),
+        }
+    }
+
+    /// Returns the decided end time of the job `id` or of its set, unless its proposer saw the other outcome.
+    pub(crate) fn find_decided_end_time(&self, id: &JobId, has_failed: bool) -> Option<Timestamp> {
+        let end = self.get_decided_end(id)?;
+        (end.has_failed == has_failed).then_some(end.time)
+    }
+
+    /// Returns whether the register of the end time of the job `id`, or of its set, is decided.
+    pub(crate) fn is_end_time_decided(&self, id: &JobId) -> bool {
+        let key = id.with_report(None).to_register_key(JobRegister::EndTime);
+        self.registers.get_decision(&key).is_some()
+    }
+
+    /// Proposes that the job `id` has ended at `time`, unless its register has a proposal.
+    pub(crate) fn propose_end_time(&mut self, id: &JobId, time: Timestamp, has_failed: bool) {
+        let key = id.to_register_key(JobRegister::EndTime);
+        let value = encode_value(&EndTime { time, has_failed });
+        if !self.registers.is_pending(&key)
+            && let Err(error) = self.registers.propose_value(key, value.into())
+        {
+            tracing::debug!(job = %id, %error, "the end time was refused");
+        }
     }
 
     /// Returns whether a party has recorded that it had every committed result of the job `id`, or of its set.
@@ -89,7 +120,11 @@ impl Directory {
         if context.wall_clock.is_unconfirmed || !self.is_synced() || !self.has_quorum(context) {
             return;
         }
-        self.end_time_proposals.schedule_jobs(context);
+        for id in std::mem::take(&mut self.end_time_proposals.new_jobs) {
+            let ended_at = (self.jobs.get(&id)).and_then(|job| self.find_end_time(context, job));
+            let age = ended_at.map_or(Duration::ZERO, |time| context.get_wall_time() - time);
+            self.end_time_proposals.schedule_job(context, id, age);
+        }
         let mut proposal_count = 0;
         while proposal_count < MAX_PROPOSALS_PER_TICK
             && let Some(id) = self.end_time_proposals.pop_due_job(context.now)
@@ -104,9 +139,7 @@ impl Directory {
                 && let Some(end) = self.build_end_time(context, job, &get_result_time)
             {
                 proposal_count += 1;
-                if let Err(error) = self.registers.propose_value(key, encode_value(&end).into()) {
-                    tracing::debug!(job = %id, %error, "the end time was refused");
-                }
+                self.propose_end_time(&id, end.time, end.has_failed);
             }
             (self.end_time_proposals.queue).insert((context.now + RETRY_DELAY, id));
         }

@@ -1,4 +1,5 @@
-//! When each failed job ended. It has no stored result that could tell a restarted party.
+//! When each job ended at this party. A failed job has no stored result that could tell a restarted party, and
+//! a result has its time only once it is committed, which can follow its release.
 
 use std::collections::BTreeMap;
 
@@ -11,17 +12,19 @@ use super::Directory;
 use crate::context::Context;
 
 /// The module and the format version. The job ID follows, and the value is the wall time.
-const RECORD_PREFIX: [u8; 2] = [b'd', 1];
+pub(super) const FAILURE_PREFIX: [u8; 2] = [b'd', 1];
+/// The same for the jobs that have stored their results.
+pub(super) const SUCCESS_PREFIX: [u8; 2] = [b'd', b's'];
 
-fn encode_key(id: &JobId) -> RecordKey {
-    [&RECORD_PREFIX[..], id.to_string().as_bytes()].concat()
+fn encode_key(prefix: [u8; 2], id: &JobId) -> RecordKey {
+    [&prefix[..], id.to_string().as_bytes()].concat()
 }
 
-/// The wall times of the failed jobs that are neither archived nor deleted.
-#[derive(Default)]
-pub(super) struct FailureTimes {
+/// The wall times of the failed, or of the successful, jobs that are neither archived nor deleted.
+pub(super) struct LocalEndTimes {
+    prefix: [u8; 2],
     times: BTreeMap<JobId, Timestamp>,
-    /// The monotonic times of the failures that may have no record yet.
+    /// The monotonic times of the ends that may have no record yet.
     new_jobs: BTreeMap<JobId, Timestamp>,
 }
 
@@ -32,15 +35,16 @@ impl Directory {
     }
 }
 
-impl FailureTimes {
-    pub(super) fn new(stored: &StoredState) -> Self {
-        let records = (stored.records.range(RECORD_PREFIX.to_vec()..))
-            .map_while(|(key, value)| Some((key.strip_prefix(&RECORD_PREFIX)?, value)));
+impl LocalEndTimes {
+    pub(super) fn new(stored: &StoredState, prefix: [u8; 2]) -> Self {
+        let records = (stored.records.range(prefix.to_vec()..))
+            .map_while(|(key, value)| Some((key.strip_prefix(&prefix)?, value)));
         let times = records.filter_map(|(id, value)| {
             let id = str::from_utf8(id).ok()?.to_owned().try_into().ok()?;
             Some((id, postcard::from_bytes(value).ok()?))
         });
         Self {
+            prefix,
             times: times.collect(),
             new_jobs: BTreeMap::new(),
         }
@@ -62,7 +66,10 @@ impl FailureTimes {
         for (id, failed_at) in std::mem::take(&mut self.new_jobs) {
             let time = context.wall_clock.offset.to_wall_time(failed_at);
             self.times.entry(id).or_insert_with_key(|id| {
-                let record = (encode_key(id), Some(encode_value(&time).into()));
+                let record = (
+                    encode_key(self.prefix, id),
+                    Some(encode_value(&time).into()),
+                );
                 context.outbox.write_records(vec![record]);
                 time
             });
@@ -74,7 +81,9 @@ impl FailureTimes {
         let ids = id.clone()..=id.with_report(Some(u8::MAX));
         self.new_jobs.retain(|id, _| !ids.contains(id));
         for (id, _) in self.times.extract_if(ids, |_, _| true) {
-            context.outbox.write_records(vec![(encode_key(&id), None)]);
+            context
+                .outbox
+                .write_records(vec![(encode_key(self.prefix, &id), None)]);
         }
     }
 }

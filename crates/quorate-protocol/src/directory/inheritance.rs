@@ -40,11 +40,14 @@ pub(crate) enum InheritedOutcome {
     OwnResult,
 }
 
-/// Returns whether the next epoch continues the register `key`: an approval, or one that a plan depends on.
+/// Returns whether the next epoch continues the register `key`: an approval, an end time, or one that a
+/// plan depends on.
 pub(crate) fn is_handed_over(key: &RegisterKey) -> bool {
     is_approval_key(key)
         || super::retention_period::is_retention_key(key)
-        || (key.group.starts_with(GROUP_PREFIX) && JobRegister::is_plan_index(key.index))
+        || (key.group.starts_with(GROUP_PREFIX)
+            && (JobRegister::is_plan_index(key.index)
+                || key.index == JobRegister::EndTime.to_index()))
 }
 
 /// Returns a register of the inherited input with `header`.

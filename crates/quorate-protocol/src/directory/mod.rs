@@ -67,7 +67,7 @@ use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
 use self::end_times::EndTimeProposals;
 use self::expiry::Expiry;
-use self::failure_times::FailureTimes;
+use self::failure_times::{FAILURE_PREFIX, LocalEndTimes, SUCCESS_PREFIX};
 use self::history::History;
 pub use self::history::SeriesOutcomes;
 pub(crate) use self::inheritance::{
@@ -155,7 +155,8 @@ pub(crate) struct Directory {
     archive: Archive,
     loads: ArchiveLoads,
     history: History,
-    failure_times: FailureTimes,
+    failure_times: LocalEndTimes,
+    success_times: LocalEndTimes,
     end_time_proposals: EndTimeProposals,
     /// The jobs without a decided plan.
     open_jobs: BTreeSet<JobId>,
@@ -205,7 +206,8 @@ impl Directory {
             archive: Archive::default(),
             loads: ArchiveLoads::default(),
             history: History::default(),
-            failure_times: FailureTimes::default(),
+            failure_times: LocalEndTimes::new(&Default::default(), FAILURE_PREFIX),
+            success_times: LocalEndTimes::new(&Default::default(), SUCCESS_PREFIX),
             end_time_proposals: EndTimeProposals::default(),
             open_jobs: BTreeSet::new(),
             unopened_jobs: BTreeSet::new(),
@@ -398,8 +400,12 @@ impl Directory {
             return;
         };
         job.record_outcome(now, failure);
-        if job.has_ended() && job.get_failure().is_some() && !self.archive.contains_job(id) {
-            self.failure_times.add_job(id.clone(), now);
+        if job.has_ended() && !self.archive.contains_job(id) {
+            match (job.get_failure(), id.get_report()) {
+                (Some(_), _) => self.failure_times.add_job(id.clone(), now),
+                (None, None) => self.success_times.add_job(id.clone(), now),
+                (None, Some(_)) => {}
+            }
         }
         let Some(plan) = job.get_plan().filter(|_| id.get_report().is_none()) else {
             return;
@@ -470,6 +476,7 @@ impl Directory {
         content: &mut Content,
     ) -> Option<Command> {
         self.failure_times.store_times(context);
+        self.success_times.store_times(context);
         if let Some(id) = self.superseded_jobs.pop_first() {
             return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
         }
@@ -525,6 +532,7 @@ impl Directory {
                     if let Some(id) = JobId::from_group(&group) {
                         self.retained_blobs.release_blobs(context, content, &id);
                         self.failure_times.remove_job(context, &id);
+                        self.success_times.remove_job(context, &id);
                         let Some(plans) = self.remove_archived_job(context, content, &id) else {
                             return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
                         };

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use quorate_agreement::register::{RegisterKey, VersionedValues};
 use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, SlotValue};
@@ -16,9 +17,11 @@ use quorate_api::roster_change::RosterRequest;
 use quorate_api::specification::JobInstance;
 use quorate_types::ids::{BankId, MemberId, encode_value};
 use quorate_types::roster::{LiveRoster, Roster};
+use quorate_types::time::Timestamp;
 
 use super::amendments::{AmendmentChain, append_version, split_chain_value};
 use super::key_retirement::decode_closing;
+use super::members::read_approvals;
 use super::{Directory, Members};
 
 /// The closings and the values of amendment chains, which name a version of this roster.
@@ -101,6 +104,32 @@ impl Directory {
     /// Like [`Self::advance_roster`], with the versions of `certified` that no register has.
     pub(crate) fn adopt_chain(&mut self, certified: &Roster) -> Option<BTreeSet<MemberId>> {
         (self.members.adopt_chain(&self.registers, certified)).then(|| self.advance_roster())?
+    }
+
+    /// Returns `due_at`, or the later time at which 2t+1 members that ran parties had approved the removal of a
+    /// bank that has made the job due. `closing` then names the version with that removal.
+    pub(crate) fn add_removal_time(
+        &self,
+        closing: Closing,
+        due_at: Timestamp,
+        deadline_at: Timestamp,
+    ) -> Timestamp {
+        let find_removal_time = || {
+            let roster = closing.find_roster(&self.roster)?;
+            let parent = roster.get_parent()?;
+            if &parent.get_banks() & &roster.get_banks() == parent.get_banks() {
+                return None;
+            }
+            (read_approvals(&self.registers, roster.get_fingerprint()).into_iter())
+                .filter(|approval| parent.get_party(approval.signer).is_some())
+                .map(|approval| approval.value.approved_at)
+                .sorted()
+                .nth(parent.get_parameters().get_quorum_size() - 1)
+        };
+        (due_at < deadline_at)
+            .then(find_removal_time)
+            .flatten()
+            .map_or(due_at, |time| time.clamp(due_at, deadline_at))
     }
 
     /// Returns the number of slots of `instance`, which is a guess until its `chain` has ended. After

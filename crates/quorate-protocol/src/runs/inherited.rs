@@ -100,6 +100,10 @@ impl Runs {
         let progress = self.inherited_progress.entry(view.id.clone()).or_default();
         progress.requested_at = progress.requested_at.max(requested_at);
         progress.run.update_view(view);
+        if view.state == JobState::Finished && view.id.get_report().is_none() {
+            view.finished_at =
+                (directory.find_decided_end_time(&view.id, false)).or(view.finished_at);
+        }
         progress.confirmed_at >= requested_at
     }
 

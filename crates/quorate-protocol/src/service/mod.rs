@@ -2,6 +2,7 @@
 
 mod capacity;
 mod corrections;
+mod end_times;
 mod held_content;
 mod held_inputs;
 mod input_commit;
@@ -34,6 +35,7 @@ use quorate_types::roster::LiveRoster;
 
 use self::capacity::Reservations;
 use self::corrections::{amend_series, read_amendment_register, read_newest_inputs};
+use self::end_times::decide_end_times;
 use self::held_content::lacks_content;
 use self::held_inputs::AwaitedInputs;
 use self::input_commit::commit_input;
@@ -232,6 +234,11 @@ impl Service {
                 let is_deleted = |id: &&JobId| resources.directory.check_not_deleted(id).is_err();
                 let ids = ids.iter().take(MAX_LISTED_JOB_COUNT).filter(is_deleted);
                 let body = ResponseBody::DeletedJobs(ids.cloned().collect());
+                return requester.send_response(context, body);
+            }
+            RequestBody::DecideEndTimes(times) => {
+                let state = (resources, runs, self.host.has_predecessor);
+                let body = decide_end_times(context, state, times);
                 return requester.send_response(context, body);
             }
             RequestBody::GetTime => {

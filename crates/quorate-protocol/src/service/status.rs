@@ -149,6 +149,7 @@ pub(super) fn build_queued_view(
         deadline_at: job.get_deadline(),
         due_at: Some(job.get_deadline()),
         finished_at: None,
+        is_end_time_final: false,
     }
 }
 
@@ -245,7 +246,13 @@ pub(super) fn build_archived_view(
     let run = select_run(context, resources, plans);
     // A report can end before its set, and an entry of release 0.2.0 can have the time of a restart.
     let stored_time = (run.as_ref().and_then(|run| run.finished_at))
-        .filter(|_| entry.get_failure(id.get_report()).is_none());
+        .filter(|_| entry.get_failure(id.get_report()).is_none())
+        .filter(|_| id.get_report().is_some() || entry.skip_flags.is_empty());
+    let due_at = (resources.directory).add_removal_time(
+        entry.closing,
+        entry.summary.due_at,
+        entry.summary.deadline_at,
+    );
     let skip_flags = match entry.has_list() {
         true => entry.skip_flags.clone(),
         false => vec![Some(false); entry.summary.input_times.len()],
@@ -278,8 +285,9 @@ pub(super) fn build_archived_view(
         refused_banks: BankSet::default(),
         opened_at: summary.opened_at,
         deadline_at: summary.deadline_at,
-        due_at: filter_due_time(context, summary.due_at, summary.deadline_at),
+        due_at: filter_due_time(context, due_at, summary.deadline_at),
         finished_at: stored_time.into_iter().chain([entry.ended_at]).min(),
+        is_end_time_final: true,
     }
 }
 
@@ -341,10 +349,18 @@ pub(super) fn build_view(
         _ => JobState::Paused,
     };
     let result_time = (run.as_ref().and_then(|run| run.finished_at))
-        .filter(|_| job.has_ended() && job.get_failure().is_none());
+        .filter(|_| job.has_ended() && job.get_failure().is_none())
+        .filter(|_| {
+            job.get_report().is_some()
+                || directory
+                    .find_decided_end_time(&job.get_id(), false)
+                    .is_none()
+        });
     let deadline_at = job.instance.get_deadline();
     let known_plan = job.get_plan().or(started_plan);
-    let due_at = known_plan.map_or(deadline_at, |plan| plan.value.get_due_time());
+    let due_at = known_plan.map_or(deadline_at, |plan| {
+        directory.add_removal_time(plan.value.closing, plan.value.get_due_time(), deadline_at)
+    });
     let inputs = (directory.get_input_owner(job).get_slots().iter())
         .map(|slot| slot.find_end(Certainty::Decided).record);
     JobView {
@@ -389,6 +405,9 @@ pub(super) fn build_view(
         finished_at: (result_time.into_iter())
             .chain(directory.find_end_time(context, job))
             .min(),
+        // A report has no register of its own.
+        is_end_time_final: job.get_report().is_some()
+            || directory.is_end_time_decided(&job.get_id()),
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
     }
 }

@@ -11,6 +11,7 @@ mod removed_banks;
 mod resumption;
 mod retention;
 mod single_result;
+mod status;
 mod timeliness;
 mod unique_mask;
 
@@ -54,6 +55,8 @@ pub enum Property {
     UniqueMask,
     /// No party deletes what a retained job needs, or fails a job that has a result.
     Retention,
+    /// A job that a status has shown as ended keeps its state and its end time.
+    Status,
 }
 
 /// A violation of a property in a history.
@@ -104,6 +107,7 @@ pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> 
         (Property::Privacy, privacy::check_events(history)),
         (Property::UniqueMask, unique_mask::check_events(history)),
         (Property::Retention, retention::check_events(history, &jobs)),
+        (Property::Status, status::check_events(history)),
     ]
     .into_iter()
     .flat_map(|(property, descriptions)| {

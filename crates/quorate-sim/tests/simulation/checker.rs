@@ -236,6 +236,27 @@ fn the_committed_layer_of_a_status_with_a_quorum_must_not_fall() {
 }
 
 #[test]
+fn a_finished_job_must_keep_its_state_and_its_end_time() {
+    let check_times = |times: [Option<u64>; 2]| {
+        let reports = (2..).zip(times).map(|(seconds, time)| {
+            let report = EventKind::StateReported {
+                job: JOB.into(),
+                requested_at: Duration::from_secs(seconds),
+                is_finished: time.is_some(),
+                has_failed: false,
+                finished_at: time.map(quorate_types::time::Timestamp),
+            };
+            (seconds, report)
+        });
+        check_events(reports.chain([build_result(4, 4, 4)]))
+    };
+    assert_eq!(check_times([None, Some(8)]), []);
+    assert_eq!(check_times([Some(8), Some(8)]), []);
+    assert_eq!(check_times([Some(8), None]), [Property::Status]);
+    assert_eq!(check_times([Some(8), Some(7)]), [Property::Status]);
+}
+
+#[test]
 fn a_report_that_an_upgrade_restarts_discards_only_its_own_commits() {
     let check_restart = |report: &str, is_upgraded: bool| {
         let [earlier, later] = [(2, 8), (3, 7)].map(|(seconds, committed_layer)| {

@@ -30,6 +30,7 @@ mod rollback;
 mod seeds;
 mod slow_uplink;
 mod stage_snapshots;
+mod status;
 mod submission_hops;
 mod tail;
 mod wire_forms;

@@ -118,7 +118,6 @@ fn list_end_times() -> TestResult<[Timestamp; 3]> {
 }
 
 #[test]
-#[should_panic(expected = "the change has moved finished_at")]
 fn a_change_keeps_the_end_time_of_a_job_that_its_parties_have_recovered() {
     let [original_time, repaired_time, changed_time] = list_end_times().unwrap();
     assert!(repaired_time - original_time < SECOND);

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod amendments;
+mod due_time;
 mod export;
 mod groups;
 mod late_inputs;

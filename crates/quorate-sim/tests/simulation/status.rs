@@ -1,0 +1,60 @@
+//! A job that was shown as ended keeps its state and its end time.
+
+use std::time::Duration;
+
+use quorate_sim::history::{EventKind, FaultKind};
+use quorate_sim::{JobScript, Simulation};
+
+use crate::common::{TestResult, select_parties};
+use crate::party_changes::{SECOND, SHAPE, TIMEOUT, rekey_parties, start_job, start_parties};
+
+fn has_shown_end(simulation: &Simulation, id: &str) -> bool {
+    simulation.count_events(|kind| {
+        matches!(kind, EventKind::StateReported { job, finished_at: Some(_), .. } if job == id)
+    }) > 0
+}
+
+#[test]
+fn ended_jobs_are_listed_unchanged_during_a_change_of_the_parties() -> TestResult {
+    let simulation = &mut start_parties(4, 1)?;
+    start_job(simulation, "finished", Duration::ZERO);
+    let mut script = JobScript::new("failed", SHAPE, std::iter::empty());
+    script.deadline = 2 * SECOND;
+    simulation.start_job(script);
+    simulation.run_until("both jobs end", TIMEOUT, |simulation| {
+        has_shown_end(simulation, "finished") && has_shown_end(simulation, "failed")
+    })?;
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    let timeout_at = simulation.get_time() + TIMEOUT;
+    while simulation.get_latest_roster().get_version() == 0
+        || !simulation.list_unerased_machines().is_empty()
+    {
+        assert!(
+            simulation.get_time() < timeout_at,
+            "the old epoch has not retired"
+        );
+        simulation.list_jobs()?;
+    }
+    simulation.check_states()
+}
+
+#[test]
+fn a_power_loss_at_the_release_of_a_result_keeps_the_end_time() -> TestResult {
+    let simulation = &mut start_parties(4, 1)?;
+    start_job(simulation, "job", Duration::ZERO);
+    simulation.run_until("the result arrives", TIMEOUT, |simulation| {
+        simulation.count_results() > 0
+    })?;
+    let fault = simulation.start_fault(FaultKind::PowerLoss, select_parties(0..4));
+    simulation.run_for(20 * SECOND);
+    simulation.end_fault(fault);
+    let status = simulation.fetch_status("job".parse().expect("the ID is valid"), TIMEOUT)?;
+    let duration = (status.finished_at.zip(status.due_at)).map(|(end, start)| end - start);
+    assert!(
+        duration.is_some_and(|duration| duration < 10 * SECOND),
+        "{status:?}"
+    );
+    simulation.list_jobs()?;
+    simulation.run_for(100 * SECOND);
+    simulation.check_states()
+}
