@@ -200,6 +200,7 @@ class ClusterStatus(TypedDict):
     quorum_size: int
     ready_count: int
     slack: int
+    missing_old_party_count: int
     parties: list[dict[str, Any]]
     roster: RosterStatus
 

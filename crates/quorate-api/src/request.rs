@@ -502,6 +502,8 @@ pub struct PartyStatus {
     pub complete_age: Option<Duration>,
     /// The number of open jobs whose dealt randomness it lacks until they change their epoch.
     pub recovering_job_count: usize,
+    /// The number of parties that the quorum of the previous roster epoch lacks, until that has retired.
+    pub missing_old_party_count: usize,
     /// The parties that it knows to have run at any time.
     pub started_parties: PartySet,
     /// The error that a write would get now.

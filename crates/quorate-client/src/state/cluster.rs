@@ -28,6 +28,9 @@ pub struct ClusterStatus {
     /// How many more parties can become unresponsive. Below quorum it is negative: minus the number
     /// of parties that must return or recover. A faulty party does not raise it above 0.
     pub slack: isize,
+    /// After a change of the parties, how many of the earlier ones must return for the inputs and results to
+    /// move. The jobs that need those are paused while it is above 0.
+    pub missing_old_party_count: usize,
     /// All parties, in roster order.
     pub parties: Vec<PartyHealth>,
     /// The current members, and the pending changes.
@@ -180,6 +183,11 @@ pub(crate) async fn get_cluster_status<E: Environment>(
         quorum_size,
         ready_count: ready_parties.len(),
         slack: available_count as isize - quorum_size as isize,
+        missing_old_party_count: (ready
+            .clone()
+            .map(|(_, (status, _))| status.missing_old_party_count))
+        .min()
+        .unwrap_or(0),
         parties: parties.iter().map(build_health).collect(),
         roster,
     })

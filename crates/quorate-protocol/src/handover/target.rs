@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_api::statement::{Signatures, verify_statement};
-use quorate_component::peers::timeouts::REPAIR_DELAY;
+use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, REPAIR_DELAY};
 use quorate_types::ids::PartyId;
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -101,6 +101,13 @@ impl HandoverTarget {
         self.synced_at = self.synced_at.or(is_synced.then_some(now));
         self.blobs
             .handle_tick(now, &mut resources.content, &mut self.predecessor);
+        let quorum_size = self.predecessor.roster.get_parameters().get_quorum_size();
+        // Until then, the first statuses of the old parties may be under way.
+        runs.missing_old_party_count = (self.synced_at)
+            .filter(|&time| now - time > ANNOUNCEMENT_LIFETIME)
+            .map_or(0, |_| {
+                quorum_size.saturating_sub(self.predecessor.list_responsive_parties(now).len())
+            });
         layers::send_queries(now, runs, &mut self.predecessor);
         self.advance_resharing(context, resources);
         if !self.predecessor.is_progress_due(now) {

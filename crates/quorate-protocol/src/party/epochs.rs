@@ -52,6 +52,7 @@ impl Components {
         self.resources.results.set_predecessor(target.is_some());
         self.service.get_host_mut().has_predecessor = target.is_some();
         self.target = target;
+        self.runs.missing_old_party_count = 0;
         let awaited_jobs = std::mem::take(&mut self.runs.inherited_progress).into_keys();
         self.resources.directory.mark_changed(awaited_jobs);
     }

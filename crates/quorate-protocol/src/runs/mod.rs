@@ -73,6 +73,8 @@ pub(crate) struct Runs {
     pub(crate) inherited_progress: BTreeMap<JobId, inherited::InheritedProgress>,
     /// Whether the jobs without a plan continue in the next roster epoch.
     pub(crate) has_moved: bool,
+    /// The number of parties that the quorum of the previous roster epoch lacks, until that has retired.
+    pub(crate) missing_old_party_count: usize,
     /// What the previous roster epoch in this process uses of the memory budget.
     pub(crate) other_epoch_bytes: usize,
 }
@@ -96,6 +98,7 @@ impl Runs {
             unrunnable_results: BTreeSet::new(),
             inherited_progress: BTreeMap::new(),
             has_moved: false,
+            missing_old_party_count: 0,
             other_epoch_bytes: 0,
         }
     }

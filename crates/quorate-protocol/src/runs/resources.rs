@@ -114,6 +114,14 @@ impl Resources {
         })
     }
 
+    /// Returns the banks whose saved inputs to an unended `job` have yet to move from the previous epoch.
+    pub(crate) fn find_moving_banks(&self, job: &Job) -> BankSet {
+        let inputs = self.inputs.get_reshared();
+        self.find_banks(job, |bundle| {
+            inputs.is_some_and(|inputs| inputs.is_moving(bundle.header.digest))
+        })
+    }
+
     /// Returns the cause of the failure of an unended `job`, if it has inputs that may not move to this epoch.
     pub(super) fn describe_unapproved_inputs(&self, job: &Job) -> Option<String> {
         let inputs = self.inputs.get_reshared()?;

@@ -501,7 +501,11 @@ impl Service {
                 Ok(Some(ResponseBody::Status(mut view))) if self.host.has_predecessor => {
                     let is_current =
                         runs.add_inherited_progress(resources, &mut view, *received_at);
-                    Ok(is_current.then_some(ResponseBody::Status(view)))
+                    Ok(match is_current {
+                        true => Some(ResponseBody::Status(view)),
+                        false => (runs.missing_old_party_count > 0)
+                            .then(|| ResponseBody::ProvisionalJobs(vec![*view])),
+                    })
                 }
                 outcome => outcome,
             },

@@ -186,6 +186,7 @@ pub(super) fn get_party_status(
             + usize::from(host.has_predecessor),
         complete_age: (runs.find_complete_age(context, resources))
             .filter(|_| !host.has_predecessor),
+        missing_old_party_count: runs.missing_old_party_count,
         recovering_job_count: resources.engine.open_jobs.count_recovering_jobs(context),
         started_parties: directory.get_registers().get_started_parties(),
         disk_error: host.disk_error.clone(),
@@ -340,11 +341,19 @@ pub(super) fn build_view(
     // A cancellation is final before the slots, and with them the plan, are decided.
     let is_cancelled = job.is_cancelled();
     let failure = (job.get_failure().cloned()).or(is_cancelled.then_some(JobFailure::Cancelled));
+    let lacks_old_quorum = runs.missing_old_party_count > 0;
+    let stalled_banks = match lacks_old_quorum {
+        true => resources.find_moving_banks(job),
+        false => BankSet::default(),
+    };
+    let needs_old_quorum =
+        !stalled_banks.is_empty() || directory.find_inherited_plan(job).is_some();
     let state = match run.as_ref().map(|run| &run.state) {
         _ if failure.is_some() => JobState::Failed,
         _ if job.has_ended() && has_committed_results(resources, job) => JobState::Finished,
         _ if is_open_at(context.get_wall_time()) => JobState::Collecting,
         Some(RunState::Paused) => JobState::Paused,
+        _ if lacks_old_quorum && needs_old_quorum => JobState::Paused,
         _ if directory.has_quorum(context) => JobState::Running,
         _ => JobState::Paused,
     };
@@ -396,7 +405,9 @@ pub(super) fn build_view(
         missed_times: list_missed_times(&job.instance, inputs.clone()),
         input_times: inputs.map(|input| Some(input?.committed_at)).collect(),
         lost_banks: resources.find_lost_banks(job),
-        unavailable_banks: resources.find_unavailable_banks(context, job),
+        unavailable_banks: (resources.find_unavailable_banks(context, job).iter())
+            .chain(stalled_banks.iter())
+            .collect(),
         refused_banks: (job.input_refusals)
             .find_refused_banks(directory.get_roster().get_parameters().threshold),
         opened_at: job.instance.get_opening_time(),

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use quorate_client::JobState;
 use quorate_sim::history::{EventKind, FaultKind};
+use quorate_sim::party_changes::PartyChange;
 use quorate_sim::{JobScript, Simulation};
+use quorate_types::ids::{BankSet, PartyId};
 
 use crate::common::{TestResult, select_parties};
 use crate::party_changes::{SECOND, SHAPE, TIMEOUT, rekey_parties, start_job, start_parties};
@@ -57,4 +60,29 @@ fn a_power_loss_at_the_release_of_a_result_keeps_the_end_time() -> TestResult {
     simulation.list_jobs()?;
     simulation.run_for(100 * SECOND);
     simulation.check_states()
+}
+
+#[test]
+fn a_job_is_paused_while_its_inputs_wait_for_a_quorum_of_the_old_parties() -> TestResult {
+    let (simulation, removed) = (&mut start_parties(7, 1)?, select_parties(4..7));
+    let mut script = JobScript::new("open", SHAPE, BankSet::with_all(7).iter());
+    script.deadline = 200 * SECOND;
+    script.submissions[0].delay = 30 * SECOND;
+    simulation.start_job(script);
+    simulation.run_for(5 * SECOND);
+    simulation.start_party_changes(&[PartyChange {
+        removed,
+        threshold: Some(1),
+        ..PartyChange::default()
+    }]);
+    simulation.run_until("a new party starts", TIMEOUT, |simulation| {
+        (simulation.get_statistics(PartyId(0))).is_some_and(|party| party.has_predecessor)
+    })?;
+    simulation.run_for(SECOND / 5);
+    simulation.start_fault(FaultKind::Kill, removed);
+    simulation.run_for(40 * SECOND);
+    let status = simulation.fetch_status("open".parse().expect("the ID is valid"), TIMEOUT)?;
+    assert_eq!(status.state, JobState::Paused, "{status:?}");
+    assert_eq!(status.unavailable_banks.len(), 6, "{status:?}");
+    Ok(())
 }

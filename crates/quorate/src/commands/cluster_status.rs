@@ -7,7 +7,7 @@ use anyhow::ensure;
 use quorate_client::{ClusterStatus, PartyHealth};
 
 use super::connection::ConnectionOptions;
-use super::exit_status::{NoQuorumError, UsageError};
+use super::exit_status::{NoOldQuorumError, NoQuorumError, UsageError};
 use super::output::print_result;
 use super::roster_change::format_overview;
 use super::table::format_table;
@@ -99,6 +99,10 @@ impl StatusCommand {
                 quorum_size: status.quorum_size
             }
         );
+        ensure!(
+            status.missing_old_party_count == 0,
+            NoOldQuorumError(status.missing_old_party_count)
+        );
         if let Some(index) = party_index.filter(|_| self.safe_to_stop.is_some()) {
             let party = &status.parties[index];
             ensure!(
@@ -146,6 +150,12 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
         status.quorum_size,
         status.slack
     );
+    if status.missing_old_party_count > 0 {
+        text += &format!(
+            "Jobs that need earlier inputs or results are paused: the parties before the last change lack {} for their quorum.\n",
+            status.missing_old_party_count
+        );
+    }
     for party in &status.parties {
         if let Some(seconds) = party.clock_error_seconds.filter(|&seconds| seconds != 0) {
             let name = &party.name;

@@ -24,6 +24,13 @@ impl UsageError {
     }
 }
 
+/// The previous roster epoch has not retired, and lacks this number of parties for its quorum.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no quorum of the parties before the last change: {0} of them must return to hand over their data"
+)]
+pub struct NoOldQuorumError(pub usize);
+
 /// Too few parties are ready.
 #[derive(Debug, thiserror::Error)]
 #[error("no quorum: {available_count} parties are available, and jobs need {quorum_size}")]
@@ -58,7 +65,10 @@ pub fn get_exit_status(error: &anyhow::Error) -> u8 {
             _ => FAILURE,
         };
     }
-    if error.is::<NoQuorumError>() || error.is::<UnsavedReceiptError>() {
+    if error.is::<NoQuorumError>()
+        || error.is::<NoOldQuorumError>()
+        || error.is::<UnsavedReceiptError>()
+    {
         return TIMEOUT;
     }
     let is_bad_usage = error.is::<UsageError>()

@@ -96,6 +96,11 @@ impl ResharedInputs {
         self.queue.lacks_approval(header)
     }
 
+    /// Returns whether the input with `header` waits for the parties of the previous epoch.
+    pub(crate) fn is_moving(&self, header: Digest) -> bool {
+        self.queue.get_state(header) == Some(queue::MoveState::Pending)
+    }
+
     /// Lets the input with `header` move first, if it has yet to, because its bank's client waits for a receipt.
     pub(crate) fn request_input(&mut self, header: Digest) {
         self.queue.request_input(header);
