@@ -14,7 +14,9 @@ use crate::list_variant::ListVariant;
 use crate::oracle::generate_amounts;
 use crate::scenario::{FIRST_CHUNKED_SEED, Scenario};
 use crate::script::{JobScript, SubmissionScript};
-use crate::workload::{COMMAND_TIMEOUT, MAX_SUBMIT_ATTEMPT_COUNT, Workload, parse_id};
+use crate::workload::{
+    COMMAND_TIMEOUT, MAX_AGE_PERIOD_COUNT, MAX_SUBMIT_ATTEMPT_COUNT, Workload, parse_id,
+};
 
 /// Every second range of this many seeds has late inputs.
 pub const FIRST_LATE_INPUT_SEED: u64 = FIRST_CHUNKED_SEED / 4;
@@ -36,19 +38,20 @@ pub(crate) fn add_late_inputs(scenario: Scenario) -> Scenario {
         &scenario.jobs[0],
         BankSet::with_all(scenario.config.bank_count),
     );
+    let build_empty_occurrence = |occurrence: u64| JobScript {
+        program: first.program,
+        report_count: first.report_count,
+        algorithm: first.algorithm,
+        delay: first.delay,
+        deadline: PERIOD,
+        ..JobScript::new(
+            &format!("series@{occurrence}"),
+            first.shape,
+            std::iter::empty(),
+        )
+    };
     let build_occurrence = |occurrence| {
-        let mut job = JobScript {
-            program: first.program,
-            report_count: first.report_count,
-            algorithm: first.algorithm,
-            delay: first.delay,
-            deadline: PERIOD,
-            ..JobScript::new(
-                &format!("series@{occurrence}"),
-                first.shape,
-                std::iter::empty(),
-            )
-        };
+        let mut job = build_empty_occurrence(occurrence);
         for bank in banks.iter() {
             let input = occurrence * INPUT_RANGE_SIZE + random.random_range(0..8);
             let timely = SubmissionScript {
@@ -76,6 +79,10 @@ pub(crate) fn add_late_inputs(scenario: Scenario) -> Scenario {
         add_corrections(&mut jobs, seed);
     }
     add_series_corrections(&mut jobs, seed);
+    // A replaced input is required until a client has seen the end of its occurrence.
+    for index in 1..=u64::from(MAX_AGE_PERIOD_COUNT) {
+        jobs.push(build_empty_occurrence(OCCURRENCE_COUNT + index));
+    }
     Scenario {
         jobs,
         is_timed: false,

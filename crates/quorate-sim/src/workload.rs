@@ -36,7 +36,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// A bank stops retrying after this many commands with an unknown outcome.
 pub(crate) const MAX_SUBMIT_ATTEMPT_COUNT: usize = 3;
 /// The maximum input age of every series.
-const MAX_AGE_PERIOD_COUNT: u32 = 2;
+pub(crate) const MAX_AGE_PERIOD_COUNT: u32 = 2;
 pub(crate) const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
 
 /// Runs scripts. Each command is a new client process. An error that no fault explains panics.
