@@ -189,6 +189,7 @@ impl Party {
     /// Handles that the connections to `peer` were established or lost.
     pub fn handle_connection_change(&mut self, now: Timestamp, peer: PartyId, is_connected: bool) {
         if is_connected {
+            self.router.record_connection(peer);
             self.send_heartbeat(now, peer);
             self.reset_link(now, peer);
         } else {

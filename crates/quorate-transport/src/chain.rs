@@ -15,9 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::DropGuard;
 
 use crate::config::TransportConfig;
-use crate::connector::{
-    Connector, HANDSHAKE_TIMEOUT, SocketFactory, apply_handshake_timeout, run_handshakes,
-};
+use crate::connector::{Connector, HANDSHAKE_TIMEOUT, SocketFactory, apply_handshake_timeout};
 use crate::error::ConnectionError;
 use crate::listener::{AcceptedConnection, Listener, Service};
 use crate::tls::ConnectionKind;
@@ -242,9 +240,8 @@ async fn request_answer(
     let config = connector
         .identity
         .build_client_config(None, ConnectionKind::Client);
-    let member = connector.get_party_member(party);
-    let socket = connector.sockets.connect_socket(member, &addresses);
-    let (mut stream, _) = run_handshakes(socket, config.map_err(std::io::Error::other)?).await?;
+    let config = config.map_err(std::io::Error::other)?;
+    let (mut stream, _) = connector.race_handshakes(party, &addresses, config).await?;
     let size_bytes = run_step(async {
         stream.write_u32_le(known_version).await?;
         stream.write_u8(reader as u8).await?;

@@ -15,7 +15,7 @@ use tokio_util::sync::DropGuard;
 use crate::TransportError;
 use crate::chain::FetchError;
 use crate::config::TransportConfig;
-use crate::connector::{Connector, SocketFactory, apply_handshake_timeout, run_handshakes};
+use crate::connector::{Connector, SocketFactory, apply_handshake_timeout};
 use crate::error::ConnectionError;
 use crate::listener::{AcceptedConnection, Listener, Service};
 use crate::tls::ConnectionKind;
@@ -142,8 +142,8 @@ async fn send_links(
 ) -> Result<u32, ConnectionError> {
     let addresses = connector.resolve_party(party).await?;
     let config = (connector.identity).build_client_config(None, ConnectionKind::Client);
-    let socket = connector.connect_socket(party, &addresses);
-    let (mut stream, _) = run_handshakes(socket, config.map_err(std::io::Error::other)?).await?;
+    let config = config.map_err(std::io::Error::other)?;
+    let (mut stream, _) = connector.race_handshakes(party, &addresses, config).await?;
     let version = apply_handshake_timeout(async { Ok(stream.read_u32_le().await?) }).await?;
     for link in roster.iter_links(version.min(roster.get_version())) {
         let data = encode_value(link);

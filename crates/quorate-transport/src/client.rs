@@ -273,14 +273,15 @@ impl ClientState {
             skipped_addresses.clear();
         }
         addresses.retain(|address| !skipped_addresses.contains(address));
-        let connection = async {
-            match socket {
-                Some(socket) => Ok(socket),
-                None => self.connector.connect_socket(party, &addresses).await,
+        let (connector, kind) = (&self.connector, ConnectionKind::Client);
+        let (stream, address) = match socket {
+            Some(socket) => {
+                connector
+                    .secure_socket(party, async { Ok(socket) }, kind)
+                    .await?
             }
+            None => connector.dial_addresses(party, &addresses, kind).await?,
         };
-        let dial = (self.connector).secure_socket(party, connection, ConnectionKind::Client);
-        let (stream, address) = dial.await?;
         let error = self.serve_connection(party, stream).await;
         if matches!(error, ConnectionError::Duplicate) {
             skipped_addresses.push(address);

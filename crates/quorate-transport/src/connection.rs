@@ -69,14 +69,14 @@ impl Connection<'_> {
     /// Exchanges messages over `stream`, and returns the cause of its end.
     pub(crate) async fn exchange_messages(
         &self,
-        stream: Stream,
+        mut stream: Stream,
         handle_frame: impl Fn(InboundFrame),
     ) -> ConnectionError {
         let liveness = Mutex::new(Liveness {
             is_keepalive_due: true,
             ..Liveness::default()
         });
-        let (input, output) = tokio::io::split(stream);
+        let (input, output) = tokio::io::split(&mut stream);
         // After the writer ends, the reader still delivers what the remote end has sent.
         let write = async {
             if let Err(error) = self.write_frames(output, &liveness).await {
@@ -84,11 +84,19 @@ impl Connection<'_> {
             }
             std::future::pending().await
         };
-        tokio::select! {
+        let error = tokio::select! {
             Err(error) = self.read_frames(input, &liveness, handle_frame) => error,
             error = self.detect_silence(&liveness) => error,
             error = write => error,
+        };
+        // After an orderly close, the kernel would retransmit the backlog for minutes, beside the next connection.
+        if let (ConnectionError::Silent, Some(socket)) =
+            (&error, stream.get_ref().0.get_real_socket())
+            && let Err(error) = socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))
+        {
+            tracing::debug!(%error, "cannot set SO_LINGER");
         }
+        error
     }
 
     async fn read_frames(

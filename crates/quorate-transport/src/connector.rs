@@ -2,6 +2,8 @@
 
 mod congestion;
 mod dial;
+#[cfg(test)]
+mod handshake_tests;
 mod sockets;
 
 use std::collections::BTreeMap;
@@ -19,6 +21,7 @@ use tokio::time::Instant;
 use tokio_rustls::{TlsConnector, TlsStream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::dial::race_addresses;
 pub(crate) use self::sockets::{Socket, SocketFactory};
 use crate::config::TransportConfig;
 use crate::error::{ConnectionError, TransportError};
@@ -118,8 +121,28 @@ impl Connector {
         addresses: &[SocketAddr],
         kind: ConnectionKind,
     ) -> Result<(Stream, SocketAddr), ConnectionError> {
-        self.secure_socket(party, self.connect_socket(party, addresses), kind)
-            .await
+        let member = self.get_party_member(party);
+        let config = self.identity.build_client_config(Some(member), kind);
+        let config = config.map_err(io::Error::other)?;
+        let (stream, address) = self.race_handshakes(party, addresses, config).await?;
+        self.identify_stream(&stream)?;
+        Ok((stream, address))
+    }
+
+    /// Returns the first TLS connection to any of the `addresses` of `party`. A frozen process or a proxy
+    /// without its upstream still completes the TCP handshake. Only `config` checks the remote key.
+    pub(crate) async fn race_handshakes(
+        &self,
+        party: PartyId,
+        addresses: &[SocketAddr],
+        config: ClientConfig,
+    ) -> Result<(Stream, SocketAddr), ConnectionError> {
+        let dial_address = |address| {
+            let connection = async move { self.connect_socket(party, &[address]).await };
+            run_handshakes(connection, config.clone())
+        };
+        let is_refusal = |error: &ConnectionError| error.get_refusal_reason().is_some();
+        race_addresses(addresses, dial_address, is_refusal).await
     }
 
     /// Opens a TCP connection to `party` at one of its `addresses`.
@@ -165,7 +188,7 @@ impl Connector {
 }
 
 /// Runs TLS on the socket that `connection` yields. Only `config` checks the remote key.
-pub(crate) async fn run_handshakes(
+async fn run_handshakes(
     connection: impl Future<Output = io::Result<ConnectedSocket>>,
     config: ClientConfig,
 ) -> Result<(Stream, SocketAddr), ConnectionError> {

@@ -50,6 +50,8 @@ pub struct LinkReport {
 #[derive(Clone, Copy, Default)]
 struct Peer {
     last_message_at: Option<Timestamp>,
+    /// Whether a connection is missing. The other one may still carry heartbeats.
+    is_disconnected: bool,
     queueing_delay: QueueingDelay,
     /// When the peer last had a direct route, or last lost an indirect one.
     reached_at: Timestamp,
@@ -305,8 +307,17 @@ impl Router {
 
     /// Records that the link from `sender` works. Returns whether it was silent before.
     pub fn record_message(&mut self, now: Timestamp, sender: PartyId) -> bool {
-        let previous_time = self.peers[sender.to_index()].last_message_at.replace(now);
+        let peer = &mut self.peers[sender.to_index()];
+        if peer.is_disconnected {
+            return false;
+        }
+        let previous_time = peer.last_message_at.replace(now);
         previous_time.is_none_or(|time| !self.is_recent(now, sender, time))
+    }
+
+    /// Records that all connections to `peer` are ready, so that its messages count again.
+    pub fn record_connection(&mut self, peer: PartyId) {
+        self.peers[peer.to_index()].is_disconnected = false;
     }
 
     /// Records that the connection to `peer` closed, which is faster than a timeout. The report of
@@ -315,6 +326,7 @@ impl Router {
         let was_heard = self.get_heard_parties(self.last_event_at).contains(peer);
         let peer = &mut self.peers[peer.to_index()];
         (peer.last_message_at, peer.queueing_delay) = Default::default();
+        peer.is_disconnected = true;
         if was_heard && let Some((_, received_at)) = &mut peer.report {
             *received_at = Timestamp::default();
         }

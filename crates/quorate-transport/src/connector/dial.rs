@@ -4,8 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::net::TcpStream;
-use tokio::task::JoinSet;
 
 use super::HANDSHAKE_TIMEOUT;
 
@@ -16,29 +16,35 @@ const MAX_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 pub(super) async fn connect_host(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     match addresses {
         [address] => TcpStream::connect(address).await,
-        _ => race_addresses(addresses, TcpStream::connect).await,
+        _ => race_addresses(addresses, TcpStream::connect, |_| false).await,
     }
 }
 
-async fn race_addresses<T: Send + 'static, F>(
+/// Returns the first success of `connect_address`, or else the last error, unless an earlier one `is_preferred`.
+pub(super) async fn race_addresses<T, E: From<io::Error>, F>(
     addresses: &[SocketAddr],
     connect_address: impl Fn(SocketAddr) -> F,
-) -> io::Result<T>
+    is_preferred: impl Fn(&E) -> bool,
+) -> Result<T, E>
 where
-    F: Future<Output = io::Result<T>> + Send + 'static,
+    F: Future<Output = Result<T, E>>,
 {
     // The last attempt still gets half of the timeout.
     let attempt_delay =
         MAX_ATTEMPT_DELAY.min(HANDSHAKE_TIMEOUT / 2 / addresses.len().max(1) as u32);
-    let (mut attempts, mut addresses) = (JoinSet::new(), addresses.iter());
-    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host has no address");
+    let (mut attempts, mut addresses) = (FuturesUnordered::new(), addresses.iter());
+    let mut last_error = E::from(io::Error::new(
+        io::ErrorKind::NotFound,
+        "the host has no address",
+    ));
     loop {
         if let Some(&address) = addresses.next() {
-            attempts.spawn(connect_address(address));
+            attempts.push(connect_address(address));
         }
         tokio::select! {
-            outcome = attempts.join_next() => match outcome.transpose()? {
+            outcome = attempts.next() => match outcome {
                 Some(Ok(socket)) => return Ok(socket),
+                Some(Err(_)) if is_preferred(&last_error) => {}
                 Some(Err(error)) => last_error = error,
                 None => return Err(last_error),
             },
@@ -63,7 +69,7 @@ mod tests {
                 port => Ok(port),
             }
         };
-        race_addresses(&addresses, connect_mock)
+        race_addresses(&addresses, connect_mock, |_: &io::Error| false)
             .await
             .map_err(|error| error.kind())
     }

@@ -126,6 +126,9 @@ impl BlockSender {
         is_reserved: bool,
     ) -> io::Result<()> {
         let (state, now) = (&*self.state, Instant::now());
+        if is_reserved {
+            state.link.record_reservation(now);
+        }
         let prefers_datagrams = !is_reserved && state.link.record_batch(now, batch.len());
         if !self.has_started_blocks.load(Ordering::Relaxed) {
             if !state.window.lock().is_connected() {

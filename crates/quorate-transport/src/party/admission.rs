@@ -96,7 +96,7 @@ pub(super) async fn probe_addresses(
             .dial_addresses(party, &[address], ConnectionKind::Probe)
             .await
             .ok()?;
-        read_process(&mut stream).await.ok()
+        Some(read_process(&mut stream).await.ok()?.0)
     };
     let addresses = connector.resolve_party(party).await.unwrap_or_default();
     FuturesUnordered::from_iter(addresses.into_iter().map(probe_address))

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -12,6 +13,8 @@ use crate::error::ConnectionError;
 use crate::frame::{HEADER_BYTES, Header, ProcessId};
 
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The size of a jumbo frame.
+const MAX_PADDING_BYTES: usize = 9000;
 
 pub(super) async fn write_header(
     stream: &mut Stream,
@@ -19,22 +22,46 @@ pub(super) async fn write_header(
 ) -> Result<(), ConnectionError> {
     let mut frame = Vec::new();
     header.encode_into(&mut frame);
+    write_frames(stream, &frame).await
+}
+
+/// Writes the ID of this process. If `is_padded`, a full TCP segment precedes it, so that it does not arrive over
+/// a path that drops large packets.
+pub(super) async fn write_process(
+    stream: &mut Stream,
+    process: ProcessId,
+    is_padded: bool,
+) -> Result<(), ConnectionError> {
+    let socket = stream.get_ref().0.get_real_socket();
+    let segment_bytes = socket.map_or(Ok(1), |socket| SockRef::from(&socket).tcp_mss())?;
+    let mut frames = Vec::new();
+    while is_padded && frames.len() < MAX_PADDING_BYTES.min(segment_bytes as usize) {
+        Header::AdmissionPending.encode_into(&mut frames);
+    }
+    Header::Process(process).encode_into(&mut frames);
+    write_frames(stream, &frames).await
+}
+
+async fn write_frames(stream: &mut Stream, frames: &[u8]) -> Result<(), ConnectionError> {
     apply_handshake_timeout(async {
-        stream.write_all(&frame).await?;
+        stream.write_all(frames).await?;
         Ok(stream.flush().await?)
     })
     .await
 }
 
-/// Reads the ID of the remote process. An accepting end sends it only if it admits the dialer.
-pub(super) async fn read_process(stream: &mut Stream) -> Result<ProcessId, ConnectionError> {
-    let mut header = [0; HEADER_BYTES];
+/// Reads the ID of the remote process, and whether other frames precede it. An accepting end sends it only if it
+/// admits the dialer.
+pub(super) async fn read_process(
+    stream: &mut Stream,
+) -> Result<(ProcessId, bool), ConnectionError> {
+    let (mut header, mut is_padded) = ([0; HEADER_BYTES], false);
     loop {
         apply_handshake_timeout(async { Ok(stream.read_exact(&mut header).await?) }).await?;
         match Header::from_bytes(&header)? {
-            Header::Process(process) => return Ok(process),
+            Header::Process(process) => return Ok((process, is_padded)),
             Header::Duplicate => return Err(ConnectionError::Duplicate),
-            Header::AdmissionPending => {}
+            Header::AdmissionPending => is_padded = true,
             _ => return Err(ConnectionError::Violation("expected a process frame")),
         }
     }

@@ -5,6 +5,7 @@
 //! both keep the connection that the lower index dialed, and read the other to its end.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 use super::admission::{Admission, AdmittedProcess};
 use super::backlog::discard_backlog;
 use super::fence::DialOutcome;
-use super::greeting::{read_process, send_last_frame, send_pending_frames, write_header};
+use super::greeting::{read_process, send_last_frame, send_pending_frames, write_process};
 use super::{PartyEvent, PartyState, PeerStatus};
 use crate::channel::{Channel, Traffic, TrafficCounters, WriterHandle};
 use crate::connection::Connection;
@@ -40,6 +41,9 @@ pub(super) struct Peer {
     channels: [Channel; 2],
     connections: Mutex<[Option<ActiveConnection>; 2]>,
     connection_lost: [Notify; 2],
+    /// Whether the lane has lost a connection. The path may pass only small packets, so a later connection
+    /// counts only once both ends know that a full segment has crossed it in each direction.
+    needs_padding: [AtomicBool; 2],
     counters: Arc<TrafficCounters>,
     pub(super) link: Arc<LinkState>,
     admission: Admission,
@@ -54,6 +58,7 @@ impl Peer {
             channels: Default::default(),
             connections: Mutex::default(),
             connection_lost: Default::default(),
+            needs_padding: Default::default(),
             counters: Arc::default(),
             link: Arc::default(),
             admission: Admission::default(),
@@ -132,13 +137,20 @@ impl Peer {
         let (mut stream, _) = connector
             .dial_addresses(self.party, &addresses, kind)
             .await?;
-        write_header(&mut stream, Header::Process(state.process)).await?;
+        let is_padded = self.needs_padding[lane as usize].load(Ordering::Relaxed);
+        write_process(&mut stream, state.process, is_padded).await?;
         if kind == ConnectionKind::Fenced {
             return read_process(&mut stream).await.map(drop);
         }
         // The process at the address is always admitted, so sending need not wait for its ID.
+        let mut admitted = None;
+        if is_padded {
+            let (process, _) = read_process(&mut stream).await?;
+            write_process(&mut stream, state.process, false).await?;
+            admitted = Some(self.admission.admit_process(process));
+        }
         Err(self
-            .serve_connection(state, lane, connector.member, None, stream)
+            .serve_connection(state, lane, connector.member, admitted, stream)
             .await)
     }
 
@@ -157,7 +169,7 @@ impl Peer {
         if state.fence.is_fenced() {
             return Err(ConnectionError::Fenced);
         }
-        let process = read_process(&mut stream).await?;
+        let (process, is_padded) = read_process(&mut stream).await?;
         let is_duplicate = tokio::select! {
             outcome = self.admission.is_duplicate(&state.connector, self.party, process) => outcome,
             error = send_pending_frames(&mut stream) => return Err(error),
@@ -174,7 +186,10 @@ impl Peer {
             return Ok(());
         };
         let admitted = self.admission.admit_process(process);
-        write_header(&mut stream, own_header).await?;
+        write_process(&mut stream, state.process, is_padded).await?;
+        if is_padded {
+            read_process(&mut stream).await?;
+        }
         let member = state.connector.get_party_member(self.party);
         Err(self
             .serve_connection(state, lane, member, Some(admitted), stream)
@@ -287,6 +302,7 @@ impl Peer {
         {
             return;
         }
+        self.needs_padding[lane as usize].store(true, Ordering::Relaxed);
         if connections.iter().any(Option::is_some) {
             tracing::info!(peer = %self.party, ?lane, %error, "connection lost");
             self.report_change(state, false);

@@ -167,6 +167,18 @@ fn healed_partition_does_not_delay_a_relay_that_the_quorum_needs() {
 }
 
 #[test]
+fn heartbeats_do_not_restore_a_link_that_lacks_a_connection() {
+    let (mut routers, now) = run_routers(|_, _| true);
+    let (router, peer) = (&mut routers[0], PartyId(2));
+    router.record_disconnect(peer);
+    router.record_message(now, peer);
+    assert!(!router.get_heard_parties(now).contains(peer));
+    router.record_connection(peer);
+    assert!(router.record_message(now, peer));
+    assert!(router.get_heard_parties(now).contains(peer));
+}
+
+#[test]
 fn disconnect_invalidates_only_a_directly_received_report() {
     let (mut routers, now) = run_routers(|sender, receiver| sender.abs_diff(receiver) != 3);
     routers[0].record_disconnect(PartyId(2));

@@ -1,0 +1,31 @@
+# Over real TCP, the connections of a party at 1 Mbit/s collapsed
+
+**Found by** a model testing the transport.
+
+**How it showed.** With a drop-tail queue of 100 ms, an input that needs 2.4 s took 12 to 29 s, and the party lost 40 to 100 connections. The link emulation loses no packet, and hid it.
+
+**Cause.** The peers' preparations and pieces overflow the slow downlink. The smoothed round-trip time lags behind the queue, so the first drops counted as random loss, and
+each of the 20 connections dialed QUIC in both directions. The handshakes, the windows and the repetitions on TCP multiplied the load, until TCP's backoff exceeded the silence timeout.
+Each new connection dialed QUIC anew, and the closed sockets kept retransmitting.
+
+Three rounds each, with the socket options changed by a preloaded library:
+
+| variant | submission, s |
+| --- | --- |
+| unchanged (two rounds) | 28.3, 22.2 |
+| Reno, and a reset at every close (last two rounds) | 19.6, 27.9 |
+| BBR, a reset, `TCP_NOTSENT_LOWAT` of 4 KiB (last two rounds) | 10.5, 18.5 |
+| UDP blocked, Reno, a reset | 6.7, 7.2, 10.0 |
+| UDP blocked, BBR, a reset | 6.2, 8.7, 8.1 |
+
+The first guess, that BBR's disregard of loss was the cause, was wrong.
+
+**Fix.** A loss counts only if the queues are still short 0.8 s later. A slow link that is reserved, or that retransmits over a fifth of its packets, carries no datagrams
+until TCP's window shows a fast link. That state outlasts reconnections. A silent connection is reset.
+
+**Rejected.** Ending the datagrams at every reservation: fast lossy links are reserved for a moment too. A pause of 20 s after heavy loss alone
+was tried: it expired between two jobs, missed the links of the slow party itself, and submissions still took 16 to 104 s on a saturated host.
+
+**Tests.** `an_overflowing_queue_enables_no_datagrams`, `congestion_ends_the_use_of_datagrams`, and the reset in `tests/endpoints/black_hole.rs`.
+
+**Cost.** A lossy link starts to use datagrams 0.8 s later.
