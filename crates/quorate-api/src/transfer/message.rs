@@ -108,6 +108,8 @@ pub struct TransferStatus {
     pub can_forward: bool,
     /// Whether the receiver's own bank fills its slow link. Copies would delay that bank's confirmations.
     pub is_link_saturated: bool,
+    /// Whether the receiver has found that it would forward slowly. Another forwarder is then better.
+    pub is_uplink_slow: bool,
     /// How much of the bundle has left the receiver, on the scale of `received_bytes`.
     pub forwarded_bytes: u64,
     /// What the receiver must send over a slow link before it starts to forward the bundle.

@@ -16,6 +16,6 @@ pub use self::message::{
     BundleData, Message, PROBE_PADDING, RateSample, SignedRefusal, StorageOutcome, TransferId,
     TransferRange, TransferStatus,
 };
-pub use self::route::Strategy;
+pub use self::route::{IDLE_TIMEOUT as ROUTE_LIFETIME, Strategy};
 pub use self::sender::{Output, Sender};
 pub use self::share_order::compute_confirmation_timeout;

@@ -65,6 +65,8 @@ pub(super) struct Outgoing {
     /// Set once a silent forwarder has kept its copy. Until this time, later transfers go first.
     deferred_until: Option<Timestamp>,
     pub selection: Selection,
+    /// Whether [`super::Sender::take_outcome_queries`] has asked the receivers.
+    pub is_queried: bool,
 }
 
 impl Outgoing {
@@ -90,6 +92,7 @@ impl Outgoing {
             sequence_number,
             deferred_until: None,
             selection: Selection::default(),
+            is_queried: false,
         }
     }
 

@@ -50,10 +50,12 @@ const FORWARDING_TIMEOUT: Duration = Duration::from_millis(1200);
 const FORWARDER_MBIT: u64 = 100;
 /// A forwarder that has returned others' receipts is probably waiting for a slow target.
 const PROVEN_FORWARDER_FACTOR: u32 = 4;
+/// The timeouts allow for round trips of up to this time, and grow by the excess of longer ones.
+const MAX_USUAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(300);
 /// A longer gap between two polls means that this process was frozen.
 const FREEZE_DURATION: Duration = Duration::from_millis(400);
 /// What is known about the link is forgotten after this time without a transfer.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How a [`super::Sender`] reaches the receivers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +100,8 @@ pub(super) struct RouteSelector {
     failed_forwarders: PartySet,
     /// The parties that are no candidates until they return the receipt of another party.
     silent_parties: PartySet,
+    /// The parties whose latest status has [`TransferStatus::is_uplink_slow`].
+    slow_parties: PartySet,
     /// When each party last answered, or owed no answer.
     heard_at: BTreeMap<PartyId, Timestamp>,
     rates: BTreeMap<PartyId, RateSample>,
@@ -106,6 +110,8 @@ pub(super) struct RouteSelector {
     /// The rate of the forwarder while it shared the link with the other probed party.
     probe_rate: RateSample,
     silence_timeout: Duration,
+    /// What the sender's own link adds to every answer, beyond [`MAX_USUAL_ROUND_TRIP_TIME`].
+    excess_delay: Duration,
     fast_copy_mbit: u64,
     saturated_until: Timestamp,
     /// When the sender's own link was last congested, unless it has carried direct copies since.
@@ -113,6 +119,8 @@ pub(super) struct RouteSelector {
     active_at: Option<Timestamp>,
     /// The end of the last freeze.
     resumed_at: Timestamp,
+    /// The start of the last freeze. A pause between two transfers looks the same.
+    paused_at: Timestamp,
     started_at: Timestamp,
 }
 
@@ -122,18 +130,25 @@ impl RouteSelector {
             mode: start_probe(now),
             failed_forwarders: PartySet::default(),
             silent_parties: PartySet::default(),
+            slow_parties: PartySet::default(),
             heard_at: BTreeMap::new(),
             rates: BTreeMap::new(),
             sampled_parties: None,
             probe_rate: RateSample::default(),
             silence_timeout: MIN_SILENCE_TIMEOUT,
+            excess_delay: Duration::ZERO,
             fast_copy_mbit: FAST_COPY_MBIT,
             saturated_until: Timestamp::default(),
             congested_at: None,
             active_at: None,
             started_at: now,
             resumed_at: Timestamp::default(),
+            paused_at: Timestamp::default(),
         }
+    }
+
+    pub(super) fn set_round_trip_time(&mut self, time: Duration) {
+        self.excess_delay = time.saturating_sub(MAX_USUAL_ROUND_TRIP_TIME);
     }
 
     pub(super) fn has_recent_route(&self, now: Timestamp) -> bool {
@@ -142,7 +157,7 @@ impl RouteSelector {
     }
 
     pub(super) fn is_link_saturated(&self, now: Timestamp) -> bool {
-        let is_resuming = self.saturated_until > Timestamp::default()
+        let is_resuming = self.saturated_until > self.paused_at
             && now - self.resumed_at < SATURATION_HOLD_DURATION;
         (now < self.saturated_until || is_resuming)
             && match self.mode {
@@ -176,6 +191,11 @@ impl RouteSelector {
         }
         if !status.can_forward {
             self.failed_forwarders.insert(party);
+        }
+        if status.is_uplink_slow {
+            self.slow_parties.insert(party);
+        } else if status.received_bytes > 0 {
+            self.slow_parties = self.slow_parties.without_party(party);
         }
         if let Mode::Probing { parties, .. } = &mut self.mode
             && let Some(answered_at) = parties.get_mut(&party)
@@ -318,14 +338,20 @@ impl RouteSelector {
         let unfinished = transfers.iter().find(|transfer| !transfer.is_finished());
         if let Some(oldest) = unfinished.or(transfers.last()) {
             if !self.has_recent_route(now) {
-                *self = Self::new(now);
+                *self = Self {
+                    excess_delay: self.excess_delay,
+                    ..Self::new(now)
+                };
                 if oldest.get_size_bytes() <= MAX_UNPROBED_BYTES {
                     self.mode = Mode::Direct {
                         expires_at: now + DIRECT_TOLERANCE,
                     };
                 }
             }
-            if (self.active_at.replace(now)).is_some_and(|time| now - time > FREEZE_DURATION) {
+            if let Some(time) = self.active_at.replace(now)
+                && now - time > FREEZE_DURATION
+            {
+                self.paused_at = time;
                 self.restart_timers(now);
             }
             // Without confirmations there are no samples, although the link is as slow as before.
@@ -336,11 +362,12 @@ impl RouteSelector {
             };
             if self.congested_at.is_some()
                 && (self.heard_at.iter()).any(|(&party, &time)| {
-                    now - time > MIN_SILENCE_TIMEOUT && is_unconfirmed(party)
+                    now - time > MIN_SILENCE_TIMEOUT + self.excess_delay && is_unconfirmed(party)
                 })
             {
                 self.saturated_until = now + SATURATION_HOLD_DURATION;
             }
+            self.replace_slow_forwarder(now, oldest, candidates);
             if self.has_mode_failed(now, transfers, candidates, has_direct_quorum) {
                 let successor = self.find_successor(now, candidates);
                 self.heard_at.extend(successor.map(|party| (party, now)));
@@ -354,6 +381,29 @@ impl RouteSelector {
             Mode::Fallback(_) => Route::Fallback,
             Mode::Probing { parties, .. } => Route::Probe(parties.keys().copied().collect()),
             Mode::Forwarding(party) => Route::Through(*party),
+        }
+    }
+
+    /// Leaves a forwarder that reports a slow uplink, unless more parties have failed than the quorum of
+    /// `transfer` can spare. The successor has a medium distance, because near peers often share a slow region.
+    fn replace_slow_forwarder(
+        &mut self,
+        now: Timestamp,
+        transfer: &Outgoing,
+        candidates: &[PartyId],
+    ) {
+        if let Mode::Forwarding(forwarder) = self.mode
+            && self.slow_parties.contains(forwarder)
+            && !transfer.is_finished()
+            && self.failed_forwarders.len() + transfer.get_required_count() <= candidates.len()
+        {
+            let mut parties = candidates.to_vec();
+            parties.retain(|&party| self.is_usable(party) && !self.slow_parties.contains(party));
+            if let Some(&successor) = parties.get(parties.len() / 2) {
+                self.failed_forwarders.insert(forwarder);
+                self.heard_at.insert(successor, now);
+                self.mode = Mode::Forwarding(successor);
+            }
         }
     }
 
@@ -401,13 +451,14 @@ impl RouteSelector {
                 if 2 * backlogged.count() <= candidates.len() {
                     *expires_at = (now + DIRECT_TOLERANCE).max(*expires_at);
                 }
-                if now > *expires_at {
+                let is_expired = now > *expires_at + self.excess_delay;
+                if is_expired {
                     self.fast_copy_mbit = 2 * MIN_DIRECT_MBIT;
                 }
-                now > *expires_at || !has_direct_quorum
+                is_expired || !has_direct_quorum
             }
             Mode::Probing { .. } => false,
-            Mode::Fallback(time) => now > *time,
+            Mode::Fallback(time) => now > *time + self.excess_delay,
             Mode::Forwarding(_) if now - self.resumed_at < FREEZE_DURATION => false,
             &mut Mode::Forwarding(party) => {
                 if !is_backlogged(party) {
@@ -423,7 +474,9 @@ impl RouteSelector {
                 let timeout = self.silence_timeout / if is_within_copy { 3 } else { 1 };
                 self.exclude_silent_parties(now, PartySet::from_iter([party]), timeout);
                 if !self.is_congested(now)
-                    && iter_unfinished().any(|transfer| is_forwarding_overdue(now, transfer, party))
+                    && iter_unfinished().any(|transfer| {
+                        is_forwarding_overdue(now, transfer, party, self.excess_delay)
+                    })
                 {
                     self.failed_forwarders.insert(party);
                 }
@@ -441,8 +494,9 @@ impl RouteSelector {
         let is_silent = |party: &PartyId| {
             let rate = self.rates.get(party).filter(|rate| rate.size_bytes > 0);
             let timeout = min_timeout + rate.map_or(MIN_SILENCE_TIMEOUT, estimate_pause);
-            (self.heard_at.get(party))
-                .is_some_and(|&time| now - time > timeout.min(MAX_SILENCE_TIMEOUT))
+            (self.heard_at.get(party)).is_some_and(|&time| {
+                now - time > timeout.min(MAX_SILENCE_TIMEOUT) + self.excess_delay
+            })
         };
         let silent_parties: PartySet = parties.iter().filter(is_silent).collect();
         if !silent_parties.is_empty() {
@@ -528,12 +582,17 @@ fn start_probe(now: Timestamp) -> Mode {
     }
 }
 
-fn is_forwarding_overdue(now: Timestamp, transfer: &Outgoing, party: PartyId) -> bool {
+fn is_forwarding_overdue(
+    now: Timestamp,
+    transfer: &Outgoing,
+    party: PartyId,
+    delay: Duration,
+) -> bool {
     let mut timeout = compute_forwarding_timeout(transfer);
     if transfer.get_receipt_count() > PROBE_PARTY_COUNT + 1 {
         timeout *= PROVEN_FORWARDER_FACTOR;
     }
-    (transfer.get_forwarding_start(party)).is_some_and(|time| now - time > timeout)
+    (transfer.get_forwarding_start(party)).is_some_and(|time| now - time > timeout + delay)
 }
 
 /// Returns how long a party with a fast link may take to send a copy to every receiver.

@@ -125,6 +125,16 @@ impl Sender {
         self.lingering_limit_bytes = limit_bytes.min(MAX_LINGERING_BYTES);
     }
 
+    /// Sets the measured round-trip times to the peers. Their median is due to the sender's own link, so no
+    /// party counts as silent or slow for it.
+    pub fn set_round_trip_times(&mut self, times: &[Option<Duration>]) {
+        let mut times = Vec::from_iter(times.iter().flatten().copied());
+        times.sort_unstable();
+        if let Some(&median) = times.get(times.len().saturating_sub(1) / 2) {
+            self.selector.set_round_trip_time(median);
+        }
+    }
+
     /// Ends a transfer and cancels its queued ranges.
     pub fn remove_transfer(&mut self, id: &TransferId) {
         self.remove_transfers(|transfer| transfer.get_id() == id);
@@ -144,6 +154,38 @@ impl Sender {
     /// Returns whether the transfer still waits for its required receipts.
     pub fn lacks_receipts(&self, id: &TransferId) -> bool {
         (self.transfers.iter()).any(|entry| entry.get_id() == id && !entry.is_finished())
+    }
+
+    /// Returns whether a bundle without its receipts has yet to cross the sender's link.
+    pub fn has_unsent_bundle(&self) -> bool {
+        (self.transfers.iter()).any(|entry| {
+            !entry.is_finished() && !entry.get_id().is_probe() && entry.get_progress() < 1.0
+        })
+    }
+
+    /// Cancels all queued ranges. [`Self::poll_outputs`] repeats them for the parties that it is given.
+    pub fn cancel_ranges(&mut self) {
+        for transfer in &mut self.transfers {
+            let receivers = transfer.get_receivers();
+            cancel_copies(transfer, receivers, &mut self.outputs);
+        }
+    }
+
+    /// Returns one query per transfer, which may overtake its ranges. A receiver that gets the bundle from
+    /// another sender then reports its outcome, which cancels its copy.
+    pub fn take_outcome_queries(&mut self) -> Vec<(PartySet, TransferRange)> {
+        let transfers = (self.transfers.iter_mut()).filter(|entry| entry.is_shared());
+        let take_query = |transfer: &mut Outgoing| {
+            (!std::mem::replace(&mut transfer.is_queried, true)).then(|| {
+                let query = TransferRange {
+                    // No copy has this generation, so the answer rewinds none.
+                    generation: u32::MAX,
+                    ..TransferRange::new_query(transfer.get_id().clone(), transfer.get_size_bytes())
+                };
+                (transfer.get_pending_receivers(), query)
+            })
+        };
+        transfers.filter_map(take_query).collect()
     }
 
     /// Returns the bytes that must cross a slow link before the transfer starts.
@@ -208,7 +250,10 @@ impl Sender {
             return;
         };
         let previous_bytes = transfer.get_confirmed_bytes(party);
-        if transfer.apply_status(now, party, status) {
+        let is_obsolete = transfer.is_queried
+            && transfer.get_unconfirmed_bytes(party) > 0
+            && status.received_bytes >= transfer.get_size_bytes();
+        if transfer.apply_status(now, party, status) || is_obsolete {
             self.outputs.push(Output::Cancel(party, id.clone()));
         }
         let confirmed_bytes = transfer.get_confirmed_bytes(party);

@@ -10,7 +10,7 @@ use quorate_types::time::Timestamp;
 use super::incoming::Incoming;
 
 /// Beyond its share, a bank gets no memory while this much is reserved, in all or for that bank.
-const MAX_RESERVED_BYTES: u64 = 256 << 20;
+pub(super) const MAX_RESERVED_BYTES: u64 = 256 << 20;
 const MAX_RESERVED_BYTES_PER_BANK: u64 = 64 << 20;
 /// With a smaller share, small bundles would leave even a slow link idle between their receipts.
 const MIN_SHARE_BYTES: u64 = 512 << 10;

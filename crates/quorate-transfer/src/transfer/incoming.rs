@@ -49,6 +49,7 @@ pub(super) struct Incoming {
     outcomes: BTreeMap<PartyId, StorageOutcome>,
     contacted_at: Timestamp,
     progressed_at: Timestamp,
+    admitted_at: Timestamp,
 }
 
 impl Incoming {
@@ -65,6 +66,7 @@ impl Incoming {
             outcomes: BTreeMap::new(),
             contacted_at: now,
             progressed_at: now,
+            admitted_at: now,
         }
     }
 
@@ -85,6 +87,13 @@ impl Incoming {
             State::Complete(_) => true,
             _ => false,
         }
+    }
+
+    /// Returns whether the transfer makes progress, but has been arriving for longer than a turn.
+    pub(super) fn is_slow(&self, now: Timestamp) -> bool {
+        matches!(self.state, State::Receiving(_))
+            && self.is_active(now)
+            && now - self.admitted_at >= TRANSFER_TURN_TIMEOUT
     }
 
     /// Returns whether further data needs a reservation.
@@ -206,6 +215,7 @@ impl Incoming {
     pub(super) fn admit_transfer(&mut self, now: Timestamp) {
         if !matches!(self.state, State::Receiving(_)) {
             self.state = State::Receiving(Assembly::new(self.size_bytes));
+            self.admitted_at = now;
         }
         (self.suspended_at, self.progressed_at) = (None, now);
     }

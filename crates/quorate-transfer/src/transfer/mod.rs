@@ -8,6 +8,7 @@ mod pool;
 mod receiver;
 #[cfg(test)]
 mod tests;
+mod uplink_sample;
 
 pub use self::admission::TransferLimits;
 pub use self::assembly::Assembly;

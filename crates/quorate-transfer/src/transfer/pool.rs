@@ -4,6 +4,7 @@
 
 use quorate_types::time::Timestamp;
 
+use super::admission::MAX_RESERVED_BYTES;
 use super::incoming::Incoming;
 
 /// What those banks have reserved: for the bundles that end at this party, and for those that it may forward.
@@ -16,13 +17,19 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    /// Counts the reservations of `transfers`.
+    /// Counts the reservations of `transfers`. A slow one would hold the pool for minutes, while its bytes hardly
+    /// arrive. So the slow ones have [`MAX_RESERVED_BYTES`] of their own, and only further ones count.
     pub(super) fn from_transfers<'a>(
         now: Timestamp,
         transfers: impl Iterator<Item = &'a Incoming>,
     ) -> Self {
         let mut pool = Self::default();
+        let mut slow_bytes = 0;
         for transfer in transfers {
+            if transfer.is_slow(now) && slow_bytes < MAX_RESERVED_BYTES {
+                slow_bytes += transfer.get_reserved_bytes(now);
+                continue;
+            }
             *match transfer.is_active(now) || transfer.is_unwritten() {
                 true => &mut pool.reserved_bytes[usize::from(transfer.may_forward())],
                 false => &mut pool.stalled_bytes,

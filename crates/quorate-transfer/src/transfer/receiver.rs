@@ -10,8 +10,8 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{Response, ResponseBody};
 use quorate_api::statement::{BundleRefused, sign_statement};
 use quorate_api::transfer::{
-    BundleData, Message, Output, PROBE_PADDING, Sender, SignedRefusal, StorageOutcome, Strategy,
-    TransferId, TransferRange, TransferStatus,
+    BundleData, Message, Output, PROBE_PADDING, ROUTE_LIFETIME, RateSample, Sender, SignedRefusal,
+    StorageOutcome, Strategy, TransferId, TransferRange, TransferStatus,
 };
 use quorate_types::delivery::{Delivery, RANGE_PRIORITY, SendTag, TrafficClass};
 use quorate_types::identity::{Identity, Signature};
@@ -23,6 +23,7 @@ use super::admission::{BankTransfers, COPY_COUNT, TransferLimits};
 use super::assembly::Assembly;
 use super::incoming::Incoming;
 use super::pool::Pool;
+use super::uplink_sample::{UplinkSample, is_sample};
 use crate::transfer::context::{Action, Context};
 
 /// The period of the timers, and of the statuses that waiting clients get.
@@ -63,8 +64,11 @@ pub struct Receiver {
     own_sender: Sender,
     /// Carries the bundles of banks that chose this party for its fast link.
     foreign_sender: Sender,
-    /// The latest probe of each peer.
-    probes: BTreeMap<PartyId, Assembly>,
+    /// Until this time, `foreign_sender` yields the link to `own_sender`, because it has saturated it.
+    yields_until: Timestamp,
+    uplink_sample: UplinkSample,
+    /// The latest probe of each peer, and its latest sample.
+    probes: BTreeMap<(PartyId, bool), Assembly>,
     /// The peers, nearest first.
     peer_order: Vec<PartyId>,
     complete_bundles: VecDeque<(TransferId, Bytes)>,
@@ -95,6 +99,8 @@ impl Receiver {
             pool_queue: VecDeque::new(),
             own_sender: Sender::new(strategy),
             foreign_sender: Sender::new(Strategy::Direct),
+            yields_until: Timestamp::default(),
+            uplink_sample: UplinkSample::default(),
             probes: BTreeMap::new(),
             peer_order: parties.without_party(party).iter().collect(),
             complete_bundles: VecDeque::new(),
@@ -219,9 +225,9 @@ impl Receiver {
             self.handle_probe(context, upstream, range);
             return Ok(());
         }
-        if Some(id.bank) != self.own_bank
-            && (upstream.is_client() || self.get_bank_upstream(id).as_ref() == Some(&upstream))
-        {
+        let is_from_other_bank = Some(id.bank) != self.own_bank
+            && (upstream.is_client() || self.get_bank_upstream(id).as_ref() == Some(&upstream));
+        if is_from_other_bank {
             self.uploaded_bytes += range.data.len() as u64;
         }
         range.targets = range.targets & context.peers;
@@ -262,10 +268,48 @@ impl Receiver {
         // The sender selects another forwarder, and does not wait for the memory of this one.
         status.can_forward &=
             status.is_admitted || range.targets.is_empty() || Some(id.bank) == self.own_bank;
+        // A sender that is probing names the targets only after the data.
+        if is_from_other_bank && added_bytes > 0 && !is_last {
+            self.sample_uplink(context, id, status.rate);
+        }
         send_status(context, upstream, id, status);
         self.advance_transfer(context, id);
         self.flush_senders(context);
         Ok(())
+    }
+
+    /// Starts a sample if the bundle `id`, which this party may have to forward, arrives at a slow `rate`.
+    /// Copies in flight would distort it.
+    fn sample_uplink(&mut self, context: &mut Context, id: &TransferId, rate: RateSample) {
+        if !self.uplink_sample.is_due(context.now, rate)
+            || self.foreign_sender.has_unsent_bundle()
+            || self.is_link_saturated(context.now)
+        {
+            return;
+        }
+        let view = &context.peer_view;
+        let peers = (self.list_reachable_peers(context).into_iter())
+            .filter(|&peer| Some(peer) != self.roster.get_bank_party(id.bank))
+            .filter(|&peer| !view.self_suspects.contains(peer))
+            .map(|peer| (peer, view.get_round_trip_time(peer)));
+        let (receivers, ranges) =
+            (self.uplink_sample).start_sample(context.now, id, &Vec::from_iter(peers));
+        for range in ranges {
+            perform_output(context, Output::Send(receivers, range));
+        }
+    }
+
+    /// Tells the senders that have asked this party to forward that its uplink is slow.
+    fn report_slow_uplink(&self, context: &mut Context) {
+        let transfers = self.banks.iter().flat_map(|bank| &bank.transfers);
+        for (id, transfer) in
+            transfers.filter(|(_, entry)| entry.is_pending() && entry.may_forward())
+        {
+            for upstream in transfer.iter_upstreams() {
+                let status = self.build_status(context, id);
+                send_status(context, upstream, id, status);
+            }
+        }
     }
 
     /// Starts a probe for a client of this party's bank, or reports the rate of a peer's. Neither takes memory.
@@ -285,19 +329,23 @@ impl Receiver {
                 self.flush_senders(context);
             }
             (Upstream::Peer(peer), Some(data))
-                if self.get_bank_upstream(&range.id) == Some(upstream) =>
+                if is_sample(&range.id) || self.get_bank_upstream(&range.id) == Some(upstream) =>
             {
+                let key = (peer, is_sample(&range.id));
                 if range.offset == 0 {
-                    self.probes.remove(&peer);
+                    self.probes.remove(&key);
                 }
-                let assembly = (self.probes.entry(peer))
+                let assembly = (self.probes.entry(key))
                     .or_insert_with(|| Assembly::new(PROBE_PADDING.len() as u64));
                 assembly.insert_range(context.now, range.offset, Bytes::from_static(data));
                 let status = TransferStatus {
                     received_bytes: assembly.get_received_bytes(),
                     rate: assembly.get_rate(),
                     is_admitted: true,
-                    ..self.build_status(context, &range.id)
+                    ..match is_sample(&range.id) {
+                        true => TransferStatus::default(),
+                        false => self.build_status(context, &range.id),
+                    }
                 };
                 send_status(context, upstream, &range.id, status);
             }
@@ -312,6 +360,9 @@ impl Receiver {
                 if let Err(refusal) = self.handle_range(context, Upstream::Peer(peer), *range) {
                     tracing::warn!(%peer, %refusal, "a forwarded range is invalid");
                 }
+            }
+            Message::Status(id, status) if is_sample(&id) => {
+                self.uplink_sample.record_rate(status.rate)
             }
             Message::Status(id, mut status) => {
                 self.get_sender(&id)
@@ -349,12 +400,16 @@ impl Receiver {
     /// Runs the timers. `round_trip_times` is indexed by party.
     pub fn handle_tick(&mut self, context: &mut Context, round_trip_times: &[Option<Duration>]) {
         self.refill_pool(context);
+        if self.uplink_sample.poll_failure(context.now) {
+            self.report_slow_uplink(context);
+        }
         let view = &context.peer_view;
         if 2 * view.punctual_peers.len() < (view.recent_peers - view.relaying.relayed_peers).len() {
             self.own_sender.record_congestion(context.now);
         }
         if context.now >= self.next_sweep_at {
             self.next_sweep_at = context.now + SWEEP_INTERVAL;
+            self.own_sender.set_round_trip_times(round_trip_times);
             // Among equally near peers each party prefers its successors, which spreads the load.
             self.peer_order.sort_by_key(|&peer| {
                 let time = round_trip_times.get(peer.to_index()).copied().flatten();
@@ -637,6 +692,7 @@ impl Receiver {
         let is_link_saturated = !is_own && self.is_link_saturated(context.now);
         TransferStatus {
             is_link_saturated,
+            is_uplink_slow: self.uplink_sample.is_uplink_slow(context.now),
             can_forward: self.list_reachable_peers(context).len() + 1 >= self.quorum_size
                 && !is_link_saturated,
             queued_bytes: u64::from(is_own) * sender.get_queued_bytes(id),
@@ -653,10 +709,28 @@ impl Receiver {
             return;
         }
         let peers = self.list_reachable_peers(context);
-        for sender in [&mut self.own_sender, &mut self.foreign_sender] {
-            for output in sender.poll_outputs(context.now, &peers) {
-                perform_output(context, output);
+        let now = context.now;
+        let own_outputs = self.own_sender.poll_outputs(now, &peers);
+        let is_saturated = self.foreign_sender.is_link_saturated(now);
+        if is_saturated {
+            self.yields_until = now + ROUTE_LIFETIME;
+        }
+        // Other parties can forward a foreign bundle, but only this one has the input of its bank.
+        let is_yielding = self.own_sender.has_unsent_bundle()
+            && (now < self.yields_until || self.is_link_saturated(now));
+        if is_yielding {
+            self.foreign_sender.cancel_ranges();
+        }
+        if is_saturated || is_yielding {
+            for (parties, query) in self.foreign_sender.take_outcome_queries() {
+                let message = Message::Range(Box::new(query));
+                (context.outbox).send_message(parties, message, Delivery::Control);
             }
+        }
+        let foreign_peers = if is_yielding { &[] } else { &peers[..] };
+        let foreign_outputs = self.foreign_sender.poll_outputs(now, foreign_peers);
+        for output in own_outputs.into_iter().chain(foreign_outputs) {
+            perform_output(context, output);
         }
     }
 

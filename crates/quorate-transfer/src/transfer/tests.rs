@@ -1,5 +1,7 @@
 //! Receivers joined by links on which all traffic of one party shares its bandwidth.
 
+mod slow_parties;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -53,6 +55,8 @@ struct Network {
     /// By arrival time and sequence number.
     in_flight: BTreeMap<(u64, usize), (PartyId, PartyId, Message)>,
     message_count: usize,
+    /// The one-way delay that the link of [`OWN_PARTY`] adds.
+    added_latency: Duration,
     /// The statuses that the bank's clients got, with the index of their transfer.
     statuses: Vec<(u64, TransferStatus)>,
 }
@@ -113,6 +117,7 @@ impl Network {
                 .collect(),
             in_flight: BTreeMap::new(),
             message_count: 0,
+            added_latency: Duration::ZERO,
             statuses: Vec::new(),
         }
     }
@@ -175,8 +180,9 @@ impl Network {
             for party in PartySet::with_all(PARTY_COUNT).iter() {
                 self.deliver_messages(party);
                 if self.now_us.is_multiple_of(20_000) {
+                    let time = (party == OWN_PARTY).then_some(2 * self.added_latency);
                     self.run_party(party, |receiver, context| {
-                        receiver.handle_tick(context, &[])
+                        receiver.handle_tick(context, &[time; PARTY_COUNT])
                     });
                 }
                 self.transmit_ranges(party);
@@ -230,7 +236,10 @@ impl Network {
         message: Message,
     ) {
         self.message_count += 1;
-        let latency_us = 20_000 + 5_000 * u64::from(sender.0 + receiver.0);
+        let latency_us = 20_000
+            + 5_000 * u64::from(sender.0 + receiver.0)
+            + u64::from([sender, receiver].contains(&OWN_PARTY))
+                * self.added_latency.as_micros() as u64;
         (self.in_flight).insert(
             (time_us + latency_us, self.message_count),
             (sender, receiver, message),

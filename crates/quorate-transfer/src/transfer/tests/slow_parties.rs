@@ -1,0 +1,137 @@
+//! A party or a bank with a slow link delays no other bank's input.
+
+use super::*;
+
+/// The time that one copy takes at 1 Mbit/s.
+const SLOW_COPY_MS: u64 = PART_BYTES as u64 * 8 / 1000;
+
+/// Returns the transfer `index` of `bank`, with all parties as its targets.
+fn build_bank_range(bank: u16, index: u64) -> TransferRange {
+    let mut range = build_range(index);
+    (range.id.bank, range.targets) = (BankId(bank), PartySet::with_all(PARTY_COUNT));
+    range
+}
+
+/// Returns the milliseconds until the transfer `index` has its receipts.
+fn wait_for_receipts(network: &mut Network, index: u64) -> u64 {
+    let is_stored = |_: &u64| {
+        network.run_for(Duration::from_millis(10));
+        network.list_stored_transfers(QUORUM_SIZE).contains(&index)
+    };
+    (10..120_000).step_by(10).find(is_stored).unwrap()
+}
+
+#[test]
+fn a_slow_gateway_sends_the_input_of_its_own_bank_first() {
+    let mut network = Network::new(1);
+    for index in 1..=4 {
+        network.send_from_client(index, build_bank_range(20 + index as u16, index));
+    }
+    network.run_for(Duration::from_secs(1));
+    network.start_transfers(1);
+    // The link of this model cannot cancel the one copy that it has started.
+    let duration_ms = wait_for_receipts(&mut network, 0);
+    assert!(duration_ms < 5 * SLOW_COPY_MS / 2, "{duration_ms}");
+    // The other banks have no other route here.
+    network.nodes[0].bandwidth_mbit = FAST_MBIT;
+    wait_for_receipts(&mut network, 1);
+}
+
+#[test]
+fn a_slow_forwarder_stops_its_copies_once_another_has_delivered_them() {
+    let mut network = Network::new(1);
+    network.send_from_client(1, build_bank_range(20, 1));
+    network.run_for(Duration::from_secs(1));
+    network.send_to_party(PartyId(5), 1, build_bank_range(20, 1));
+    network.run_for(Duration::from_secs(30));
+    let copy_count = network.count_sent_copies(OWN_PARTY);
+    assert!(copy_count < 1.5, "{copy_count}");
+}
+
+#[test]
+fn a_slow_link_carries_no_whole_copy_to_a_slow_forwarder() {
+    for (bank_mbit, peer_mbit) in [(1, 1), (1, 3)] {
+        let mut network = Network::new(bank_mbit);
+        (network.nodes[1..=3].iter_mut()).for_each(|node| node.bandwidth_mbit = peer_mbit);
+        network.start_transfers(1);
+        let duration_ms = wait_for_receipts(&mut network, 0);
+        assert!(duration_ms < 2 * SLOW_COPY_MS, "{duration_ms}");
+        let copy_count = network.count_sent_copies(OWN_PARTY);
+        assert!(copy_count < 1.7, "{copy_count}");
+    }
+}
+
+#[test]
+fn small_inputs_do_not_renew_an_ended_saturation() {
+    let mut network = Network::new(1);
+    network.start_transfers(1);
+    network.run_for(Duration::from_secs(8));
+    network.nodes[0].bandwidth_mbit = FAST_MBIT;
+    for index in 1..5 {
+        let bundle = BundleData {
+            header: Bytes::from(index.to_string()),
+            part_lists: vec![Vec::new()],
+        };
+        let data = bundle.into_payloads().remove(0);
+        (network.nodes.iter_mut()).for_each(|node| node.is_disk_blocked = true);
+        let range = TransferRange {
+            size_bytes: data.len() as u64,
+            data,
+            ..build_bank_range(BANK.0, index)
+        };
+        let id = range.id.clone();
+        network.send_from_client(index, range);
+        network.run_for(Duration::from_millis(500));
+        let now = Timestamp(network.now_us);
+        // The link was still saturated when the pause before the first small input began.
+        let is_saturated = network.nodes[0].receiver.is_link_saturated(now);
+        assert_eq!(is_saturated, index == 1, "{index}");
+        for party in PartySet::with_all(PARTY_COUNT).iter() {
+            let receipt = Signature::from_bytes(&[party.0; 64]);
+            network.run_party(party, |receiver, context| {
+                receiver.handle_outcome(context, &id, Some(Ok(receipt)))
+            });
+        }
+        network.run_for(Duration::from_secs(4));
+    }
+}
+
+#[test]
+fn slow_banks_without_a_party_leave_the_pool_to_the_others() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    // Sends the byte at `offset`, and returns the size of the prefix that the party holds.
+    let send_byte = |network: &mut Network, bank: u16, offset: usize| {
+        let mut range = build_range(bank.into());
+        (range.id.bank, range.offset) = (BankId(bank), offset as u64);
+        range.data = range.data.slice(offset..=offset);
+        network.send_to_party(PartyId(5), bank.into(), range);
+        network.statuses.last().unwrap().1.received_bytes as usize
+    };
+    let mut offsets = [0; 3];
+    for _ in 0..10 {
+        for (bank, offset) in (20..).zip(&mut offsets) {
+            *offset = send_byte(&mut network, bank, *offset);
+        }
+        network.run_for(Duration::from_secs(1));
+    }
+    assert!(offsets.iter().all(|&offset| offset > 0), "{offsets:?}");
+}
+
+#[test]
+fn a_long_round_trip_is_not_taken_for_silence() {
+    const LATENCY: Duration = Duration::from_millis(1500);
+    for bandwidth_mbit in [FAST_MBIT, 10] {
+        let mut network = Network::new(bandwidth_mbit);
+        network.added_latency = LATENCY;
+        for index in 0..12 {
+            network.send_from_client(index, build_bank_range(BANK.0, index));
+            // The heartbeats pause while the latency rises.
+            network.nodes[0].is_congested = index == 0;
+            network.run_for(LATENCY);
+            // The probe and the copies take at most a round trip each, and a released copy one more.
+            let stored_count = network.list_stored_transfers(QUORUM_SIZE).len() as u64;
+            assert!(stored_count + 6 > index, "{bandwidth_mbit} Mbit/s: {index}");
+        }
+    }
+}

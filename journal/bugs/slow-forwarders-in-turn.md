@@ -1,0 +1,18 @@
+# A slow bank sent its input to one slow forwarder after another
+
+**Found by** a model testing stalls.
+
+**How it showed.** A bank at 1 Mbit/s whose three nearest peers were as slow sent four copies. The report took 16 s, against 6 s with those peers cut off.
+
+**Cause.** The sender can measure only what a forwarder receives, which its own link limits. An idle party does not know that its uplink is slow, so the forwarder
+failed only after a whole copy and a timeout.
+
+**Fix.** A party at which another bank's bundle arrives slowly sends 13 kB of padding to three peers at different distances. If none gets it at 12 Mbit/s, its statuses say so.
+The sender then changes to a party of medium distance without a new probe. It skips at most n-(2t+1) parties this way, so wrong samples cannot exclude all forwarders.
+
+**Rejected.** Clearing `can_forward` would let a loaded host exclude every party, after which the slow link carries a copy for each. Letting a slow
+forwarder pass the bundle on costs a whole copy's time per slow party.
+
+**Test.** `a_slow_link_carries_no_whole_copy_to_a_slow_forwarder`.
+
+**Cost.** 39 kB per party and 10 s, only while a slow bank sends to it. A wrong sample costs the bank about half a second. The status has a new field.
