@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
+use quorate_api::roster_change::RosterView;
 use quorate_api::statement::InputReceipt;
 use quorate_files::{Exposures, FileError, InputFile, InputTarget, ProgramInput, TableLayout};
 use quorate_types::time::Timestamp;
@@ -16,6 +17,7 @@ use crate::input::bounds::check_bounds;
 use crate::input::late::{SubmitOptions, submit_with_options};
 use crate::input::submission;
 use crate::input::submission::{InputValues, StoredInput, upload_input};
+use crate::input::terms::check_approvals;
 use crate::input::upload::UploadGoal;
 use crate::programs::report;
 use crate::roster::chain::read_views;
@@ -86,7 +88,15 @@ impl<E: Environment> Client<E> {
         self.check_policy(job)?;
         self.follow_epochs(|client| async move {
             // Added banks lower the limits. One view suffices, so that the check needs no quorum.
-            read_views(&client, |_| false, Some(Duration::ZERO), deadline).await?;
+            let views = read_views(&client, |_| false, Some(Duration::ZERO), deadline).await?;
+            let check_views = |views: Vec<RosterView>| {
+                let version = views.iter().map(|view| view.approved_version).max();
+                check_approvals(&client, job, version.unwrap_or_default())
+            };
+            // That party may have missed an approval.
+            if check_views(views).is_err() {
+                check_views(read_views(&client, |_| false, None, deadline).await?)?;
+            }
             (check_bounds(&client, job, amounts.clone(), job.bank_count, deadline).await).map(drop)
         })
         .await

@@ -10,6 +10,6 @@ pub(crate) mod link_probe;
 pub(crate) mod parsing_turn;
 pub(crate) mod submission;
 pub(crate) mod submission_turn;
-mod terms;
+pub(crate) mod terms;
 pub(crate) mod upload;
 pub(crate) mod upload_seeds;

@@ -13,7 +13,7 @@ use crate::state::job::{Job, download_stored_list};
 
 /// Refuses a report for a client that has joined after the bank's `approved_version`. The policy can have that
 /// name from the approval of a lapsed proposal, which named another key.
-pub(super) fn check_approvals<E: Environment>(
+pub(crate) fn check_approvals<E: Environment>(
     client: &Client<E>,
     job: &Job,
     approved_version: u32,

@@ -129,6 +129,9 @@ async fn a_listed_name_counts_only_once_the_bank_has_approved_its_addition() {
         let total = carry_input_to_auditor(&cluster, &series).await;
         assert_eq!(total, has_approved.then_some(104));
         let job = wait_for_occurrence(&cluster, &series, 3).await;
+        let check =
+            cluster.banks[BANK].check_input(&job, build_values(100), cluster.get_deadline());
+        assert_eq!(check.await.is_ok(), has_approved);
         let outcome = cluster.submit_input(&job, BANK, 100).await;
         assert_eq!(outcome.is_ok(), has_approved, "{outcome:?}");
         cluster.stop_parties(0..4);
