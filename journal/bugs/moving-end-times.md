@@ -17,7 +17,8 @@ that the closing names.
 **Rejected.** The minimum of all known times can only be stable if every party learns every other's. Proposing at every party at once would
 contest a ballot for each job.
 
-**Tests.** `simulation/status.rs`, `a_change_keeps_the_end_time_of_a_job_that_its_parties_have_recovered`, `scenarios/members/due_time.rs`.
+**Tests.** `simulation/status.rs`, `a_crash_between_the_release_and_the_commit_of_a_result_keeps_its_time`,
+`a_change_keeps_the_end_time_of_a_job_that_its_parties_have_recovered`, `scenarios/members/due_time.rs`.
 
 **Cost.** One more record per job until it is archived. A status within about a second of the end takes a round trip and two or three hops
 longer, and below quorum it can have no `finished_at`. Without such a status, the time is that of the party whose turn comes first, not the

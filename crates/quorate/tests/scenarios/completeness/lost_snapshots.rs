@@ -1,6 +1,6 @@
 //! A job with a lost input ends if too few parties hold its result to restore that.
 
-use quorate_client::JobState;
+use quorate_client::{JobOptions, JobState};
 use quorate_component::storage::BlobName;
 use quorate_math::SharingParameters;
 use quorate_protocol::message::Message;
@@ -243,4 +243,56 @@ async fn a_job_stays_finished_while_its_result_is_computed_again() {
     assert_eq!(read_progress().await, expected);
     cluster.lock_world().nodes[2].is_disk_full = false;
     assert_eq!(cluster.wait_for_total(&job).await, 4);
+}
+
+/// A known issue: the number of layers depends on the randomness of the attempt.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "committed_layer has fallen")]
+#[ignore = "second tier"]
+async fn a_result_that_is_computed_again_keeps_its_committed_layer() {
+    let parameters = SharingParameters::new(4, 1).unwrap();
+    let parameters = parameters.with_dealt_randomness().unwrap();
+    let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+    let mut jobs = Vec::new();
+    for index in 0..16 {
+        let mut options = JobOptions {
+            top: Some(200),
+            ..JobOptions::default()
+        };
+        let rows = String::from_iter((0..3000).map(|row| format!("C{row}\n")));
+        let list = format!("counterparty_id\n{rows}");
+        let list = options.parse_list("list", list.as_bytes()).unwrap();
+        let parameters = options.build_report(format!("job-{index}").parse().unwrap(), list);
+        let job = cluster.create_job(&parameters.unwrap()).await.unwrap();
+        for bank in &cluster.banks {
+            let amounts = Vec::from_iter(0..3000_i64);
+            let submission = bank.submit_input(&job, amounts, false, cluster.get_deadline());
+            submission.await.unwrap();
+        }
+        jobs.push(job);
+    }
+    let read_layers = async || {
+        let mut layers = Vec::new();
+        for job in &jobs {
+            cluster.wait_for_result(job).await.unwrap();
+            let (id, deadline) = (job.get_id(), cluster.get_deadline());
+            let status = cluster.desk.get_status(&id, deadline).await.unwrap();
+            layers.push(status.committed_layer);
+        }
+        layers
+    };
+    let earlier = read_layers().await;
+    strand_results(cluster);
+    read_layers().await;
+    sleep_seconds(5).await;
+    cluster.stop_parties(0..3);
+    cluster.start_parties(0..3);
+    let later = read_layers().await;
+    assert!(
+        earlier
+            .iter()
+            .zip(&later)
+            .all(|(earlier, later)| earlier <= later),
+        "committed_layer has fallen from {earlier:?} to {later:?}"
+    );
 }

@@ -77,13 +77,48 @@ async fn a_confirmed_cancellation_holds_after_a_power_loss() {
     let cancellation =
         cluster.confirm_before_power_loss(is_done, cluster.desk.cancel_job(&id, deadline));
     cancellation.await.unwrap();
-    let (status, submission) = tokio::join!(
+    // The parties complete their syncs, and cannot write the recovered votes for a second.
+    let delay_votes = async {
+        for (delay, is_log_full) in [(3 * LATENCY / 2, true), (Duration::from_secs(1), false)] {
+            tokio::time::sleep(delay).await;
+            (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.is_log_full = is_log_full);
+        }
+    };
+    let ((), status, submission) = tokio::join!(
+        delay_votes,
         cluster.desk.get_status(&id, deadline),
         submit_input(&cluster, &series, 0, 1)
     );
     let status = status.unwrap();
     assert!(status.is_cancelled && status.has_quorum, "{status:?}");
     assert_eq!(submission.unwrap_err().get_exit_status(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_between_the_release_and_the_commit_of_a_result_keeps_its_time() {
+    let cluster = Cluster::start_default().await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    let is_share = |packet: &Packet| matches!(packet, Packet::Response(_, response) if matches!(response.body, ResponseBody::ResultShare(_)));
+    let stop_at_release = async {
+        while (cluster.lock_world().packets.iter())
+            .filter(|packet| is_share(packet))
+            .count()
+            < 3
+        {
+            tokio::time::sleep(LATENCY / 2).await;
+        }
+        cluster.stop_parties(0..4);
+    };
+    let submissions = cluster.submit_inputs(&job, 0..4, 1);
+    let (total, (), ()) = tokio::join!(cluster.wait_for_total(&job), submissions, stop_at_release);
+    assert_eq!(total, 4);
+    let received_at = cluster.desk.get_wall_time();
+    sleep_seconds(20).await;
+    cluster.start_parties(0..4);
+    sleep_seconds(10).await;
+    let (id, deadline) = (job.get_id(), cluster.get_deadline());
+    let status = cluster.desk.get_status(&id, deadline).await.unwrap();
+    assert!(status.finished_at.unwrap() <= received_at, "{status:?}");
 }
 
 #[tokio::test(start_paused = true)]
