@@ -58,6 +58,7 @@ use self::quorums::Quorums;
 use self::records::RecordName;
 pub use self::records::has_stored_decisions;
 use self::removal::Removals;
+pub use self::removal::predecessor::{HeldRemovals, UnprovenRemovals};
 pub use self::removal::{RemovalKind, RemovalRules, RemovalStatement};
 use self::retirement::Retirement;
 pub use self::retirement::UsableEpochs;

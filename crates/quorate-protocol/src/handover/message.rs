@@ -1,7 +1,7 @@
 //! The messages between the parties of an epoch and those of its successor.
 
 use bytes::Bytes;
-use quorate_agreement::register::{LogPage, LogPosition};
+use quorate_agreement::register::{HeldRemovals, LogPage, LogPosition, UnprovenRemovals};
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_types::identity::Signature;
@@ -49,6 +49,8 @@ pub enum Query {
     Dealer(DealerQuery),
     /// Has no answer.
     Approvals(Approvals),
+    /// Answered with `Removals`.
+    Removals(UnprovenRemovals),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +64,7 @@ pub enum Answer {
     /// The fields of the query, and the job's progress.
     Layers(JobId, Timestamp, RunProgress),
     Dealer(DealerAnswer),
+    Removals(HeldRemovals),
 }
 
 /// One old party's support for the [`crate::directory::InheritedOutcome`] of the same name.

@@ -107,6 +107,9 @@ impl HandoverSource {
                 self.inputs.record_approvals(directory, approvals);
                 return;
             }
+            Query::Removals(removals) => vec![Answer::Removals(
+                directory.get_registers().list_held_removals(removals),
+            )],
             Query::Ranges(ranges) => self.blobs.handle_query(context, resources, party, ranges),
             Query::Layers(id, sent_at) => Vec::from_iter(layers::answer_query(
                 context,

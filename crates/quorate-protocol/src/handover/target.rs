@@ -62,6 +62,11 @@ impl HandoverTarget {
         match answer {
             Answer::Status(status) => predecessor.record_status(context.now, party, *status),
             Answer::Log(_) => {}
+            Answer::Removals(removals) => {
+                let threshold = predecessor.roster.get_parameters().threshold;
+                (resources.directory.get_registers_mut())
+                    .record_held_removals((party, threshold), removals)
+            }
             Answer::Dealer(answer) => self.resharing.handle_answer(context, party, answer),
             Answer::Layers(id, sent_at, layers) => {
                 let id = layers::record_answer((runs, predecessor), party, (id, sent_at, layers));
@@ -112,6 +117,10 @@ impl HandoverTarget {
         self.advance_resharing(context, resources);
         if !self.predecessor.is_progress_due(now) {
             return None;
+        }
+        if let Some(removals) = resources.directory.get_registers().list_unproven_removals() {
+            let parties = self.predecessor.roster.get_parties();
+            (self.predecessor).send_query(parties.iter(), Query::Removals(removals));
         }
         let have_jobs_ended = is_synced
             && self

@@ -36,6 +36,8 @@ type ClaimKey = (Subject, Digest);
 struct Claim {
     value: Bytes,
     holders: EndTimes,
+    /// The parties of the previous roster epoch that hold the removal.
+    old_holders: EndTimes,
     unverified_certificates: BTreeMap<PartyId, Bytes>,
     /// What each holder is charged.
     size_bytes: usize,
@@ -105,6 +107,28 @@ impl Claims {
         }
     }
 
+    pub(super) fn iter_subjects(&self) -> impl Iterator<Item = &Subject> {
+        self.claims.keys().map(|(subject, _)| subject)
+    }
+
+    /// Records that the old `party` holds a removal. Takes its claim once more than `old_threshold` do.
+    pub(super) fn add_old_holder(
+        &mut self,
+        Attestation(subject, statement): Attestation,
+        party: PartyId,
+        old_threshold: usize,
+    ) -> Option<(Entry, EndTimes)> {
+        let key = (subject, statement.digest);
+        let holders = &mut self.claims.get_mut(&key)?.old_holders;
+        holders.insert(party, statement.ended_at);
+        (holders.len() > old_threshold).then_some(())?;
+        let (entry, mut times) = (self.get_entry(&key)?, self.remove_claim(&key)?.old_holders);
+        // Whatever the new threshold is, the t earliest times of the old parties do not count.
+        let latest_time = *times.values().max()?;
+        times.values_mut().for_each(|time| *time = latest_time);
+        Some((entry, times))
+    }
+
     fn remove_claim(&mut self, key: &ClaimKey) -> Option<Claim> {
         let claim = self.claims.remove(key)?;
         self.verification_queue.remove(key);
@@ -166,16 +190,19 @@ impl Registers {
         peer: PartyId,
         subjects: Vec<Subject>,
     ) {
-        let attestations = subjects.into_iter().filter_map(|subject| {
-            let value = self.log.get_entry(&subject)?.1.clone();
-            let entry = Entry { subject, value };
-            let statement = self.removals.describe_entry(&entry)?;
-            Some(Attestation(entry.subject, statement))
-        });
+        let attestations =
+            (subjects.into_iter()).filter_map(|subject| self.build_attestation(subject));
         for page in split_pages(attestations.collect()) {
             let (receivers, delivery) = (PartySet::from_iter([peer]), select_page_delivery(&page));
             self.send_body(context, receivers, Body::Attestations(page), delivery);
         }
+    }
+
+    pub(super) fn build_attestation(&self, subject: Subject) -> Option<Attestation> {
+        let value = self.log.get_entry(&subject)?.1.clone();
+        let entry = Entry { subject, value };
+        let statement = self.removals.describe_entry(&entry)?;
+        Some(Attestation(entry.subject, statement))
     }
 
     pub(in crate::register) fn handle_attestations(
@@ -248,6 +275,7 @@ impl Registers {
         let claim = claims.claims.entry(key.clone()).or_insert(Claim {
             value: removal.entry.value,
             holders: EndTimes::new(),
+            old_holders: EndTimes::new(),
             unverified_certificates: BTreeMap::new(),
             size_bytes: size_bytes + CLAIM_OVERHEAD_BYTES,
         });

@@ -9,6 +9,7 @@
 
 mod certificate;
 mod claims;
+pub(super) mod predecessor;
 mod support;
 #[cfg(test)]
 mod tests;

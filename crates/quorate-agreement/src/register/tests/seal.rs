@@ -148,3 +148,29 @@ fn a_new_cluster_continues_from_a_copy_without_exchanging_it() {
     }
     assert!((cluster.nodes.iter()).all(|node| node.sent_bytes < large_value.len()));
 }
+
+#[test]
+fn a_removal_that_one_new_party_has_inherited_is_proven_by_t_plus_one_old_parties() {
+    let (group, value) = (bytes::Bytes::from("job"), bytes::Bytes::from("tombstone"));
+    let remove_group = |cluster: &mut Cluster, parties| {
+        cluster.call_parties(parties, |registers| {
+            let removal = (group.clone(), value.clone());
+            registers.apply_signed_removal(&[], crate::register::RemovalKind::Expiry, removal)
+        });
+        cluster.run_for(5000);
+    };
+    let (mut old, mut new) = (start_cluster(5, 2, 1), start_cluster(3, 1, 2));
+    remove_group(&mut old, 0..5);
+    remove_group(&mut new, 0..1);
+    for party in 0..3 {
+        assert_eq!(new.get_registers(1).get_tombstone(&group), None);
+        let query = new.get_registers(1).list_unproven_removals().unwrap();
+        let answer = old.get_registers(party.into()).list_held_removals(query);
+        // A repeated answer adds no holder.
+        new.call_parties([1, 1], |registers| {
+            registers.record_held_removals((quorate_types::ids::PartyId(party), 2), answer.clone())
+        });
+    }
+    new.run_for(5000);
+    assert!((new.iter_running()).all(|registers| registers.get_tombstone(&group) == Some(&value)));
+}
