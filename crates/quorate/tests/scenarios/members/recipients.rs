@@ -128,7 +128,11 @@ async fn a_listed_name_counts_only_once_the_bank_has_approved_its_addition() {
         admit_auditor(&mut cluster, &roster).await;
         let total = carry_input_to_auditor(&cluster, &series).await;
         assert_eq!(total, has_approved.then_some(104));
-        let job = wait_for_occurrence(&cluster, &series, 3).await;
+        let id = wait_for_occurrence(&cluster, &series, 3).await.get_id();
+        let job = cluster.banks[BANK]
+            .get_job(&id, cluster.get_deadline())
+            .await
+            .unwrap();
         let check =
             cluster.banks[BANK].check_input(&job, build_values(100), cluster.get_deadline());
         assert_eq!(check.await.is_ok(), has_approved);
