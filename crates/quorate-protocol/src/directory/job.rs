@@ -638,9 +638,9 @@ impl Job {
         self.program_state.is_outcome_provisional
     }
 
-    /// A job that has ended keeps its outcome.
+    /// A job that has finished keeps its result. Any other job fails with `cause`.
     pub(super) fn reject_program(&mut self, cause: String) {
-        if !self.has_ended() {
+        if !self.has_ended() || self.failure.is_some() {
             self.failure = Some(JobFailure::Execution(cause));
         }
         self.program_state.is_rejected = true;
