@@ -570,10 +570,9 @@ impl Client {
                     let timeout = deadline - client.compute_deadline(Default::default());
                     client = client.with_progress_timeout(timeout);
                 }
-                let (table, job) = tokio::try_join!(
-                    process_table(&client, deadline, parse_table),
-                    client.get_job_as_of(&id, as_of.as_deref(), deadline)
-                )?;
+                // The time between two requests must not show the number of rows.
+                let table = process_table(&client, deadline, parse_table).await?;
+                let job = (client.get_job_as_of(&id, as_of.as_deref(), deadline)).await?;
                 let compute_values = move || match build_reader(table, job) {
                     Ok((reader, job)) => Ok(Ok((reader.read_values(&job)?, reader, job))),
                     Err(error) => Ok(Err(error)),

@@ -30,6 +30,9 @@ pub enum ClientError {
     /// Too many parties rejected the connection.
     #[error("the parties refused the connection: {0}")]
     ConnectionRefused(String),
+    /// The [`crate::ProposalGuard`] has refused the operation, which has changed nothing.
+    #[error("{0}")]
+    Unauthorized(String),
     /// The client's key is not in its roster.
     #[error("the identity key is not in the roster")]
     NotMember,

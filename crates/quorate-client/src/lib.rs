@@ -27,6 +27,7 @@ mod state;
 
 pub use client::Client;
 pub use client::audit::{AuditExport, ExportOptions, ExportSummary};
+pub use client::epochs::ProposalGuard;
 pub use definition::amendment::{AmendmentCheck, AmendmentOptions, ListSource, PolicyRefusal};
 pub use definition::creation::JobParameters;
 pub use definition::options::JobOptions;

@@ -7,10 +7,12 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, stream};
-use quorate_client::{OWNER_TOKEN_NAME, TokenRole, TokenStore};
+use quorate_client::{OWNER_TOKEN_NAME, ProposalGuard, TokenRole, TokenStore};
 
 use crate::error::{ApiError, ErrorCode};
+use crate::extract::DEFAULT_TIMEOUT;
 use crate::guard::get_header;
 use crate::token::{Token, hash_bearer_token};
 
@@ -28,6 +30,12 @@ const LOGGED_PARAMETERS: [&str; 8] = [
     "until",
 ];
 const MAX_LOGGED_LENGTH: usize = 256;
+
+/// The `tracing` target of the access log, which no filter may disable.
+pub const ACCESS_LOG_TARGET: &str = "quorate_http::access";
+
+/// Calls a function that logs, and returns whether its lines have left the process.
+pub type LogConfirmation = fn(&dyn Fn()) -> BoxFuture<'static, bool>;
 
 /// The classes of operations.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,6 +102,7 @@ impl Caller {
 pub(crate) struct Authenticator {
     pub owner: Token,
     pub store: TokenStore,
+    pub confirm_log: LogConfirmation,
 }
 
 impl Authenticator {
@@ -134,21 +143,34 @@ pub(crate) async fn authorize_request(
 ) -> Result<Response, ApiError> {
     let authorization =
         get_header(request.headers(), header::AUTHORIZATION.as_str()).map(str::to_owned);
+    let confirm_log = authenticator.confirm_log;
     let identify_caller = move || authenticator.identify_caller(authorization.as_deref());
     let caller = identify_caller()?;
     let permission = Permission::from_route(request.method(), route.as_str());
     let outcome = caller.check_permission(permission);
     // Before the handler, since a change can take effect although its request never ends.
     if permission != Permission::ReadStatus {
-        tracing::info!(
-            token = caller.name,
-            role = %caller.role,
-            method = %request.method(),
-            object = describe_object(request.uri()),
-            is_permitted = outcome.is_ok(),
-            "access"
-        );
+        let is_written = confirm_log(&|| {
+            tracing::info!(
+                target: ACCESS_LOG_TARGET,
+                token = caller.name,
+                role = %caller.role,
+                method = %request.method(),
+                object = describe_object(request.uri()),
+                is_permitted = outcome.is_ok(),
+                "access"
+            )
+        });
+        if tokio::time::timeout(DEFAULT_TIMEOUT, is_written).await != Ok(true) {
+            let message = "the server cannot write its access log; the request has not run";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        // The token may have been revoked while the log was blocked.
+        identify_caller()?;
     }
+    let identify_again = identify_caller.clone();
+    let guard = move || identify_again().map(drop).map_err(|error| error.message);
+    (request.extensions_mut()).insert::<ProposalGuard>(Arc::new(guard));
     request.extensions_mut().insert(caller.clone());
     let mut response = match outcome {
         Ok(()) => next.run(request).await,

@@ -150,6 +150,7 @@ impl From<ClientError> for ApiError {
             ClientError::InvalidCounterparties(_) | ClientError::NotCustomProgram(_) => {
                 ErrorCode::Conflict
             }
+            ClientError::Unauthorized(_) => ErrorCode::Unauthorized,
             ClientError::JobFailed(..) => ErrorCode::JobFailed,
             ClientError::Unfinished(_) => ErrorCode::Unfinished,
             ClientError::Timeout { .. }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
-use quorate_client::{JobId, NetworkClient};
+use quorate_client::{JobId, NetworkClient, ProposalGuard};
 use quorate_files::InputOptions;
 use quorate_types::time::Timestamp;
 use serde::Deserialize;
@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use crate::api::ApiState;
 use crate::error::{ApiError, ErrorCode};
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The job ID in the path.
@@ -56,7 +56,8 @@ pub(crate) struct Parameters<T = EmptyQuery> {
     pub query: T,
     pub deadline: Timestamp,
     pub timeout: Duration,
-    /// The client for this operation. Its progress extends a default timeout.
+    /// The client for this operation. Its progress extends a default timeout, and it changes nothing once the
+    /// request's token is revoked.
     pub client: NetworkClient,
 }
 
@@ -64,7 +65,11 @@ impl<T: DeserializeOwned> FromRequestParts<ApiState> for Parameters<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
-        Self::parse_pairs(parts.uri.query().unwrap_or_default().split('&'), state)
+        Self::parse_pairs(
+            parts.uri.query().unwrap_or_default().split('&'),
+            parts,
+            state,
+        )
     }
 }
 
@@ -88,7 +93,7 @@ impl<T: DeserializeOwned> FromRequestParts<ApiState> for InputParameters<T> {
             .split('&')
             .partition(is_option);
         Ok(Self(
-            Parameters::parse_pairs(other_pairs.into_iter(), state)?,
+            Parameters::parse_pairs(other_pairs.into_iter(), parts, state)?,
             parse_query(&option_pairs)?,
         ))
     }
@@ -97,6 +102,7 @@ impl<T: DeserializeOwned> FromRequestParts<ApiState> for InputParameters<T> {
 impl<T: DeserializeOwned> Parameters<T> {
     fn parse_pairs<'a>(
         pairs: impl Iterator<Item = &'a str>,
+        parts: &Parts,
         state: &ApiState,
     ) -> Result<Self, ApiError> {
         // `T` refuses unknown parameters, so it must not see `timeout`.
@@ -107,6 +113,10 @@ impl<T: DeserializeOwned> Parameters<T> {
             Some(_) => state.client.clone(),
             None => (state.client.clone()).with_progress_timeout(DEFAULT_TIMEOUT),
         };
+        let guard = parts.extensions.get::<ProposalGuard>().cloned();
+        let client = guard
+            .into_iter()
+            .fold(client, NetworkClient::with_proposal_guard);
         let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
         if timeout > MAX_TIMEOUT {
             let message = format!("timeout {timeout:?} exceeds the limit of {MAX_TIMEOUT:?}");

@@ -16,4 +16,5 @@ mod timed_stream;
 mod token;
 mod upload;
 
+pub use access::{ACCESS_LOG_TARGET, LogConfirmation};
 pub use server::{Server, ServerConfig, ServerError};

@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::access::Authenticator;
+use crate::access::{Authenticator, LogConfirmation};
 use crate::api::{self, ApiState};
 use crate::error::{ApiError, ErrorCode};
 use crate::monitoring::{Metrics, record_request};
@@ -47,6 +47,8 @@ pub struct ServerConfig {
     pub token_file: PathBuf,
     /// The named tokens.
     pub token_store: TokenStore,
+    /// A logged request runs only once this has confirmed its line.
+    pub confirm_log: LogConfirmation,
     /// The names that are accepted in the `Host` header, besides `localhost` and IP addresses.
     pub allowed_hosts: Vec<String>,
     /// Permits a `listen_address` other than loopback. The server has no TLS, so turn this on only
@@ -106,6 +108,7 @@ impl Server {
             Authenticator {
                 owner: token,
                 store,
+                confirm_log: config.confirm_log,
             },
         )
         .merge(dashboard::build_router())

@@ -27,7 +27,7 @@ impl ReportMapping {
         self.bank_count = self.bank_count.max(bank_count);
     }
 
-    /// Checks the mapping against the `parameters` that have it, and that its limits are in the range of a total.
+    /// Checks the mapping against the `parameters` that have it, and that its limits are in the range of an amount.
     pub(super) fn validate_limits(
         &self,
         parameters: &ReportParameters,
@@ -43,9 +43,10 @@ impl ReportMapping {
                 return refuse("limits apply to exact totals, so these cannot be rounded".into());
             }
         }
-        if self.get_max_limit() >= MAX_MAGNITUDE {
+        // A higher one would let the creator choose the group limit, at which a bank's client refuses its input.
+        if self.get_max_limit() >= AMOUNT_LIMIT_HUNDREDTHS as u128 {
             return refuse(format!(
-                "a total could overflow: the largest limit is {} hundredths, expected less than {MAX_MAGNITUDE}",
+                "the largest limit is {} hundredths, expected less than {AMOUNT_LIMIT_HUNDREDTHS}",
                 self.get_max_limit()
             ));
         }

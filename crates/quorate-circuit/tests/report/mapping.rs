@@ -309,14 +309,15 @@ fn an_input_of_another_list_is_mapped_before_the_sum() -> TestResult {
     Ok(())
 }
 
+/// A higher limit could overflow a total, and would lower the group limit of the banks.
 #[test]
-fn a_limit_that_could_overflow_a_total_is_refused() {
-    const MAX_LIMIT: i64 = (1 << 59) - 2 * (MAX_AMOUNT + 1) - 1;
+fn a_limit_beyond_that_of_an_amount_is_refused() {
+    const MAX_LIMIT: i64 = MAX_AMOUNT;
     let validate_limit =
         |limit| build_parameters(build_identity(3), Some(limit), 1).validate_limits();
     validate_limit(|_| MAX_LIMIT).unwrap();
     for limit in [|_| MAX_LIMIT + 1, |_| -MAX_LIMIT - 1] as [GetLimit; 2] {
         let error = validate_limit(limit).unwrap_err().to_string();
-        assert!(error.contains("a total could overflow"), "{error}");
+        assert!(error.contains("the largest limit"), "{error}");
     }
 }

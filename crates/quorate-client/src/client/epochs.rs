@@ -14,6 +14,9 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 
+/// Returns why the caller of an operation may no longer change anything, if so.
+pub type ProposalGuard = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
+
 /// What replaces a client's connections.
 pub(super) type Successor<E> = Arc<OnceLock<Connection<E>>>;
 
@@ -62,6 +65,7 @@ impl<E> Clone for Client<E> {
             clock_offset: self.clock_offset.clone(),
             started_at: self.started_at,
             has_proposed: self.has_proposed.clone(),
+            proposal_guard: self.proposal_guard.clone(),
         }
     }
 }
@@ -125,6 +129,7 @@ impl<E: Environment> Client<E> {
         let is_unconfirmed = match error {
             ClientError::ConnectionRefused(_)
             | ClientError::Refused(Refusal::NotMember)
+            | ClientError::Unauthorized(_)
             | ClientError::Config(_) => has_proposed.load(Ordering::Relaxed),
             // An attempt makes these checks before it reads the outcome of an earlier one.
             ClientError::UnapprovedParties(_)
@@ -140,9 +145,23 @@ impl<E: Environment> Client<E> {
         })
     }
 
-    /// Records that the running operation sends a request which one party can put into effect.
-    pub(crate) fn record_proposal(&self) {
+    /// Returns a client that calls `guard` before each request that changes anything. An error of
+    /// `guard` ends the operation as [`ClientError::Unauthorized`].
+    pub fn with_proposal_guard(mut self, guard: ProposalGuard) -> Self {
+        self.proposal_guard = Some(guard);
+        self
+    }
+
+    pub(crate) fn check_proposal_guard(&self) -> Result<(), ClientError> {
+        let outcome = self.proposal_guard.as_ref().map_or(Ok(()), |guard| guard());
+        outcome.map_err(ClientError::Unauthorized)
+    }
+
+    /// Precedes each request that one party can put into effect.
+    pub(crate) fn record_proposal(&self) -> Result<(), ClientError> {
+        self.check_proposal_guard()?;
         (self.has_proposed.as_ref()).inspect(|flag| flag.store(true, Ordering::Relaxed));
+        Ok(())
     }
 
     async fn wait_for_successor(&self) -> Result<(), ClientError> {

@@ -183,6 +183,7 @@ impl<E: Environment> Client<E> {
                 client.member,
                 JobCancelled { job: id },
             );
+            client.record_proposal()?;
             await_completion(
                 &client,
                 "cancelling the job",

@@ -3,7 +3,7 @@
 
 pub(crate) mod audit;
 mod clock;
-mod epochs;
+pub(crate) mod epochs;
 mod inputs;
 mod jobs;
 pub(crate) mod reservation;
@@ -63,6 +63,7 @@ pub struct Client<E> {
     pub(crate) started_at: Option<Timestamp>,
     /// Within [`Self::follow_epochs`], whether any attempt of the operation has sent a proposal.
     has_proposed: Option<Arc<AtomicBool>>,
+    proposal_guard: Option<epochs::ProposalGuard>,
 }
 
 impl<E: Environment> Client<E> {
@@ -96,6 +97,7 @@ impl<E: Environment> Client<E> {
             clock_offset: ClockOffset::default(),
             started_at: None,
             has_proposed: None,
+            proposal_guard: None,
         })
     }
 

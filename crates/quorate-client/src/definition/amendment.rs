@@ -344,6 +344,7 @@ async fn propose_amendment<E: Environment>(
 ) -> Result<bool, ClientError> {
     let nonce = ChaCha20Rng::from_seed(client.environment.generate_seed()).random();
     let request = Box::new(AmendmentRequest { nonce, amendment });
+    client.record_proposal()?;
     let request = RequestBody::AmendSeries {
         job,
         position,

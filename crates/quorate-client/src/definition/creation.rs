@@ -259,6 +259,7 @@ pub(crate) async fn propose_definition<E: Environment>(
         creator,
         definition,
     )));
+    client.record_proposal()?;
     // After a quorum has learned the decision, every later quorum contains a party that knows it.
     let mut exchange = Exchange::start_request(client, "creating the job", request, deadline);
     let mut answers =

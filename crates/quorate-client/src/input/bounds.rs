@@ -51,13 +51,14 @@ pub(crate) async fn check_bounds<E: Environment>(
         bank_count: job.bank_count.max(client.roster.get_bank_count()),
         ..job.clone()
     };
+    let groups = match &*job.program {
+        Program::ReportSet(set) => check_set(client, &job, set, amounts.clone(), deadline).await,
+        _ => Ok(None),
+    };
     if client.upload_builder.is_none() {
         job.check_amounts(&amounts)?;
     }
-    let groups = match &*job.program {
-        Program::ReportSet(set) => check_set(client, &job, set, amounts, deadline).await?,
-        _ => None,
-    };
+    let groups = groups?;
     Ok(Some(AmountBounds {
         amount_limit: job.get_amount_limit().unsigned_abs(),
         groups,
@@ -76,7 +77,7 @@ async fn check_set<E: Environment>(
     let first_count = (client.roster.get_ancestor(0)).map_or(0, |roster| roster.get_bank_count());
     let may_be_outgrown = can_outgrow_tables(first_count, bank_count);
     let party = (client.roster.get_party(client.member)).unwrap_or(PartyId(0));
-    let mut report_mask = 0;
+    let mut outcomes = Vec::new();
     for (index, report) in (0..).zip(&set.reports) {
         if !(report.parameters.has_large_groups || may_be_outgrown && report.group_column.is_some())
         {
@@ -87,7 +88,12 @@ async fn check_set<E: Environment>(
             download_through_cache(client, &id, get_table_id(report), party, deadline).await?;
         let (job, report, amounts) = (job.clone(), report.clone(), amounts.clone());
         let check = move || check_groups(&job, &report, &table, &amounts, is_floored);
-        report_mask |= u64::from(client.environment.run_blocking(check).await?) << index;
+        outcomes.push((index, client.environment.run_blocking(check).await));
+    }
+    // A refusal before the last download would show the serving party which report it concerns.
+    let mut report_mask = 0;
+    for (index, outcome) in outcomes {
+        report_mask |= u64::from(outcome?) << index;
     }
     if report_mask != 0 && job.instance.occurrence.is_some() {
         check_gross_amounts(&amounts, is_floored, compute_gross_limit(bank_count))?;

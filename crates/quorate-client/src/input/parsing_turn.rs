@@ -10,7 +10,7 @@ use crate::host::disk_cache::{DiskCache, find_cache_directory};
 /// This many processes produce inputs faster than 1 Gbit/s carries their copies.
 const TURN_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// The processes that have the turns may be frozen, or may be waiting for the cluster.
+/// The processes that have the turns may be frozen.
 const MAX_POLL_COUNT: usize = 60;
 
 /// Lets a process parse its input file until it is dropped.
@@ -20,7 +20,7 @@ pub struct ParsingTurn {
 
 impl ParsingTurn {
     /// Waits until few processes of this user have a turn, but at most 1.5 s.
-    pub async fn wait_for_turn() -> Self {
+    pub fn wait_for_turn() -> Self {
         let cache = find_cache_directory()
             .map(|directory| DiskCache::new(directory.join("turns"), TURN_COUNT));
         for _ in 0..MAX_POLL_COUNT {
@@ -37,7 +37,7 @@ impl ParsingTurn {
                     }
                 }
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            std::thread::sleep(POLL_INTERVAL);
         }
         Self { _lock: None }
     }

@@ -35,7 +35,7 @@ use crate::input::group_floor::mark_salt;
 use crate::input::late::SubmitOptions;
 use crate::input::terms::{check_approvals, split_recipients};
 use crate::input::upload::{Upload, UploadGoal};
-use crate::input::upload_seeds::Seed;
+use crate::input::upload_seeds::{Seed, bind_seed};
 use crate::requests::exchange::Exchange;
 use crate::roster::chain::follow_chain;
 use crate::state::job::Job;
@@ -226,12 +226,14 @@ pub(crate) async fn upload_input<'a, E: Environment>(
     follow_chain(client, |roster| roster.get_version() >= version, deadline).await?;
     client.check_policy(job)?;
     let amounts = values.clone();
-    let (roster, identity, owned) = (client.roster.clone(), client.identity.clone(), job.clone());
     let digest = job.instance.compute_digest();
-    let build_bundle = |derived_seed: Option<Seed>| {
+    let build_bundle = |derived_seed: Option<Seed>, position| {
         let seed = derived_seed.unwrap_or_else(|| client.environment.generate_seed().into());
         let seed = client.upload_seeds.get_or_insert(digest, bank, seed);
+        let seed = bind_seed(seed, position, job.missed_occurrence);
         let (member, builder) = (client.member, client.upload_builder.clone());
+        let (roster, identity) = (client.roster.clone(), client.identity.clone());
+        let (owned, values, tag_identity) = (job.clone(), values.clone(), tag_identity.clone());
         let build = move || {
             let (payloads, bundle, mut fingerprint) = build_upload(
                 &roster,
@@ -258,12 +260,21 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         let slot = (&id, job.missed_occurrence.is_some());
         client.read_with_clock(read_slot(client, slot, is_optimistic, deadline), deadline)
     };
-    let ((payloads, bundle, fingerprint), mut status) = if client.upload_seeds.has_secret() {
-        let status = read_status(false).await?;
-        let seed = (client.upload_seeds).derive_seed(digest, bank, status.position);
-        (build_bundle(seed).await?, status)
+    // An outdated position could give a replacement the bundle of an input that it has replaced before.
+    let needs_quorum = client.upload_seeds.has_secret()
+        || (options.is_replacement && client.upload_seeds.has_seed(digest, bank));
+    let (first_bundle, mut status) = if needs_quorum || options.is_replacement {
+        (None, read_status(!needs_quorum).await?)
     } else {
-        tokio::try_join!(build_bundle(None), read_status(true))?
+        let (bundle, status) = tokio::try_join!(build_bundle(None, 0), read_status(true))?;
+        (Some(bundle).filter(|_| status.position == 0), status)
+    };
+    let (payloads, bundle, fingerprint) = match first_bundle {
+        Some(bundle) => bundle,
+        None => {
+            let seed = (client.upload_seeds).derive_seed(digest, bank, status.position);
+            build_bundle(seed, status.position).await?
+        }
     };
     // The first answer may come from a party that has missed an approval.
     if check_approvals(client, job, status.approved_version).is_err() {
@@ -383,6 +394,7 @@ pub(crate) async fn commit_input<'a, E: Environment>(
     loop {
         // A closed slot takes no other bundle, so its input can only be repaired.
         let can_upload = !input.status.is_closed || input.proposes_own_bundle();
+        client.record_proposal()?;
         let commit =
             Commit::send_proposal(client, (&input.job, input.bank, &input.status), &proposal);
         match commit

@@ -4,7 +4,8 @@
 //! and counts once toward the upload limit. Masks also depend on the bank's key, the job and the
 //! amounts, so a seed reveals no mask, and other amounts get other masks.
 //!
-//! Equal bundles show the parties that the amounts are equal, so a seed ends with its upload.
+//! Equal bundles show the parties that the amounts are equal, so a seed ends with its upload. If the client
+//! does not see that end, [`bind_seed`] keeps the seed from serving a second saved input.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quorate_api::limits::MAX_ACTIVE_JOB_COUNT;
-use quorate_types::ids::{BankId, JobDigest};
+use quorate_types::ids::{BankId, JobDigest, encode_value};
 use zeroize::Zeroizing;
 
 use crate::host::disk_cache::DiskCache;
@@ -40,6 +41,13 @@ impl UploadSeeds {
 
     pub(crate) fn has_secret(&self) -> bool {
         self.secret.is_some()
+    }
+
+    /// Returns whether the seed of an earlier upload is cached.
+    pub(crate) fn has_seed(&self, job: JobDigest, bank: BankId) -> bool {
+        let name = format_name(job, bank);
+        self.seeds.lock().contains_key(&name)
+            || (self.disk.as_ref()).is_some_and(|disk| disk.read_file(&name).is_some())
     }
 
     /// Returns the seed that every process with this secret uses for its first upload at `position` of the
@@ -94,6 +102,15 @@ impl UploadSeeds {
         if let Some(disk) = &self.disk {
             disk.remove_file(&name);
         }
+    }
+}
+
+/// Returns the seed of an upload at `position` of the slot, for a timely input or for one that is late for
+/// `missed_occurrence`. Every saved input raises the position.
+pub(crate) fn bind_seed(seed: Seed, position: u32, missed_occurrence: Option<u32>) -> Seed {
+    match (position, missed_occurrence) {
+        (0, None) => seed,
+        context => Zeroizing::new(blake3::keyed_hash(&seed, &encode_value(&context)).into()),
     }
 }
 

@@ -58,15 +58,6 @@ impl<'a, E: Environment> Exchange<'a, E> {
         body: RequestBody,
         deadline: Timestamp,
     ) -> Self {
-        if matches!(
-            body,
-            RequestBody::CreateJob(_)
-                | RequestBody::AmendSeries { .. }
-                | RequestBody::CancelJob(..)
-                | RequestBody::CommitInput { .. }
-        ) {
-            client.record_proposal();
-        }
         Self {
             client,
             channel: client.environment.open_channel(),

@@ -66,7 +66,7 @@ impl<E: Environment> Client<E> {
                 // A quorum must know the proposal before it can be approved, so a pending one is repeated.
                 let position = find_last_position(&chain, &views, client.member)
                     .map_or(0, |last| last.saturating_add(u32::from(!is_pending)));
-                client.record_proposal();
+                client.record_proposal()?;
                 if client
                     .send_proposal(&chain, position, Some(change), deadline)
                     .await?
@@ -120,7 +120,7 @@ impl<E: Environment> Client<E> {
                     return Ok(());
                 };
                 *withdrawn.lock() = Some(roster.get_fingerprint());
-                client.record_proposal();
+                client.record_proposal()?;
                 client
                     .send_proposal(&chain, last.saturating_add(1), None, deadline)
                     .await?;
@@ -150,9 +150,10 @@ impl<E: Environment> Client<E> {
                     .filter(|name| roster.find_by_name(name).is_some())
                     .map(|name| (name.clone(), version.get_fingerprint()))
             }));
+            client.check_proposal_guard()?;
             // A repeated call would skip this step once the parties have the approval.
             client.environment.update_policy(&roster, &recipients)?;
-            client.record_proposal();
+            client.record_proposal()?;
             // The parties read only the approvals of decided versions, and a pending one may lapse or wait for them.
             let current = (versions.iter().map(Roster::get_fingerprint))
                 .find(|&other| other == chain.get_fingerprint() && other != fingerprint);

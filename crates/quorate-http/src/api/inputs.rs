@@ -1,5 +1,7 @@
 //! A bank's inputs.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Request, State};
 use quorate_client::{
@@ -188,7 +190,7 @@ async fn check_input(
     }))
 }
 
-/// Receives and parses the upload while the job's description is downloaded.
+/// Receives and parses the upload before any request, whose time would show the number of its rows.
 async fn read_input<T>(
     state: &ApiState,
     id: &JobId,
@@ -197,16 +199,12 @@ async fn read_input<T>(
     options: InputOptions,
     request: Request,
 ) -> Result<ValidInput, ApiError> {
-    let (client, deadline) = (&parameters.client, parameters.deadline);
-    let read_exposures = async {
-        let upload = state.read_upload(client, deadline, request).await?;
-        (state.run_blocking(client, deadline, move || {
-            Ok((upload.parse_exposures(&options)?, upload.into_permit()))
-        }))
-        .await
-    };
-    let read_job = async { Ok(client.get_job_as_of(id, as_of, deadline).await?) };
-    let ((exposures, permit), job) = tokio::try_join!(read_exposures, read_job)?;
+    let client = &parameters.client.clone().with_elapsed_time(Duration::ZERO);
+    let deadline = parameters.deadline;
+    let upload = state.read_upload(client, deadline, request).await?;
+    let parse_upload = move || Ok((upload.parse_exposures(&options)?, upload.into_permit()));
+    let (exposures, permit) = state.run_blocking(client, deadline, parse_upload).await?;
+    let job = client.get_job_as_of(id, as_of, deadline).await?;
     let owned_client = client.clone();
     let validate_input = move || {
         let values = owned_client.compute_report_values(&job, &exposures)?;

@@ -162,13 +162,13 @@ async fn restate_occurrence(
     State(state): State<ApiState>,
     JobPath(id): JobPath,
     Parameters {
-        query, deadline, ..
+        query,
+        deadline,
+        client,
+        ..
     }: Parameters<RestatementOptions>,
 ) -> Result<Json<JobDescription>, ApiError> {
-    let job = state
-        .client
-        .restate_occurrence(&id, query, deadline)
-        .await?;
+    let job = client.restate_occurrence(&id, query, deadline).await?;
     Ok(Json(job.build_description(state.client.get_roster())))
 }
 
@@ -228,10 +228,11 @@ async fn get_counterparties(
 #[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs", params(JobPath, TimeoutQuery),
     responses((status = 204, description = "The job is cancelled."), ErrorResponses))]
 async fn cancel_job(
-    State(state): State<ApiState>,
     JobPath(id): JobPath,
-    Parameters { deadline, .. }: Parameters,
+    Parameters {
+        deadline, client, ..
+    }: Parameters,
 ) -> Result<StatusCode, ApiError> {
-    state.client.cancel_job(&id, deadline).await?;
+    client.cancel_job(&id, deadline).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,5 +1,7 @@
 //! Jobs that run users' programs.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::header;
@@ -105,20 +107,23 @@ async fn submit_arrays(
         ..
     } = parameters;
     let as_of = query.as_of.as_deref();
-    let read_job = async { Ok(client.get_job_as_of(&id, as_of, deadline).await?) };
-    let (upload, job) = tokio::try_join!(state.read_upload(&client, deadline, request), read_job)?;
+    let client = client.with_elapsed_time(Duration::ZERO);
+    // The time between two requests must not show the size of the upload.
+    let upload = state.read_upload(&client, deadline, request).await?;
+    let parse_upload = move || Ok((upload.parse_input_file(options)?, upload.into_permit()));
+    let (file, permit) = state.run_blocking(&client, deadline, parse_upload).await?;
+    let job = client.get_job_as_of(&id, as_of, deadline).await?;
     let owned_client = client.clone();
     // A late input is read again for a later occurrence, whose list may lack other IDs.
     let (skipped_sender, skipped_ids) = watch::channel(Vec::new());
     let parse_values = move || {
         job.require_custom_program()?;
-        let file = upload.parse_input_file(options)?;
         let reader = ValueReader::new(move |job| {
             let (values, _) = owned_client.read_program_values(job, &file)?;
             skipped_sender.send_replace(values.skipped_ids.clone());
             Ok(values)
         });
-        Ok((reader.read_values(&job)?, reader, job, upload.into_permit()))
+        Ok((reader.read_values(&job)?, reader, job, permit))
     };
     let (values, reader, job, _permit) =
         state.run_blocking(&client, deadline, parse_values).await?;

@@ -1,6 +1,5 @@
 //! `quorate input`.
 
-use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -17,7 +16,6 @@ use quorate_files::{
 use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
 use serde::Serialize;
-use tokio::task::spawn_blocking;
 
 use super::audit_file::AuditFile;
 use super::connection::{PROGRESS_TIMEOUT, SubmissionOptions};
@@ -26,8 +24,6 @@ use super::file_options::InputArguments;
 use super::file_reading::{read_with_progress_timeout, read_within_timeout};
 use super::output::{print_progress, print_result};
 use super::table::format_record;
-
-type ParsedFile = (InputFile, Option<ParsingTurn>);
 
 /// A command of the `input` group.
 #[derive(clap::Subcommand)]
@@ -229,14 +225,14 @@ impl ApprovalOption {
     }
 }
 
-/// Runs `operation` with the job `id` and the file at `path`, which is parsed while the job is
-/// downloaded. An invalid file is reported at once, and takes precedence over the job's errors.
+/// Runs `operation` with the job `id` and the file at `path`, which is parsed before any party is
+/// contacted. The time between two messages would otherwise show the number of its rows.
 fn run_with_input<T>(
     connection: &SubmissionOptions,
     (id, as_of): (&JobId, Option<&str>),
     is_submission: bool,
     (path, options): (&Path, InputOptions),
-    operation: impl AsyncFnOnce(&NetworkClient, Job, ParsedFile, Timestamp) -> anyhow::Result<T>,
+    operation: impl AsyncFnOnce(&NetworkClient, Job, InputFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     quorate_node::disable_huge_pages();
     let (started_at, file_name, path) =
@@ -250,34 +246,23 @@ fn run_with_input<T>(
     let compute_timeout =
         || (connection.timeout).map(|timeout| timeout.saturating_sub(started_at.elapsed()));
     let _turn = SubmissionTurn::wait_for_turn(compute_timeout().unwrap_or(Duration::MAX) / 2);
+    let parse_file = move |_: &dyn Fn()| {
+        let _turn = ParsingTurn::wait_for_turn();
+        Ok(InputFile::parse_bytes(&file_name, bytes, options)?)
+    };
+    let file =
+        read_with_progress_timeout(compute_timeout().unwrap_or(PROGRESS_TIMEOUT), parse_file)?;
     let connection = SubmissionOptions {
         config: connection.config.clone(),
         timeout: compute_timeout(),
     };
     connection.run_with_client(async |client, deadline| {
-        let (has_job, file_bytes) = (Cell::new(false), bytes.len());
-        let parsing = async {
-            let turn = ParsingTurn::wait_for_turn().await;
-            let file = spawn_blocking(move || InputFile::parse_bytes(&file_name, bytes, options))
-                .await??;
-            // A turn is not held while the cluster is awaited.
-            anyhow::Ok((file, has_job.get().then_some(turn)))
-        };
-        let parsing = async {
-            client
-                .run_local_step("parsing the file", deadline, parsing)
-                .await?
-        };
-        let (file, job) = tokio::try_join!(parsing, async {
-            let job = tokio::select! {
-                biased;
-                never = client.announce_input(id, file_bytes), if is_submission => match never {},
-                job = client.get_job_as_of(id, as_of, deadline) => job,
-            };
-            has_job.set(true);
-            Ok(job)
-        })?;
-        operation(client, job?, file, deadline).await
+        let job = client.get_job_as_of(id, as_of, deadline).await?;
+        tokio::select! {
+            biased;
+            never = client.announce_input(&job), if is_submission => match never {},
+            outcome = operation(client, job.clone(), file, deadline) => outcome,
+        }
     })
 }
 
@@ -285,7 +270,7 @@ fn run_with_input<T>(
 fn read_values(
     client: &NetworkClient,
     job: &Job,
-    (file, _turn): ParsedFile,
+    file: InputFile,
 ) -> anyhow::Result<(InputValues, FileSummary, ValueReader)> {
     let client = client.clone();
     if job.get_custom_program().is_some() {

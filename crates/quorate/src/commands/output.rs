@@ -4,7 +4,9 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::sync::OnceLock;
 
+use futures_util::future::BoxFuture;
 use quorate_files::escape_terminal_text;
+use quorate_http::ACCESS_LOG_TARGET;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -47,10 +49,13 @@ pub fn initialize_logging(is_service: bool) -> io::Result<()> {
     let filter = EnvFilter::builder()
         .with_env_var("QUORATE_LOG")
         .with_default_directive(default_level.into());
+    let access_directive = format!("{ACCESS_LOG_TARGET}=info").parse();
+    let filter =
+        (filter.from_env_lossy()).add_directive(access_directive.map_err(io::Error::other)?);
     tracing_subscriber::fmt()
         .json()
         .flatten_event(true)
-        .with_env_filter(filter.from_env_lossy())
+        .with_env_filter(filter)
         .with_writer(get_error_output)
         // Reporting a failed write to standard error would panic, and end a party on a full disk.
         .log_internal_errors(false)
@@ -62,6 +67,17 @@ pub fn initialize_logging(is_service: bool) -> io::Result<()> {
 pub fn flush_logs() {
     if let Some(queue) = LOG_QUEUE.get() {
         queue.wait_until_written();
+    }
+}
+
+/// Calls `log`, and returns whether its lines have been written. Without a queue, a line is written at once.
+pub fn confirm_log(log: &dyn Fn()) -> BoxFuture<'static, bool> {
+    match LOG_QUEUE.get() {
+        Some(queue) => Box::pin(queue.confirm_lines(log)),
+        None => {
+            log();
+            Box::pin(std::future::ready(true))
+        }
     }
 }
 

@@ -54,6 +54,7 @@ impl ServeCommand {
             token_file: (self.token_file)
                 .unwrap_or_else(|| self.config.with_file_name("api.token")),
             token_store: TokenStore::open_beside(&self.config)?,
+            confirm_log: super::output::confirm_log,
             allowed_hosts: self.allowed_hosts,
             allows_remote_plaintext: self.allow_remote_plaintext,
         };

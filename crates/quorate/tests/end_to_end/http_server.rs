@@ -3,8 +3,8 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
-use std::path::PathBuf;
-use std::process::{Child, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -14,7 +14,7 @@ use crate::command::{TIMEOUT, build_command};
 use crate::harness::TestCluster;
 
 pub struct TestServer {
-    process: Child,
+    pub process: Child,
     log_path: PathBuf,
     pub address: String,
     pub authorization: String,
@@ -60,16 +60,17 @@ impl TestServer {
     /// Starts the server of `member` on a free port, with every log level enabled.
     pub fn start_server(cluster: &TestCluster, member: &str) -> Self {
         let directory = cluster.get_directory().join(member);
+        let arguments = "serve --config client.toml --listen 127.0.0.1:0";
+        let mut command = build_command(&directory, arguments);
+        let log = File::create(directory.join("serve.log")).unwrap();
+        command.env("QUORATE_LOG", "trace").stderr(log);
+        Self::start_command(command, &directory)
+    }
+
+    /// Runs the `command` of a server for the member in `directory`.
+    pub fn start_command(mut command: Command, directory: &Path) -> Self {
         let log_path = directory.join("serve.log");
-        let mut process = build_command(
-            &directory,
-            "serve --config client.toml --listen 127.0.0.1:0",
-        )
-        .env("QUORATE_LOG", "trace")
-        .stdout(Stdio::piped())
-        .stderr(File::create(&log_path).unwrap())
-        .spawn()
-        .unwrap();
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap())
             .lines()
             .next();

@@ -10,10 +10,10 @@ use crate::command::{TIMEOUT, wait_until};
 use crate::harness::TestCluster;
 use crate::http_server::{Reply, TestServer};
 
-const LIST: &str = "counterparty_id,name\nA,Alpha\nB,Beta\n";
-const INPUT: &str = "counterparty_id,exposure\nA,7364519\n";
+pub const LIST: &str = "counterparty_id,name\nA,Alpha\nB,Beta\n";
+pub const INPUT: &str = "counterparty_id,exposure\nA,7364519\n";
 
-fn create_token(cluster: &TestCluster, member: &str, name: &str, role: &str) -> String {
+pub fn create_token(cluster: &TestCluster, member: &str, name: &str, role: &str) -> String {
     let outcome = cluster.run_quorate(&format_command(
         cluster,
         member,
@@ -22,7 +22,7 @@ fn create_token(cluster: &TestCluster, member: &str, name: &str, role: &str) -> 
     format!("Bearer {}", outcome.expect_success().stdout.trim())
 }
 
-fn format_command(cluster: &TestCluster, member: &str, arguments: &str) -> String {
+pub fn format_command(cluster: &TestCluster, member: &str, arguments: &str) -> String {
     let directory = cluster.get_directory().join(member);
     format!(
         "token {arguments} --config {}/client.toml",

@@ -28,5 +28,6 @@ mod series_results;
 mod snapshot_files;
 mod stalls;
 mod submission;
+mod submission_traffic;
 mod upgrade;
 mod world;
