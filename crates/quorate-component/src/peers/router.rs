@@ -511,7 +511,9 @@ impl Router {
             peer.indirect_since = relay.map(|_| peer.indirect_since.unwrap_or(now));
             let has_waited = (peer.indirect_since).is_some_and(|time| now - time >= RELAY_DELAY);
             let was_reached = peer.relay.is_some() || now - peer.reached_at < RELAY_DELAY;
-            let relay = relay.filter(|_| has_waited || (needs_relays && was_reached));
+            // A message to a peer without a connection would be lost, however soon that peer is heard.
+            let is_urgent = needs_relays && (was_reached || peer.is_disconnected);
+            let relay = relay.filter(|_| has_waited || is_urgent);
             let session = relay.and(peer.report).map(|(report, _)| report.session);
             if (peer.relay, peer.relayed_session) != (relay, session) {
                 (peer.relay, peer.relayed_session) = (relay, session);

@@ -9,7 +9,7 @@ pub(super) const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the heartbeat rate of a party constant in large clusters.
 pub(super) const HEARTBEAT_INTERVAL_PER_PARTY: Duration = Duration::from_millis(6);
 /// Unless the quorum needs it, a peer is sent to through a relay only after its direct link has failed
-/// for this long. So is a peer that returns, because the nearest parties hear it first.
+/// for this long. So is a connected peer that returns, because the nearest parties hear it first.
 pub(super) const RELAY_DELAY: Duration = Duration::from_millis(600);
 /// A report is ignored if it precedes a known one by at most this long.
 pub(super) const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
