@@ -19,7 +19,7 @@ whether it is a party's first one or replaces a lost one. Primes denote the new 
 
 ### Seal
 
-1. An epoch has one *successor* register, which the product calls the seal register. Any party proposes to it, once the chain has the change and 2t'+1 new parties have a decided nonce.
+1. An epoch has one *successor* register, which the product calls the seal register. Any party proposes to it, once the chain has the change and 2t'+1 new parties announce a nonce.
 2. A party is *sealed* if it has accepted any value there, or knows the decision. The seal is part of that vote, so the sync restores it. Every register message carries it.
 3. In a register of a plan, a sealed party endorses only `Moved`. That is no default, and needs no support. Earlier endorsements and all accepted values stay, and acceptances are copied as before.
    **New:** this covers uploads. A sealed party may store one and list its receipt, but does not endorse it.
@@ -38,14 +38,15 @@ whether it is a party's first one or replaces a lost one. Primes denote the new 
 
 ### Activation
 
-10. Each new store draws a nonce. Once the chain has the change, it proposes the nonce to its party's *nonce register* in the old epoch, which the seal does not cover.
+10. Each new store draws a nonce. [After the seal](bugs/seal-for-parties-that-cannot-start.md), it proposes the nonce to its party's *nonce register* in the old epoch, which the seal does not cover.
 11. A store counts as intact, once, if that register decides its nonce. Any other store is a damaged disk.
     **New:** so is a restored backup, although it has the decided nonce.
 12. **New.** A store neither syncs, answers a sync nor votes until it knows the decision of its nonce register.
 13. For each moved input, a register of the new epoch decides the dealers and their digests. A party's receipt says that it holds its share from those dealers, and the rules of
     receipts as votes apply, those of recovery included.
 14. The old epoch *retires*, and erases its shares, only after these registers are decided.
-15. **New.** Before that, it decides every nonce register, with "none" for a party that has not appeared. A store that learns of the retirement therefore satisfies rule 12, as a damaged disk.
+15. **New.** Before that, it decides every nonce register, with "none" for a party that has not appeared. A store that learns of the retirement therefore satisfies rule 12, as a damaged disk
+    unless it is [provably the first](bugs/stopped-parties-counted-as-damaged.md).
 
 ## Properties
 
@@ -59,7 +60,7 @@ whether it is a party's first one or replaces a lost one. Primes denote the new 
 | Every step needs any 2t+1 old parties. | From every state, each quorum decides a successor and reports, with no client and no deadline. |
 | Every step needs any 2t'+1 new parties. | From every state, each quorum starts to vote, decides the dealers and permits the retirement. |
 
-Both kinds of progress need the n-2t sources of any sync. A party that first appears after the retirement is no source until it has synced.
+Both kinds of progress need the n-2t sources of any sync. A party that first appears after the retirement without that proof is no source until it has synced.
 
 ## Counterexamples
 
@@ -75,11 +76,15 @@ Each row is a test, at 4 parties unless it says otherwise.
 | 7 | A report precedes the decision. | Two parties each accept the successor, report, and lose the seal with their disk. They then endorse an input. |
 | 8 | n-(2t+1) reports | The one party without a vote reports. |
 | 10 | The successor lists the nonces. | At 11 parties: four listed parties stop at the start. |
+| 10 | Nonces are decided before the seal. | Two stores are wiped after their decision. The seal counts them, and a quorum has one source. |
 | 11 | A nonce can be overwritten. | A holder is wiped and starts intact. Its old receipt counts, and nobody repairs its share. |
 | 11 | A backup with the nonce starts intact. | The same, at 3 parties. |
 | 12 | A store votes before the decision. | At 3 parties: a store syncs as damaged, votes and is lost. The next store wins the register. |
 | 14 | The epoch retires once 2t'+1 parties hold a share. | The shares come from two dealer sets. |
 | 15 | The retirement leaves the registers open. | A store learns of the retirement, syncs, votes and is lost. Old parties that have not retired yet decide the next store's nonce. |
+| 15 | Every store that starts after the retirement is damaged. | At 8 parties: three are absent until the retirement, and then three others stop. |
+| 15 | An old store with the seal proves a first store. | At 3 parties: a party votes, loses its volume, recovers its old store, and starts intact after the retirement. |
+| 15 | The state file is ignored. | At 3 parties: a party votes, and loses only the new directory. |
 
 ## Searches
 

@@ -34,6 +34,8 @@ pub struct StoredState {
     pub condition: DiskCondition,
     /// Greater than that of every earlier start of this party. Kept outside the data directory.
     pub incarnation: u64,
+    /// Whether this start has created the store, and the state file names neither it nor a later one.
+    pub is_new: bool,
     /// All records whose checksum is valid.
     pub records: BTreeMap<RecordKey, Bytes>,
     /// The names of all blobs.

@@ -73,6 +73,7 @@ impl EventLoop {
 
     fn measure_resources(&mut self) {
         (self.layout.epochs.values()).for_each(|io| io.storage.probe_disk());
+        self.layout.measure_space(&mut self.host);
         for party in self.host.iter_parties_mut() {
             let endpoint = &self.layout.epochs[&party.get_roster().get_epoch()].endpoint;
             party.set_round_trip_times(endpoint.get_round_trip_times());
@@ -114,7 +115,9 @@ impl EventLoop {
         let now = self.clock.read_time();
         for party in self.host.iter_parties_mut() {
             let storage = &self.layout.epochs[&party.get_roster().get_epoch()].storage;
-            party.set_disk_error(storage.get_statistics().health.get_error());
+            let statistics = storage.get_statistics();
+            party.set_disk_error(statistics.health.get_error());
+            party.set_blob_bytes(statistics.blob_bytes.load(Ordering::Relaxed));
             party.set_wall_time(now, Timestamp::default() + read_wall_time());
             party.set_heap_bytes(Allocator::get_live_bytes());
         }

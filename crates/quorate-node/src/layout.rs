@@ -1,7 +1,7 @@
 //! Keeps the stores, endpoints and files of the process equal to what its [`Host`] needs.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -23,7 +23,10 @@ use crate::first_start::FirstStart;
 use crate::handover_link::LinkEndpoint;
 use crate::listener::bind_listener;
 use crate::member_files::{admit_own_client, find_member_name, reload_identities};
-use crate::storage::{PartyStores, Storage, StorageError, StorageStatistics, encode_chain};
+use crate::space_probe::SpaceProbe;
+use crate::storage::{
+    PartyStores, Storage, StorageError, StorageStatistics, StoreOwner, encode_chain,
+};
 use crate::store_task::{Erasure, StoreOutcome, StoreTask};
 
 /// What a [`StoreTask`] establishes if it succeeds.
@@ -55,8 +58,7 @@ pub(crate) struct Layout {
     disk_state: DiskState,
     task: Option<(Receiver<StoreOutcome>, DiskState)>,
     has_kept_restored_store: bool,
-    /// The epochs with a link whose store could be created.
-    probed_epochs: BTreeSet<Digest>,
+    space_probe: SpaceProbe,
 }
 
 impl Layout {
@@ -82,7 +84,7 @@ impl Layout {
             disk_state: DiskState::default(),
             task: None,
             has_kept_restored_store: false,
-            probed_epochs: BTreeSet::new(),
+            space_probe: SpaceProbe::default(),
         }
     }
 
@@ -138,6 +140,24 @@ impl Layout {
             && let Some(io) = self.epochs.get(&start.epoch)
         {
             start.write_outcome(&io.storage, is_confirmed);
+        }
+    }
+
+    /// Tells `host` what the stores of its pending roles would accept.
+    pub(crate) fn measure_space(&mut self, host: &mut Host) {
+        let roles = Vec::from_iter(host.iter_pending_roles().cloned());
+        let Some(role) = roles.first() else {
+            self.space_probe = SpaceProbe::default();
+            return;
+        };
+        let owner = StoreOwner::new(&role.roster, role.party);
+        let Some(free_bytes) = self.space_probe.poll_free_bytes(&self.stores, owner) else {
+            return;
+        };
+        for epoch in roles.iter().map(|role| role.roster.get_epoch()) {
+            let is_writable = (self.epochs.get(&epoch))
+                .is_none_or(|io| io.storage.get_statistics().health.get_error().is_none());
+            host.set_free_bytes(epoch, if is_writable { free_bytes } else { 0 });
         }
     }
 
@@ -235,15 +255,7 @@ impl Layout {
         let links = host.list_links().into_iter();
         let links = BTreeMap::from_iter(links.map(|link| (link.id, link)));
         self.links.retain(|key, _| links.contains_key(key));
-        (self.probed_epochs).retain(|&epoch| {
-            links
-                .values()
-                .any(|link| link.role.roster.get_epoch() == epoch)
-        });
         for (key, link) in links {
-            if self.needs_probe(&link.role) {
-                continue;
-            }
             let listener = self.get_listener(&link.role)?;
             if let Entry::Vacant(entry) = self.links.entry(key) {
                 let open_link = || {
@@ -257,12 +269,6 @@ impl Layout {
             }
         }
         Ok(())
-    }
-
-    /// A proposed party that could not create its store must not count as ready.
-    fn needs_probe(&self, role: &Role) -> bool {
-        let epoch = role.roster.get_epoch();
-        !self.epochs.contains_key(&epoch) && !self.probed_epochs.contains(&epoch)
     }
 
     /// Serves `chain`, unless it is served already: replacing the server ends its transfers.
@@ -327,9 +333,6 @@ impl Layout {
             false if self.has_kept_restored_store => None,
             false => Some(Erasure::ExceptRestoredStores),
         };
-        let mut probed_roles = Vec::from_iter(host.list_links().into_iter().map(|link| link.role));
-        probed_roles.retain(|role| self.needs_probe(role));
-        probed_roles.dedup_by_key(|role| role.roster.get_epoch());
         let task = StoreTask {
             stores: self.stores.clone(),
             files: self.files.clone(),
@@ -340,7 +343,6 @@ impl Layout {
                 .then_some(versions),
             erasure: erasure.filter(|_| self.is_erasure_pending(chain)),
             opened_roles,
-            probed_roles,
         };
         if !task.is_empty() {
             self.task = Some((task.start_thread(self.sender.clone())?, state));
@@ -363,7 +365,9 @@ impl Layout {
         }
         self.has_kept_restored_store =
             !outcome.is_erased && (self.has_kept_restored_store || outcome.has_kept_restored_store);
-        self.probed_epochs.extend(outcome.probed_epochs);
+        if let Some((epoch_version, stored)) = outcome.retired_store {
+            host.inspect_store(epoch_version, &stored);
+        }
         for (role, storage, stored) in outcome.opened_stores {
             let names = role.roster.build_display_names();
             names.run_in_scope(|| self.start_epoch(&role, (storage, &stored)))?;

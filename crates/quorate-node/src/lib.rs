@@ -20,6 +20,7 @@ mod metrics;
 mod monitoring;
 mod pool;
 mod process;
+mod space_probe;
 mod startup;
 pub mod storage;
 mod store_task;

@@ -7,7 +7,6 @@ use std::sync::mpsc::{self, Receiver};
 use quorate_component::storage::StoredState;
 use quorate_protocol::host::{Chain, Role};
 use quorate_transport::membership::MemberFiles;
-use quorate_types::ids::Digest;
 
 use crate::NodeError;
 use crate::event::{Event, EventSender};
@@ -25,8 +24,6 @@ pub(crate) struct StoreTask {
     pub chain_versions: Option<Vec<u32>>,
     pub erasure: Option<Erasure>,
     pub opened_roles: Vec<Role>,
-    /// The proposed roles whose stores must be creatable.
-    pub probed_roles: Vec<Role>,
 }
 
 /// Which retired stores are erased.
@@ -44,7 +41,8 @@ pub(crate) struct StoreOutcome {
     pub is_erased: bool,
     pub has_kept_restored_store: bool,
     pub opened_stores: Vec<(Role, Storage, StoredState)>,
-    pub probed_epochs: Vec<Digest>,
+    /// The records of a retired store that the process has not opened, with the first version of its epoch.
+    pub retired_store: Option<(u32, StoredState)>,
     pub opening_error: Option<StorageError>,
     pub other_error: Option<NodeError>,
 }
@@ -55,7 +53,6 @@ impl StoreTask {
             && self.chain_versions.is_none()
             && self.erasure.is_none()
             && self.opened_roles.is_empty()
-            && self.probed_roles.is_empty()
     }
 
     /// Runs the task in the background. [`Event::StoreTaskEnded`] follows the outcome.
@@ -70,7 +67,10 @@ impl StoreTask {
     }
 
     fn run_steps(mut self, sender: &EventSender) -> StoreOutcome {
-        let mut outcome = StoreOutcome::default();
+        let mut outcome = StoreOutcome {
+            retired_store: self.load_retired_store(),
+            ..StoreOutcome::default()
+        };
         for store in self.closed_stores.drain(..) {
             drop(store);
             tracing::info!("the previous epoch has retired, and its store is erased");
@@ -88,13 +88,20 @@ impl StoreTask {
                 }
             }
         }
-        for role in &self.probed_roles {
-            match (self.stores).probe_store(StoreOwner::new(&role.roster, role.party)) {
-                Ok(()) => outcome.probed_epochs.push(role.roster.get_epoch()),
-                Err(error) => drop(outcome.other_error.get_or_insert(error.into())),
-            }
-        }
         outcome
+    }
+
+    /// A party that starts after several changes opens no retired store, although that can prove its new one intact.
+    fn load_retired_store(&self) -> Option<(u32, StoredState)> {
+        (self.closed_stores.is_empty() && self.erasure.is_some()).then_some(())?;
+        let version = self.opened_roles.first()?.roster.get_epoch_version();
+        (!self.stores.get_config().get_log_path(version).exists()).then_some(())?;
+        let name = find_member_name(&self.files, self.chain.get_roster())?;
+        self.chain.iter_retired_epochs().find_map(|roster| {
+            let owner = StoreOwner::find_by_name(&roster, &name)?;
+            let stored = self.stores.load_latest_store(owner).ok()??;
+            Some((roster.get_epoch_version(), stored))
+        })
     }
 
     /// Stores the chain, and erases the retired stores and the replaced key.

@@ -126,12 +126,22 @@ impl Disk {
     }
 
     pub fn load_state(&mut self, store: u32, incarnation: u64) -> StoredState {
+        let is_new = self.image.get_store(store).is_none();
         let image = self.image.open_store(store);
         StoredState {
+            is_new,
             condition: image.condition,
             incarnation,
             records: image.records.clone(),
             blobs: image.blobs.keys().copied().collect(),
+        }
+    }
+
+    /// Returns the size of the blobs that a store accepts.
+    pub fn get_free_bytes(&self) -> u64 {
+        match self.full_count + self.error_count {
+            0 => u64::MAX,
+            _ => 0,
         }
     }
 

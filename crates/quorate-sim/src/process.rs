@@ -187,6 +187,12 @@ impl Simulation {
                             .collect(),
                     );
                 }
+                let epochs = host
+                    .iter_pending_roles()
+                    .map(|role| role.roster.get_epoch());
+                for epoch in Vec::from_iter(epochs) {
+                    host.set_free_bytes(epoch, machine.disk.get_free_bytes());
+                }
                 host.handle_tick(now);
                 self.observe_dealing_faults(id);
             }

@@ -72,12 +72,18 @@ pub struct LogCopy {
     entries: BTreeMap<Subject, (Digest, Bytes)>,
     position: LogPosition,
     digest: Option<Digest>,
+    read_bytes: u64,
 }
 
 impl LogCopy {
     /// Returns where the next page begins.
     pub fn get_position(&self) -> LogPosition {
         self.position
+    }
+
+    /// Returns the size of all entries that were added, including the superseded ones.
+    pub fn get_read_bytes(&self) -> u64 {
+        self.read_bytes
     }
 
     /// Adds `page` if it is the next one, and returns whether it is.
@@ -87,6 +93,7 @@ impl LogCopy {
         }
         self.position = page.end;
         for Entry { subject, value } in page.entries {
+            self.read_bytes += (value.len() + ENTRY_OVERHEAD_BYTES) as u64;
             let mut content = None;
             if let Subject::Group(group) | Subject::Archive(group) = &subject {
                 self.entries.remove(&Subject::Archive(group.clone()));

@@ -56,7 +56,7 @@ use self::log::DecisionLog;
 pub use self::message::Message;
 use self::quorums::Quorums;
 use self::records::RecordName;
-pub use self::records::has_stored_decisions;
+pub use self::records::{has_stored_decisions, has_stored_register};
 use self::removal::Removals;
 pub use self::removal::predecessor::{HeldRemovals, UnprovenRemovals};
 pub use self::removal::{RemovalKind, RemovalRules, RemovalStatement};

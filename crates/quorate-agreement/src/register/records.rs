@@ -89,6 +89,12 @@ pub fn has_stored_decisions(stored: &StoredState) -> bool {
     })
 }
 
+/// Returns whether `stored` has a vote in the register `key`, or its decision.
+pub fn has_stored_register(stored: &StoredState, key: RegisterKey) -> bool {
+    let name = RecordName::Subject(Subject::Register(key));
+    stored.records.contains_key(&encode_name(&name))
+}
+
 fn encode_name(name: &RecordName) -> RecordKey {
     encode_value(&(RECORD_PREFIX, FORMAT_VERSION, name))
 }

@@ -1,6 +1,6 @@
 //! The new epoch of a roster change: nonce registers, activation, resharing and retirement.
 //!
-//! The old epoch's registers are atomic here, and the successor is decided. Register 0 of the new
+//! The old epoch's registers are atomic here, and its successor is certified. Register 0 of the new
 //! epoch decides the dealers of one moved input. Each dealer set is an input with receipts as votes.
 
 use itertools::{chain, iproduct};
@@ -24,6 +24,12 @@ enum Defect {
     VotePrecedesNonceDecision,
     RetirementLeavesNoncesOpen,
     RetirementPrecedesDecision,
+    /// The seal needs 2t+1 decided nonces, whichever stores they belong to.
+    NoncesPrecedeSeal,
+    /// No store starts intact after the retirement.
+    AbsentPartyIsDamaged,
+    SealedStoreProvesFirstStore,
+    StateFileIsIgnored,
 }
 
 /// The state of a party's nonce register, relative to its current store.
@@ -42,8 +48,12 @@ enum Nonce {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Store {
     nonce: Nonce,
-    /// The party has lost a disk, or was absent until the retirement.
+    /// The party has lost a disk after the seal, or could not prove its first store at the retirement.
     has_failed: bool,
+    /// Whether the party's store of the old epoch is lost, or was recovered with the seal.
+    lacks_unsealed_store: bool,
+    /// The state file names a store that could vote.
+    is_in_state_file: bool,
     /// The party has lost a store that could vote.
     has_lost_votes: bool,
 }
@@ -58,6 +68,7 @@ impl Store {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     cluster: Cluster<Store>,
+    is_sealed: bool,
     is_retired: bool,
     has_undetected_loss: bool,
 }
@@ -65,6 +76,14 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
     Party(cluster::Step),
+    /// Like [`Fault::Wipe`], but the state file and the store of the old epoch stay.
+    DeleteDirectory {
+        party: usize,
+    },
+    RecoverOldStore {
+        party: usize,
+    },
+    Seal,
     DecideNonce {
         party: usize,
         nonce: Nonce,
@@ -74,6 +93,10 @@ enum Step {
     },
     /// A party's first store, whose nonce was not decided, starts a sync as a damaged disk.
     StartDamaged {
+        party: usize,
+    },
+    /// After the retirement, a store that is provably the first one starts a sync as an intact disk.
+    StartEmpty {
         party: usize,
     },
     Retire,
@@ -92,6 +115,35 @@ impl ActivationModel {
             limits,
             dealer_set_count,
             defect: None,
+        }
+    }
+
+    fn is_provably_first(&self, store: &Store) -> bool {
+        !store.lacks_unsealed_store
+            && (!store.is_in_state_file || self.defect == Some(Defect::StateFileIsIgnored))
+    }
+
+    fn damage_store(&self, state: &mut State, party: usize, fault: Fault) {
+        let own = &mut state.cluster.parties[party];
+        let store = &mut own.extension;
+        store.has_lost_votes |= !own.is_damaged;
+        store.is_in_state_file |= !own.is_damaged;
+        store.has_failed |= state.is_sealed;
+        store.nonce = match (store.nonce, fault) {
+            (Nonce::Undecided, _) => Nonce::Undecided,
+            (_, Fault::Wipe) => Nonce::Used,
+            _ => Nonce::Restored,
+        };
+    }
+
+    /// No store runs before the seal, so a fault then changes only its files.
+    fn crash_party(&self, state: &mut State, party: usize, fault: Fault) {
+        if fault != Fault::Restart {
+            self.damage_store(state, party, fault);
+        }
+        match state.is_sealed {
+            true => (state.cluster).apply_step(&self.limits, cluster::Step::Crash { party, fault }),
+            false => state.cluster.fault_count += 1,
         }
     }
 }
@@ -115,6 +167,7 @@ impl Protocol for ActivationModel {
         }
         State {
             cluster,
+            is_sealed: false,
             is_retired: false,
             has_undetected_loss: false,
         }
@@ -126,13 +179,19 @@ impl Protocol for ActivationModel {
         chain!(
             iproduct!(parties.clone(), [Nonce::Used, Nonce::Current])
                 .map(|(party, nonce)| Step::DecideNonce { party, nonce }),
-            parties.flat_map(|party| [Step::StartIntact { party }, Step::StartDamaged { party }]),
+            parties.flat_map(|party| [
+                Step::StartIntact { party },
+                Step::StartEmpty { party },
+                Step::StartDamaged { party },
+                Step::DeleteDirectory { party },
+                Step::RecoverOldStore { party },
+            ]),
             chain(
                 self.limits.list_fault_steps(),
                 self.limits.list_voting_steps(0, &dealer_sets)
             )
             .map(Step::Party),
-            [Step::Retire],
+            [Step::Seal, Step::Retire],
         )
         .collect()
     }
@@ -140,6 +199,10 @@ impl Protocol for ActivationModel {
     fn get_cluster_step(step: Step) -> Option<cluster::Step> {
         match step {
             Step::Party(step) => Some(step),
+            Step::DeleteDirectory { party } => Some(cluster::Step::Crash {
+                party,
+                fault: Fault::Wipe,
+            }),
             _ => None,
         }
     }
@@ -147,7 +210,39 @@ impl Protocol for ActivationModel {
     fn is_enabled(&self, state: &State, step: Step) -> bool {
         let get_store = |party: usize| &state.cluster.parties[party].extension;
         let has_defect = |defect| self.defect == Some(defect);
+        let may_start_empty = |party: usize| {
+            state.is_retired
+                && self.is_provably_first(get_store(party))
+                && !has_defect(Defect::AbsentPartyIsDamaged)
+        };
         match step {
+            Step::DeleteDirectory { .. } => Self::get_cluster_step(step)
+                .is_some_and(|step| state.cluster.is_enabled(&self.limits, step)),
+            // A sync that begins after the seal learns it.
+            Step::RecoverOldStore { party } => {
+                get_store(party).lacks_unsealed_store
+                    && (!state.is_sealed || has_defect(Defect::SealedStoreProvesFirstStore))
+            }
+            Step::Seal => {
+                let is_counted = |nonce| match has_defect(Defect::NoncesPrecedeSeal) {
+                    true => nonce != Nonce::Undecided,
+                    false => nonce == Nonce::Undecided,
+                };
+                let count = (state.cluster).count_parties(|own| is_counted(own.extension.nonce));
+                !state.is_sealed
+                    && (count >= self.limits.quorums.vote_count
+                        || has_defect(Defect::SuccessorListsNonces))
+            }
+            Step::DecideNonce { .. }
+                if !state.is_sealed && !has_defect(Defect::NoncesPrecedeSeal) =>
+            {
+                false
+            }
+            Step::StartIntact { .. } | Step::StartDamaged { .. } if !state.is_sealed => false,
+            Step::StartEmpty { party } => {
+                let own = &state.cluster.parties[party];
+                own.is_damaged && !own.is_stopped && may_start_empty(party)
+            }
             Step::Party(step) => {
                 let is_permitted = match step {
                     cluster::Step::ReadPeer { party, peer } => {
@@ -192,7 +287,10 @@ impl Protocol for ActivationModel {
             },
             Step::StartDamaged { party } => {
                 let own = &state.cluster.parties[party];
-                own.extension.nonce == Nonce::Used && own.is_damaged && !own.is_syncing
+                own.extension.nonce == Nonce::Used
+                    && own.is_damaged
+                    && !own.is_syncing
+                    && !may_start_empty(party)
             }
             Step::Retire => {
                 let register = &state.cluster.registers[0];
@@ -210,21 +308,24 @@ impl Protocol for ActivationModel {
     fn apply_step(&self, state: &mut State, step: Step) {
         let cluster = &mut state.cluster;
         match step {
-            Step::Party(step) => {
-                if let cluster::Step::Crash { party, fault } = step
-                    && fault != Fault::Restart
-                {
-                    let own = &mut cluster.parties[party];
-                    let store = &mut own.extension;
-                    store.has_lost_votes |= !own.is_damaged;
-                    store.has_failed = true;
-                    store.nonce = match (store.nonce, fault) {
-                        (Nonce::Undecided, _) => Nonce::Undecided,
-                        (_, Fault::Wipe) => Nonce::Used,
-                        _ => Nonce::Restored,
-                    };
+            Step::Party(cluster::Step::Crash { party, fault }) => {
+                self.crash_party(state, party, fault);
+                if fault == Fault::Wipe {
+                    let store = &mut state.cluster.parties[party].extension;
+                    (store.lacks_unsealed_store, store.is_in_state_file) = (true, false);
                 }
-                cluster.apply_step(&self.limits, step);
+            }
+            Step::Party(step) => cluster.apply_step(&self.limits, step),
+            Step::DeleteDirectory { party } => self.crash_party(state, party, Fault::Wipe),
+            Step::RecoverOldStore { party } => {
+                cluster.parties[party].extension.lacks_unsealed_store = false
+            }
+            Step::Seal => state.is_sealed = true,
+            Step::StartEmpty { party } => {
+                let own = &mut cluster.parties[party];
+                state.has_undetected_loss |= own.extension.has_lost_votes;
+                own.is_damaged = false;
+                cluster.start_incarnation(party);
             }
             Step::DecideNonce { party, nonce } => cluster.parties[party].extension.nonce = nonce,
             Step::StartIntact { party } => {
@@ -241,7 +342,8 @@ impl Protocol for ActivationModel {
                     if party.extension.is_pending()
                         && self.defect != Some(Defect::RetirementLeavesNoncesOpen)
                     {
-                        (party.extension.nonce, party.extension.has_failed) = (Nonce::Used, true);
+                        party.extension.nonce = Nonce::Used;
+                        party.extension.has_failed |= !self.is_provably_first(&party.extension);
                     }
                 }
             }
@@ -302,6 +404,46 @@ fn nonces_in_the_successor_block_the_activation_at_eleven_parties() {
         Limits::new(11, 0, 0),
         Defect::SuccessorListsNonces,
         PROGRESS,
+    );
+}
+
+#[test]
+fn nonces_before_the_seal_count_stores_that_are_lost() {
+    assert_defect(Limits::new(4, 0, 2), Defect::NoncesPrecedeSeal, PROGRESS);
+}
+
+/// Three of 8 parties are absent until the retirement, and then three others stop.
+#[test]
+fn absent_parties_that_count_as_damaged_block_the_sync() {
+    for (defect, expected) in [(None, true), (Some(Defect::AbsentPartyIsDamaged), false)] {
+        let model = ActivationModel {
+            defect,
+            ..ActivationModel::new(Limits::new(8, 0, 0), 1)
+        };
+        let (mut state, steps) = (model.create_state(), model.list_steps());
+        let is_early = |step: &Step| match step {
+            Step::DecideNonce { party, .. } => *party < 5,
+            Step::StartEmpty { .. } | Step::StartDamaged { .. } => false,
+            _ => true,
+        };
+        model.run_steps(&mut state, steps.iter().copied().filter(is_early));
+        assert!(state.is_retired);
+        assert_eq!(model.can_finish(&state, &[0, 1, 2], &steps), expected);
+    }
+}
+
+#[test]
+fn old_store_that_is_recovered_after_the_seal_hides_a_lost_disk() {
+    let defect = Defect::SealedStoreProvesFirstStore;
+    assert_defect(Limits::new(3, 0, 1), defect, FIRST_STORE);
+}
+
+#[test]
+fn old_store_without_the_state_file_hides_a_lost_directory() {
+    assert_defect(
+        Limits::new(3, 0, 1),
+        Defect::StateFileIsIgnored,
+        FIRST_STORE,
     );
 }
 

@@ -5,13 +5,17 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use quorate_component::storage::StoredState;
 use quorate_protocol::host::{Chain, ChainUpdate};
 use quorate_types::ids::encode_value;
 use quorate_types::roster::Roster;
 
+use super::health::MIN_HEADROOM_BYTES;
 use super::owner::derive_member_owner;
-use super::record_store::LOG_FILE_NAME;
-use super::{StorageConfig, StorageError, StoreOwner, WithPath, files, state_slots};
+use super::record_store::{LOG_FILE_NAME, RecordStore};
+use super::{
+    StorageConfig, StorageError, StoreOwner, WithPath, files, lock_directory, state_slots,
+};
 
 /// In the data directory, it has the directories of all epochs but the first.
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
@@ -130,9 +134,11 @@ impl PartyStores {
     }
 
     /// Checks that the store of `owner` could be created, by writing and deleting a file in each directory that needs a new entry.
-    pub(crate) fn probe_store(&self, owner: StoreOwner) -> Result<(), StorageError> {
+    /// Returns the size of the blobs that it could take without counting as full.
+    pub(crate) fn probe_store(&self, owner: StoreOwner) -> Result<u64, StorageError> {
         state_slots::read_slots(&self.config.state_file, owner.member)?;
-        let data_path = (self.config.data_directory.join(EPOCHS_DIRECTORY_NAME)).join("probe");
+        let directory = self.config.data_directory.join(EPOCHS_DIRECTORY_NAME);
+        let data_path = directory.join("probe");
         let state_path = self.config.state_file.with_added_extension("probe");
         for path in [data_path, state_path] {
             std::path::absolute(&path)
@@ -141,7 +147,30 @@ impl PartyStores {
                 .and_then(|_| fs::remove_file(&path))
                 .with_path(&path)?;
         }
-        Ok(())
+        let file_system = rustix::fs::statvfs(&directory).map_err(std::io::Error::from);
+        let file_system = file_system.with_path(&directory)?;
+        let free_bytes = (file_system.f_bavail.saturating_mul(file_system.f_frsize))
+            .saturating_sub(self.config.reserve_bytes)
+            .min(self.config.quota_bytes.unwrap_or(u64::MAX));
+        Ok(free_bytes.saturating_sub(MIN_HEADROOM_BYTES))
+    }
+
+    /// Returns the records of the closed store of `owner`, if it is the latest one in the state file.
+    pub(crate) fn load_latest_store(
+        &self,
+        owner: StoreOwner,
+    ) -> Result<Option<StoredState>, StorageError> {
+        let version = owner.store.epoch_version;
+        let slots = state_slots::read_slots(&self.config.state_file, owner.member)?;
+        if slots.iter().any(|slot| slot.store.epoch_version > version)
+            || !self.config.get_log_path(version).exists()
+        {
+            return Ok(None);
+        }
+        let config = self.config.select_version(version);
+        let _directory_lock = lock_directory(&config.data_directory)?;
+        let (_, stored) = RecordStore::open_directory(&config, owner, Arc::default())?;
+        Ok(Some(stored))
     }
 
     /// Stores `chain` beside the state file, and in the open stores of the epochs that start at `epoch_versions`.

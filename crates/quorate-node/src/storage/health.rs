@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use quorate_component::storage::WriteError;
 
 /// A disk counts as full unless it has room for the last refused blob, within these bounds.
-const MIN_HEADROOM_BYTES: u64 = 1 << 20;
+pub(super) const MIN_HEADROOM_BYTES: u64 = 1 << 20;
 const MAX_HEADROOM_BYTES: u64 = 16 << 20;
 /// A disk counts as failing while an operation has been in progress for longer than this.
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The outcomes of the latest record commit and of the latest probe of the blob directory, and the
 /// operations that have no outcome yet.

@@ -36,6 +36,7 @@ pub(crate) use error::WithPath;
 pub use files::create_directory;
 pub(crate) use files::{lock_file, write_durably};
 pub use health::DiskHealth;
+pub(crate) use health::OPERATION_TIMEOUT;
 pub use owner::StoreOwner;
 use quorate_component::storage::{
     ACCEPTED_LOSS_KEY, BOOTSTRAP_KEY, BlobName, DiskCondition, FORCED_SEAL_KEY, ReadResult,

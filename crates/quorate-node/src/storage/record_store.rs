@@ -70,6 +70,8 @@ impl RecordStore {
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, StoredState), StorageError> {
         let (directory, state_path) = (&config.data_directory, &config.state_file);
+        let is_latest = (state_slots::read_slots(state_path, owner.member)?.iter())
+            .all(|slot| slot.store.epoch_version < owner.store.epoch_version);
         let (mut state_file, mut loaded, copies) = StateFile::open_file(state_path, owner)?;
         let mut log = RecordLog::open_file(
             directory.join(LOG_FILE_NAME),
@@ -86,7 +88,9 @@ impl RecordStore {
             .is_damaged
             .store(state.is_damaged, Ordering::Relaxed);
 
+        let is_new = loaded.is_none() && log.get_position() == LogPosition::default();
         let stored = StoredState {
+            is_new: is_new && is_latest,
             condition: if state.is_damaged {
                 DiskCondition::Damaged
             } else {
@@ -97,7 +101,7 @@ impl RecordStore {
             ..StoredState::default()
         };
         let store = Self {
-            is_new: loaded.is_none() && log.get_position() == LogPosition::default(),
+            is_new,
             directory: None,
             is_restored: false,
             log,

@@ -79,7 +79,7 @@ pub enum OldOutcome {
 /// How far a new party is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// Whether it could start without much delay after a seal.
+    /// Whether it could start without much delay after a seal, and has the disk space for the old epoch's data.
     pub(crate) is_ready: bool,
     /// The other new parties with which it has a two-way link.
     pub(crate) linked_peers: PartySet,
@@ -93,6 +93,8 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub(crate) log_end: LogPosition,
+    /// The size of the sender's blobs.
+    pub(crate) blob_bytes: u64,
     /// The decision of the new party's nonce register.
     pub(crate) nonce: Option<Option<Digest>>,
     pub(crate) report: Option<Report>,

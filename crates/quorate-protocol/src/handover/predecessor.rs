@@ -81,6 +81,16 @@ impl Predecessor {
             .find(|value| values.clone().filter(|other| other == value).count() >= min_count)
     }
 
+    /// Returns the (t+1)-th largest size of an old party's blobs, once 2t+1 have sent theirs. No t parties with
+    /// empty disks or wrong sizes determine it.
+    pub(crate) fn estimate_blob_bytes(&self) -> Option<u64> {
+        let parameters = self.roster.get_parameters();
+        let mut sizes = Vec::from_iter(self.iter_statuses().map(|(_, status)| status.blob_bytes));
+        sizes.sort_unstable();
+        (sizes.len() >= parameters.get_quorum_size())
+            .then(|| sizes[sizes.len() - 1 - parameters.threshold])
+    }
+
     /// Returns the old parties that have recently sent a status.
     pub(crate) fn list_responsive_parties(&self, now: Timestamp) -> PartySet {
         (self.statuses.iter())

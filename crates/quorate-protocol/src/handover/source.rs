@@ -37,9 +37,13 @@ pub(crate) struct HandoverSource {
     pub inputs: InputSupply,
     /// Whether the store has [`quorate_component::storage::FORCED_SEAL_KEY`].
     pub is_seal_forced: bool,
+    /// The size of the blobs in this party's store.
+    pub blob_bytes: u64,
     identity: Arc<Identity>,
     /// By proposed or decided successor.
     new_parties: BTreeMap<(Digest, PartyId), NewParty>,
+    /// Since when the announcements have shown a quorum of the certified successor that can start.
+    startable_since: Option<Timestamp>,
     /// Follows this party's own log, so that a report hashes only the last entries.
     log: LogCopy,
     report: Option<Report>,
@@ -54,6 +58,8 @@ impl HandoverSource {
             dealer: Dealer::new(random),
             inputs: InputSupply::default(),
             is_seal_forced: false,
+            blob_bytes: 0,
+            startable_since: None,
             identity,
             new_parties: BTreeMap::new(),
             log: LogCopy::default(),
@@ -203,7 +209,7 @@ impl HandoverSource {
         self.log.apply_page(&REMOVAL_RULES, page);
         match directory.get_members().get_certified_successor().cloned() {
             Some(successor) => {
-                self.propose_values(directory.get_registers_mut(), &successor);
+                self.propose_values(now, directory.get_registers_mut(), &successor);
                 if is_log_copied && directory.get_registers_mut().check_report() {
                     self.update_report(directory);
                     self.sign_retirement(directory, &successor);
@@ -213,7 +219,7 @@ impl HandoverSource {
                 let ready_successor = successors.iter().find(|roster| {
                     is_log_copied
                         && is_predecessor_retired
-                        && self.has_connected_quorum(roster, |_| true)
+                        && self.find_connected_quorum(roster, |_| true).is_some()
                         && directory.list_awaited_approvers(roster).is_empty()
                 });
                 directory.permit_successor(ready_successor);
@@ -229,13 +235,13 @@ impl HandoverSource {
         parties.count() >= successor.get_parameters().get_quorum_size()
     }
 
-    /// Returns whether 2t+1 ready parties of `successor` reach each other. They dial the old parties, so a wrong
+    /// Returns at least 2t+1 ready parties of `successor` that reach each other. They dial the old parties, so a wrong
     /// address or a closed port of theirs shows only here.
-    fn has_connected_quorum(
+    fn find_connected_quorum(
         &self,
         successor: &Roster,
         is_counted: impl Fn(PartyId) -> bool,
-    ) -> bool {
+    ) -> Option<PartySet> {
         let mut components = Vec::<PartySet>::new();
         for (party, progress) in self
             .iter_progress(successor)
@@ -249,8 +255,30 @@ impl HandoverSource {
             components.push(merged);
         }
         components
-            .iter()
-            .any(|parties| parties.len() >= successor.get_parameters().get_quorum_size())
+            .into_iter()
+            .find(|parties| parties.len() >= successor.get_parameters().get_quorum_size())
+    }
+
+    /// Returns whether the announcements after `since` show a quorum of `successor` with the sources for its
+    /// first sync. A store is none if another nonce is decided for its party, as release 0.4.0 does before the seal.
+    fn has_startable_quorum(
+        &self,
+        registers: &Registers,
+        successor: &Roster,
+        since: Timestamp,
+    ) -> bool {
+        let get_party = |party| &self.new_parties[&(successor.get_epoch(), party)];
+        let is_source = |&party: &PartyId| {
+            let nonce = get_party(party).progress.nonce;
+            nonce.is_some() && read_nonce(registers, party).is_none_or(|decided| decided == nonce)
+        };
+        let quorum = self.find_connected_quorum(successor, |party| {
+            get_party(party).heard_at > since
+                && (is_source(&party) || read_nonce(registers, party).is_some())
+        });
+        let parameters = successor.get_parameters();
+        let source_count = parameters.party_count - 2 * parameters.threshold;
+        quorum.is_some_and(|parties| parties.iter().filter(is_source).count() >= source_count)
     }
 
     fn iter_progress(&self, successor: &Roster) -> impl Iterator<Item = (PartyId, Progress)> {
@@ -264,18 +292,23 @@ impl HandoverSource {
         })
     }
 
-    /// Proposes the nonces, and the seal once a quorum of `successor` waits for nothing else.
-    fn propose_values(&self, registers: &mut Registers, successor: &Roster) {
+    /// Proposes the seal once a quorum of `successor` waits for nothing else, and then the nonces. A store that
+    /// is lost before the seal thus leaves its party's nonce register to the next one.
+    fn propose_values(&mut self, now: Timestamp, registers: &mut Registers, successor: &Roster) {
         let is_imminent = self.has_quorum(successor, |progress| progress.is_ready);
         registers.set_removals_paused(is_imminent || registers.is_sealed());
         for (party, progress) in self.iter_progress(successor) {
-            if progress.nonce.is_some() {
+            if progress.nonce.is_some() && registers.is_sealed() {
                 propose_value(registers, build_nonce_key(party), &progress.nonce);
             }
         }
-        if self.is_seal_forced
-            || self.has_connected_quorum(successor, |party| read_nonce(registers, party).is_some())
-        {
+        // An announcement outlives its sender, so the quorum must announce itself once more.
+        let is_startable = |since| self.has_startable_quorum(registers, successor, since);
+        let startable_since =
+            is_startable(Timestamp::default()).then(|| self.startable_since.unwrap_or(now));
+        let is_confirmed = startable_since.is_some_and(is_startable);
+        self.startable_since = startable_since;
+        if self.is_seal_forced || is_confirmed {
             propose_value(
                 registers,
                 build_seal_rules().seal_key,
@@ -310,7 +343,7 @@ impl HandoverSource {
             .then(|| sign_statement(directory.get_roster(), &self.identity, &statement));
     }
 
-    /// Answers each announcement, and sends a status again when more than its log has changed.
+    /// Answers each announcement, and sends a status again when more than its log and its size have changed.
     fn send_statuses(&mut self, directory: &Directory) {
         let registers = directory.get_registers();
         let decided_epoch = directory
@@ -321,6 +354,7 @@ impl HandoverSource {
             let is_decided = decided_epoch == Some(successor);
             let status = Status {
                 log_end: registers.get_log_end(),
+                blob_bytes: self.blob_bytes,
                 nonce: read_nonce(registers, party).filter(|_| is_decided),
                 report: self
                     .report
@@ -329,7 +363,7 @@ impl HandoverSource {
                 retirement: self.retirement,
             };
             if let Some(sent_status) = &mut new_party.sent_status {
-                sent_status.log_end = status.log_end;
+                (sent_status.log_end, sent_status.blob_bytes) = (status.log_end, status.blob_bytes);
             }
             if new_party.sent_status.as_ref() != Some(&status) {
                 new_party.sent_status = Some(status.clone());

@@ -3,15 +3,18 @@
 //! An empty store cannot tell whether it is its party's first one or replaces a lost one. It therefore draws
 //! a nonce, and the previous epoch decides one nonce per party. The store with that nonce starts from the
 //! previous epoch's log, and any other one as a damaged disk. None votes before it knows the decision.
+//!
+//! After the retirement no log is left to copy. A store that is provably the first one then syncs as an intact
+//! disk, since it has forgotten no vote.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorate_agreement::register::{LogCopy, has_stored_decisions};
+use quorate_agreement::register::{LogCopy, has_stored_decisions, has_stored_register};
 use quorate_component::peers::timeouts::{PAGE_TIMEOUTS, RECORD_WRITE_RETRY_DELAY};
 use quorate_component::retry::Backoff;
 use quorate_component::storage::{
-    ACCEPTED_LOSS_KEY, DiskCondition, RecordKey, StoredState, WriteId,
+    ACCEPTED_LOSS_KEY, DiskCondition, FORCED_SEAL_KEY, RecordKey, StoredState, WriteId,
 };
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
@@ -20,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::action::Action;
 use crate::directory::{JobRegister, JobRegisters, REMOVAL_RULES, list_input_markers};
+use crate::handover::keys::build_seal_rules;
 use crate::handover::message::{Answer, Progress, Query, Report};
 use crate::handover::predecessor::Predecessor;
 
@@ -35,14 +39,22 @@ enum StoreState {
     /// It counts as damaged, whatever the storage layer reports.
     Recovering,
     Active,
+    /// Like `Pending`, and no other store of its party has run in this epoch or in a later one.
+    First(Digest),
 }
 
 impl StoreState {
     /// A restored backup may have started after it was taken, so its nonce is void.
     fn read_record(stored: &StoredState) -> Option<Self> {
-        let state = postcard::from_bytes(stored.records.get(&STATE_KEY[..])?).ok()?;
-        (stored.condition == DiskCondition::Intact || !matches!(state, Self::Pending(_)))
-            .then_some(state)
+        let state: Self = postcard::from_bytes(stored.records.get(&STATE_KEY[..])?).ok()?;
+        (stored.condition == DiskCondition::Intact || state.get_nonce().is_none()).then_some(state)
+    }
+
+    fn get_nonce(self) -> Option<Digest> {
+        match self {
+            Self::Pending(nonce) | Self::First(nonce) => Some(nonce),
+            Self::Recovering | Self::Active => None,
+        }
     }
 
     fn encode_record(self) -> (RecordKey, Bytes) {
@@ -53,6 +65,18 @@ impl StoreState {
 /// Returns whether `records` are those of a store that has voted in an epoch after the first, or may.
 pub fn is_store_active(records: &BTreeMap<RecordKey, Bytes>) -> bool {
     records.get(&STATE_KEY[..]) == Some(&StoreState::Active.encode_record().1)
+}
+
+/// Returns whether `stored` proves that its party has run in no later epoch on another disk. A store that
+/// replaces a lost one after the seal learns the seal before it is intact.
+pub(super) fn precedes_later_epochs(stored: &StoredState) -> bool {
+    let has_accepted_loss = ([ACCEPTED_LOSS_KEY, FORCED_SEAL_KEY].iter())
+        .any(|key| stored.records.contains_key(&key[..]));
+    stored.condition == DiskCondition::Intact
+        && !has_accepted_loss
+        && !has_stored_register(stored, build_seal_rules().seal_key)
+        && (has_stored_decisions(stored)
+            || matches!(StoreState::read_record(stored), Some(StoreState::First(_))))
 }
 
 /// Returns the write that precedes [`Action::MarkDiskIntact`] in every epoch but the first.
@@ -126,6 +150,11 @@ pub(super) struct Activation {
     /// Present once the epoch is decided and the store is open.
     pub stored: Option<StoredState>,
     pub actions: Vec<Action>,
+    /// The size of the blobs that the store would accept, once it is measured.
+    pub free_bytes: Option<u64>,
+    /// Whether an earlier store of this process [`precedes_later_epochs`].
+    pub has_unsealed_store: bool,
+    lacks_space: bool,
     peers: PartySet,
     /// The nonce of a store that has none.
     new_nonce: Digest,
@@ -141,6 +170,9 @@ impl Activation {
             predecessor: Predecessor::new(roster, party)?,
             stored: None,
             actions: Vec::new(),
+            free_bytes: None,
+            has_unsealed_store: false,
+            lacks_space: false,
             peers: roster.get_parties().without_party(party),
             new_nonce,
             reader: LogReader::default(),
@@ -179,8 +211,10 @@ impl Activation {
             self.next_write_at = now + RECORD_WRITE_RETRY_DELAY;
             return;
         };
-        let nonce_record = StoreState::Pending(self.new_nonce).encode_record();
-        if records.contains(&nonce_record) && stored.condition == DiskCondition::Damaged {
+        let has_new_nonce = [StoreState::Pending, StoreState::First]
+            .iter()
+            .any(|build_state| records.contains(&build_state(self.new_nonce).encode_record()));
+        if has_new_nonce && stored.condition == DiskCondition::Damaged {
             // The mark must follow the new nonce. It has no completion, so the repeated write stands for one.
             self.actions.push(Action::MarkDiskIntact);
             stored.condition = DiskCondition::Intact;
@@ -216,7 +250,7 @@ impl Activation {
                     ..self.stored.take()?
                 });
             }
-            Some(StoreState::Pending(nonce)) if self.unwritten_records.is_empty() => Some(nonce),
+            Some(state) if self.unwritten_records.is_empty() => state.get_nonce(),
             _ => None,
         };
         let parameters = self.predecessor.roster.get_parameters();
@@ -233,7 +267,7 @@ impl Activation {
                 .reader
                 .advance_copy(now, &mut self.predecessor, report.as_ref());
             let progress = Progress {
-                is_ready: self.reader.has_reached_end,
+                is_ready: self.reader.has_reached_end && self.check_space(),
                 linked_peers,
                 nonce,
                 is_complete: false,
@@ -243,14 +277,40 @@ impl Activation {
         if self.stored.is_none() || !self.unwritten_records.is_empty() || now < self.next_write_at {
             return None;
         }
-        if nonce.is_none() {
+        let is_marked = matches!(state, Some(StoreState::First(_)));
+        let is_first = self.has_unsealed_store && self.stored.as_ref()?.is_new;
+        if is_first && !is_marked {
+            self.start_write(vec![StoreState::First(self.new_nonce).encode_record()]);
+        } else if nonce.is_none() {
             self.start_write(vec![StoreState::Pending(self.new_nonce).encode_record()]);
+        } else if is_predecessor_retired && (is_marked || decision == Some(nonce)) {
+            self.start_write(vec![StoreState::Active.encode_record()]);
         } else if is_predecessor_retired || (decision? != nonce && !has_accepted_loss) {
             self.start_write(vec![StoreState::Recovering.encode_record()]);
         } else if is_copied {
             self.start_write(self.encode_handover(&report?));
         }
         None
+    }
+
+    /// Returns whether the store can take the blobs and the log of an old party.
+    fn check_space(&mut self) -> bool {
+        let Some((free_bytes, blob_bytes)) =
+            (self.free_bytes).zip(self.predecessor.estimate_blob_bytes())
+        else {
+            return false;
+        };
+        let required_bytes = blob_bytes.saturating_add(self.reader.log.get_read_bytes());
+        let has_space = free_bytes > required_bytes;
+        if !std::mem::replace(&mut self.lacks_space, !has_space) && !has_space {
+            tracing::warn!(
+                required_bytes,
+                free_bytes,
+                "this party is not ready for the change of the parties: its new store needs \
+                 required_bytes within quota_bytes and beyond reserve_bytes"
+            );
+        }
+        has_space
     }
 
     fn encode_handover(&self, report: &Report) -> Vec<(RecordKey, Bytes)> {

@@ -25,7 +25,7 @@ use quorate_types::time::Timestamp;
 use rand::Rng;
 
 pub use self::activation::is_store_active;
-use self::activation::{Activation, WRITE_ID, build_recovery_end};
+use self::activation::{Activation, WRITE_ID, build_recovery_end, precedes_later_epochs};
 pub use self::chain::{Chain, ChainUpdate};
 pub use self::links::HandoverLink;
 use self::mesh::Mesh;
@@ -83,6 +83,8 @@ pub struct Host {
     /// Whether a party has had an intact store, or has synced. A new party's roster file has no certificate of a
     /// retirement, so its process may start an empty party of a retired epoch.
     has_run_party: bool,
+    /// The first version of an epoch whose store has proven that no later epoch had a store on another disk.
+    unsealed_version: Option<u32>,
     next_fetch_at: Timestamp,
     fetch_count: usize,
 }
@@ -105,6 +107,7 @@ impl Host {
             meshes: BTreeMap::new(),
             actions: VecDeque::new(),
             has_run_party: false,
+            unsealed_version: None,
             next_fetch_at: Timestamp::default(),
             fetch_count: 0,
         };
@@ -155,6 +158,31 @@ impl Host {
             .filter_map(|hosted| hosted.party.as_mut())
     }
 
+    /// Yields the proposed and decided roles that wait for the seal of their predecessor, or for its log.
+    pub fn iter_pending_roles(&self) -> impl Iterator<Item = &Role> {
+        (self.epochs.iter())
+            .filter(|hosted| hosted.activation.is_some())
+            .map(|hosted| &hosted.role)
+    }
+
+    /// Sets the size of the blobs that the store of the pending role in `epoch` would accept, which is 0 if it
+    /// cannot be written. The role is not ready without that.
+    pub fn set_free_bytes(&mut self, epoch: Digest, size_bytes: u64) {
+        if let Some(index) = self.find_epoch(epoch)
+            && let Some(activation) = &mut self.epochs[index].activation
+        {
+            activation.free_bytes = Some(size_bytes);
+        }
+    }
+
+    /// Passes what the store of the epoch that starts at `epoch_version` holds. The caller does so before it erases
+    /// a retired store that it has not opened.
+    pub fn inspect_store(&mut self, epoch_version: u32, stored: &StoredState) {
+        if precedes_later_epochs(stored) {
+            self.unsealed_version.get_or_insert(epoch_version);
+        }
+    }
+
     /// Replaces the keys of the organization, which may have generated new ones. The key of a role stays
     /// until its epoch retires, so a missing key never counts as a removal.
     pub fn set_identities(&mut self, mut identities: Vec<Arc<Identity>>) {
@@ -180,6 +208,7 @@ impl Host {
             return;
         };
         self.next_fetch_at = now + REGISTER_LAG_TIMEOUT;
+        self.inspect_store(self.epochs[index].role.roster.get_epoch_version(), &stored);
         match &mut self.epochs[index].activation {
             Some(activation) => activation.stored = Some(stored),
             None => self.start_party(now, index, stored),
@@ -242,6 +271,9 @@ impl Host {
             }
             let (retirement, members) = (party.take_retirement(), party.get_members());
             self.has_run_party |= party.is_in_contact();
+            if party.is_unsealed() {
+                (self.unsealed_version).get_or_insert(hosted.role.roster.get_epoch_version());
+            }
             let candidates = party.is_in_contact().then(|| members.list_successors());
             has_changed |= (self.chain).advance_to(&members.get_chain(), retirement, candidates);
             has_changed |=
@@ -403,6 +435,8 @@ impl Host {
         let is_predecessor_retired = self.is_predecessor_retired(&self.epochs[index].role);
         let hosted = &mut self.epochs[index];
         let activation = hosted.activation.as_mut()?;
+        activation.has_unsealed_store = (self.unsealed_version)
+            .is_some_and(|version| version < hosted.role.roster.get_epoch_version());
         let linked_peers = self
             .meshes
             .get(&(hosted.epoch, Side::New))

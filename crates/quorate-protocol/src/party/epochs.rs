@@ -129,6 +129,17 @@ impl Party {
         }
     }
 
+    /// Returns whether the party has synced and is not sealed. No later epoch had then started at its own start.
+    pub(crate) fn is_unsealed(&self) -> bool {
+        let directory = &self.components.resources.directory;
+        directory.is_synced() && !directory.get_registers().is_sealed()
+    }
+
+    /// Sets the size of the blobs in the party's store, for which the parties of the next epoch need space.
+    pub fn set_blob_bytes(&mut self, size_bytes: u64) {
+        self.components.source.blob_bytes = size_bytes;
+    }
+
     /// Returns whether the party has synced, and hears a quorum of its epoch.
     pub(crate) fn is_in_contact(&self) -> bool {
         self.components.resources.directory.is_synced()

@@ -269,7 +269,7 @@ fn a_cut_link_within_a_bare_quorum_only_delays_a_change() -> TestResult {
 }
 
 /// Starts `party_count` parties, and returns the machines of `spare_count` further banks too.
-fn start_with_spares(
+pub fn start_with_spares(
     party_count: u8,
     spare_count: u8,
     seed: u64,
@@ -291,7 +291,7 @@ fn start_waiting_job(simulation: &mut Simulation, id: &str, delay: Duration) {
     simulation.start_job(script);
 }
 
-fn replace_parties(removed: PartySet, added: PartySet) -> PartyChange {
+pub fn replace_parties(removed: PartySet, added: PartySet) -> PartyChange {
     PartyChange {
         removed,
         added,

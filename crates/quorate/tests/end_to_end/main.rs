@@ -45,6 +45,7 @@ mod resources;
 mod restored_epochs;
 mod results;
 mod roster_following;
+mod seal_conditions;
 mod series_results;
 mod submission_traffic;
 mod submissions;

@@ -1,0 +1,123 @@
+//! A change of the parties must not stop a cluster whose quorum is healthy.
+
+use std::time::Duration;
+
+use quorate_sim::Simulation;
+use quorate_sim::history::FaultKind;
+use quorate_types::ids::{PartyId, PartySet};
+
+use crate::common::{TestResult, select_parties};
+use crate::party_changes::{
+    SECOND, TIMEOUT, finish_run, rekey_parties, replace_parties, start_job, start_parties,
+    start_with_spares, wait_for_retirement,
+};
+
+pub fn run_job(simulation: &mut Simulation, id: &str) -> TestResult {
+    let expected_count = simulation.count_results() + 1;
+    start_job(simulation, id, Duration::ZERO);
+    simulation.run_until("the job ends", TIMEOUT, |simulation| {
+        simulation.count_results() == expected_count
+    })
+}
+
+fn wait_for_decision(simulation: &mut Simulation) -> TestResult {
+    simulation.run_until("the change is decided", TIMEOUT, |simulation| {
+        simulation.get_latest_roster().get_version() == 1
+    })
+}
+
+pub fn is_sealed(simulation: &Simulation) -> bool {
+    (simulation.get_statistics(PartyId(0))).is_some_and(|statistics| statistics.is_sealed)
+}
+
+#[test]
+fn a_change_is_neither_decided_nor_sealed_while_its_quorum_needs_a_full_disk() -> TestResult {
+    let (mut simulation, spares) = start_with_spares(3, 3, 1)?;
+    let (simulation, full_machine) = (&mut simulation, spares.iter().take(1).collect());
+    let fault = simulation.start_fault(FaultKind::FullDisk, full_machine);
+    simulation.start_party_changes(&[replace_parties(select_parties(0..3), spares)]);
+    simulation.run_for(15 * SECOND);
+    assert_eq!(simulation.get_latest_roster().get_version(), 0);
+    simulation.end_fault(fault);
+    wait_for_decision(simulation)?;
+
+    let fault = simulation.start_fault(FaultKind::FullDisk, full_machine);
+    simulation.run_for(15 * SECOND);
+    assert!(!is_sealed(simulation));
+    run_job(simulation, "meanwhile")?;
+    simulation.end_fault(fault);
+    wait_for_retirement(simulation, 1, PartySet::default())?;
+    finish_run(simulation, 1)
+}
+
+#[test]
+fn disks_that_are_replaced_before_the_seal_start_the_new_epoch_with_a_bare_quorum() -> TestResult {
+    let (mut simulation, spares) = start_with_spares(4, 2, 2)?;
+    let simulation = &mut simulation;
+    simulation.start_party_changes(&[replace_parties(select_parties([2, 3]), spares)]);
+    wait_for_decision(simulation)?;
+    let outages = Vec::from_iter(
+        (spares.iter())
+            .map(|spare| simulation.start_fault(FaultKind::Kill, select_parties([spare.0]))),
+    );
+    for party in [0, 1] {
+        simulation.run_for(10 * SECOND);
+        let fault = simulation.start_fault(FaultKind::LostDisk, select_parties([party]));
+        simulation.end_fault(fault);
+    }
+    simulation.run_for(10 * SECOND);
+    assert!(!is_sealed(simulation));
+    simulation.end_fault(outages[0]);
+    wait_for_retirement(simulation, 1, spares)?;
+    run_job(simulation, "afterwards")?;
+    simulation.end_fault(outages[1]);
+    finish_run(simulation, 1)
+}
+
+#[test]
+fn the_last_announcement_of_a_stopped_party_completes_no_quorum_for_the_seal() -> TestResult {
+    let (mut simulation, spares) = start_with_spares(3, 3, 3)?;
+    let simulation = &mut simulation;
+    simulation.start_party_changes(&[replace_parties(select_parties(0..3), spares)]);
+    wait_for_decision(simulation)?;
+    let first_outage = simulation.start_fault(FaultKind::Kill, select_parties([4]));
+    simulation.run_for(10 * SECOND);
+    let second_outage = simulation.start_fault(FaultKind::Kill, select_parties([6]));
+    simulation.end_fault(first_outage);
+    simulation.run_for(10 * SECOND);
+    assert!(!is_sealed(simulation));
+    simulation.end_fault(second_outage);
+    wait_for_retirement(simulation, 1, PartySet::default())
+}
+
+/// Stops n-(2t+1) of 8 parties during `change_count` changes, and then lets them replace t other parties.
+fn replace_crashed_parties(change_count: u8, stops_after_decision: bool) -> TestResult {
+    let (simulation, absent) = (&mut start_parties(8, 4)?, select_parties(5..8));
+    run_job(simulation, "before")?;
+    let changes = Vec::from_iter((0..change_count).map(|party| rekey_parties([party])));
+    simulation.start_party_changes(&changes);
+    if stops_after_decision {
+        wait_for_decision(simulation)?;
+        simulation.run_for(SECOND / 2);
+    }
+    let outage = simulation.start_fault(FaultKind::Kill, absent);
+    wait_for_retirement(simulation, change_count.into(), absent)?;
+    let crash = simulation.start_fault(FaultKind::Kill, select_parties([3, 4]));
+    simulation.end_fault(outage);
+    run_job(simulation, "afterwards")?;
+    simulation.end_fault(crash);
+    finish_run(simulation, 2)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn parties_that_were_stopped_during_changes_restore_a_quorum() -> TestResult {
+    replace_crashed_parties(1, false)?;
+    replace_crashed_parties(2, false)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn parties_that_were_stopped_after_opening_their_new_stores_restore_a_quorum() -> TestResult {
+    replace_crashed_parties(1, true)
+}
