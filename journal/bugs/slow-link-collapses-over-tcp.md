@@ -21,11 +21,16 @@ Three rounds each, with the socket options changed by a preloaded library:
 The first guess, that BBR's disregard of loss was the cause, was wrong.
 
 **Fix.** A loss counts only if the queues are still short 0.8 s later. A slow link that is reserved, or that retransmits over a fifth of its packets, carries no datagrams
-until TCP's window shows a fast link. That state outlasts reconnections. A silent connection is reset.
+until TCP's window shows a fast link. That state outlasts reconnections. A silent connection is reset, and one whose frame is still arriving is not silent.
+
+Submissions then took 8.2, 7.7, 7.1 and 7.8 s, and waits 9.4 to 10.9 s. Without the last of these changes they took 7.3, 8.9 and 12.5 s.
+
+**What remains.** That is still three times the link's time. Each peer has 30 to 50 kB in its socket when the link is reserved, and BBR sends those at 50% of loss for
+about 4 s. With four clusters on four cores, variants with Reno, with a lower threshold for resetting that backlog, and with a smaller `TCP_NOTSENT_LOWAT` took 9 to 32 s, so they could not be compared.
 
 **Rejected.** Ending the datagrams at every reservation: fast lossy links are reserved for a moment too. A pause of 20 s after heavy loss alone
 was tried: it expired between two jobs, missed the links of the slow party itself, and submissions still took 16 to 104 s on a saturated host.
 
-**Tests.** `an_overflowing_queue_enables_no_datagrams`, `congestion_ends_the_use_of_datagrams`, and the reset in `tests/endpoints/black_hole.rs`.
+**Tests.** `an_overflowing_queue_enables_no_datagrams`, `congestion_ends_the_use_of_datagrams`, and both tests in `tests/endpoints/black_hole.rs`.
 
 **Cost.** A lossy link starts to use datagrams 0.8 s later.

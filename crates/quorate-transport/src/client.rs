@@ -297,6 +297,7 @@ impl ClientState {
             reserved_channel: None,
             remote_process: None,
             datagrams: None,
+            socket: None,
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,

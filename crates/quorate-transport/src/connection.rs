@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::error::ConnectionError;
 use crate::frame::{Header, Keepalive, ProcessId};
 use crate::inbound::{InboundBudget, InboundFrame};
 use crate::reassembly::{Reassembler, Received};
+use crate::tcp_statistics::read_statistics;
 use crate::ticker::{EPOCH, create_ticker};
 
 pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(800);
@@ -60,6 +62,8 @@ pub(crate) struct Connection<'a> {
     pub(crate) remote_process: Option<&'a SetOnce<ProcessId>>,
     /// Takes over from TCP while the link is lossy, between parties.
     pub(crate) datagrams: Option<&'a DatagramPath>,
+    /// The real socket, between parties. It shows the bytes of a frame that is still incomplete.
+    pub(crate) socket: Option<&'a OwnedFd>,
     pub(crate) writer: &'a WriterHandle,
     pub(crate) counters: &'a TrafficCounters,
     pub(crate) budget: &'a InboundBudget,
@@ -253,7 +257,13 @@ impl Connection<'_> {
             ticks.tick().await;
             let mut liveness = liveness.lock();
             liveness.silent_tick_count += u32::from(!liveness.is_reader_blocked);
-            if liveness.silent_tick_count > MAX_SILENT_TICKS {
+            // On a congested link, one frame can take longer than the timeout.
+            let is_receiving = || {
+                (self.socket.and_then(read_statistics)).is_some_and(|statistics| {
+                    statistics.receive_pause < KEEPALIVE_INTERVAL * MAX_SILENT_TICKS
+                })
+            };
+            if liveness.silent_tick_count > MAX_SILENT_TICKS && !is_receiving() {
                 return ConnectionError::Silent;
             }
             liveness.is_keepalive_due = true;

@@ -12,6 +12,8 @@ pub(crate) struct TcpStatistics {
     pub(crate) unacknowledged_bytes: u64,
     /// The part of `unacknowledged_bytes` that has to be retransmitted.
     pub(crate) lost_bytes: u64,
+    /// The time since the received stream last grew.
+    pub(crate) receive_pause: Duration,
 }
 
 #[cfg(target_os = "linux")]
@@ -33,6 +35,7 @@ pub(crate) fn read_statistics(socket: &OwnedFd) -> Option<TcpStatistics> {
     Some(TcpStatistics {
         unacknowledged_bytes: get_field(offset_of!(tcp_info, tcpi_unacked)) * segment_bytes,
         lost_bytes: get_field(offset_of!(tcp_info, tcpi_lost)) * segment_bytes,
+        receive_pause: Duration::from_millis(get_field(offset_of!(tcp_info, tcpi_last_data_recv))),
         retransmission_count: *words.last()?,
         round_trip_time: Duration::from_micros(get_field(offset_of!(tcp_info, tcpi_rtt))),
         window_bytes: get_field(offset_of!(tcp_info, tcpi_snd_cwnd)) * segment_bytes,

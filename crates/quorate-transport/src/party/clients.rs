@@ -86,6 +86,7 @@ impl Clients {
             reserved_channel: None,
             remote_process: None,
             datagrams: None,
+            socket: None,
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,

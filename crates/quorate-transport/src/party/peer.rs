@@ -228,6 +228,7 @@ impl Peer {
         };
         let connection = Connection {
             datagrams: datagrams.as_ref(),
+            socket: socket.as_deref(),
             channel: self.get_channel(lane),
             reserved_channel: (lane == Lane::Control).then(|| self.get_channel(Lane::Bulk)),
             remote_process: admitted.is_none().then_some(&remote_process),

@@ -1,21 +1,24 @@
-//! A path that passes handshakes and heartbeats, and nothing large.
+//! A path that passes handshakes and heartbeats, and large records slowly or not at all.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use quorate_transport::PartyEvent;
 use quorate_types::ids::PartyId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Cluster, Party, build_bulk_delivery, wait_until};
+use crate::harness::{Cluster, Party, bind_listener, build_bulk_delivery, wait_until};
 
 const MAX_RECORD_BYTES: usize = 3000;
 
 #[derive(Default)]
 struct Path {
     is_repaired: AtomicBool,
+    /// Whether a large record arrives after all, at 500 bytes per second.
+    is_trickling: bool,
     /// The connections that have stalled at a large record.
     stall_count: AtomicUsize,
     reset_count: AtomicUsize,
@@ -35,6 +38,13 @@ async fn copy_records(
         let size_bytes = usize::from(u16::from_be_bytes([record[3], record[4]]));
         record.resize(5 + size_bytes, 0);
         input.read_exact(&mut record[5..]).await?;
+        if is_faulty && size_bytes > MAX_RECORD_BYTES && path.is_trickling {
+            for part in record.chunks(50) {
+                output.write_all(part).await?;
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            continue;
+        }
         if is_faulty
             && size_bytes > MAX_RECORD_BYTES
             && !path.is_repaired.load(Ordering::Relaxed)
@@ -112,4 +122,25 @@ async fn a_path_that_drops_large_packets_in_one_direction_stays_disconnected_unt
     for party in &mut parties {
         party.wait_for_change(true).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "second tier"]
+async fn a_frame_that_arrives_for_longer_than_the_silence_timeout_keeps_its_connection() {
+    let cluster = Cluster::new(2);
+    let path = Arc::new(Path {
+        is_trickling: true,
+        ..Path::default()
+    });
+    let mut configs = [0, 1].map(|index| cluster.build_config(index));
+    let address = &mut configs[0].party_addresses[1];
+    *address = start_proxy(address.clone(), path, true).await;
+    // Only the sender's dials succeed, so no connection is replaced.
+    let hung_listener = bind_listener();
+    configs[1].party_addresses[0] = hung_listener.local_addr().expect("an address").to_string();
+    let [mut sender, mut receiver] = [0, 1]
+        .map(|index| Party::start_endpoint(configs[index].clone(), cluster.clone_listener(index)));
+    sender.wait_for_change(true).await;
+    sender.send_message(1, vec![7; 3500], build_bulk_delivery(0));
+    assert_eq!(receiver.receive_message().await.1, vec![7; 3500]);
 }
