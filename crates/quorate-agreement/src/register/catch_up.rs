@@ -87,7 +87,8 @@ impl Registers {
 
     /// Returns whether a completely read log has become proven.
     fn record_proven_reads(&mut self) -> bool {
-        let (holders, catch_up) = (self.removals.claims.list_holders(), &mut self.catch_up);
+        let holders = self.removals.claims.list_holders() | self.unproven.list_holders();
+        let catch_up = &mut self.catch_up;
         let is_any_complete = catch_up.record_read_times(holders);
         for (peer, read) in
             (catch_up.unproven_reads).extract_if(.., |&peer, _| !holders.contains(peer))

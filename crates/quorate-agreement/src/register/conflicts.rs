@@ -18,7 +18,7 @@ pub(super) type Conflicts = BTreeMap<PartyId, BTreeSet<RegisterKey>>;
 
 impl Registers {
     /// Compares the decisions among the `entries` of `peer` with this party's, and learns the new ones.
-    /// The removals among them need a proof.
+    /// The removals and some values need a proof.
     pub(super) fn learn_peer_entries(
         &mut self,
         context: &mut Context,
@@ -28,23 +28,33 @@ impl Registers {
         let (decisions, removals): (Vec<_>, _) = (entries.into_iter())
             .partition(|certified| matches!(certified.entry.subject, Subject::Register(_)));
         self.handle_claims(context, peer, removals);
-        let mut keys = self.conflicts.remove(&peer).unwrap_or_default();
-        for CertifiedEntry { entry, .. } in &decisions {
+        for CertifiedEntry { entry, .. } in decisions {
             let Subject::Register(key) = &entry.subject else {
                 continue;
             };
-            if self.get_decision(key).is_none_or(|own| *own == entry.value) {
+            if self
+                .get_decision(key)
+                .is_some_and(|own| *own != entry.value)
+            {
+                self.record_conflict(peer, key);
+            } else if let Some(keys) = self.conflicts.get_mut(&peer) {
                 keys.remove(key);
-            } else if keys.insert(key.clone()) {
-                tracing::error!(?key, ?peer, "a peer reports a different decision");
-                self.writer.mark_dirty(RecordName::Cursors);
             }
+            self.learn_peer_decision(context, peer, entry);
         }
-        self.learn_entries(decisions.into_iter().map(|certified| certified.entry));
+        let mut keys = self.conflicts.remove(&peer).unwrap_or_default();
         // An archive entry or a tombstone ends the conflicts of its group.
         keys.retain(|key| self.get_decision(key).is_some());
         if !keys.is_empty() {
             self.conflicts.insert(peer, keys);
+        }
+    }
+
+    /// Records that `peer` reports another decision of the register `key` than this party's.
+    pub(super) fn record_conflict(&mut self, peer: PartyId, key: &RegisterKey) {
+        if self.conflicts.entry(peer).or_default().insert(key.clone()) {
+            tracing::error!(?key, ?peer, "a peer reports a different decision");
+            self.writer.mark_dirty(RecordName::Cursors);
         }
     }
 

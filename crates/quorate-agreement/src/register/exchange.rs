@@ -13,7 +13,8 @@ use crate::register::context::Context;
 impl Registers {
     /// Handles a message from the party `from`.
     pub fn handle_message(&mut self, context: &mut Context, from: PartyId, message: Message) {
-        if !message.vector.is_plausible(context.get_wall_time()) {
+        let now = context.get_wall_time();
+        if !message.vector.is_plausible(now) || !message.body.has_plausible_ballots(now) {
             return;
         }
         let Some(changed) = self.incarnations.receive_vector(from, &message.vector) else {
@@ -50,7 +51,8 @@ impl Registers {
             Body::Denials { requester, .. } if requester != self.incarnation => {}
             Body::Denials { names, .. } => self.handle_denials(from, names),
             Body::Outcomes(_) | Body::PullResponse(_)
-                if !self.removals.claims.has_capacity(from) => {}
+                if !self.removals.claims.has_capacity(from)
+                    || !self.unproven.has_capacity(from) => {}
             Body::Outcomes(entries) => self.learn_peer_entries(context, from, entries),
             Body::Superseded => {}
             Body::Support(kind, signatures) => {

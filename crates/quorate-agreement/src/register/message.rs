@@ -15,7 +15,7 @@ use super::receipts::ValueNames;
 use super::removal::{Attestation, RemovalKind, Signatures};
 use super::retirement::UsableEpochs;
 use super::vote::Vote;
-use super::vote_batch::VoteBatch;
+use super::vote_batch::{ShortVote, VoteBatch};
 
 /// A list of votes or entries ends with the item that reaches this size.
 pub(super) const PAGE_BYTES: usize = 256 << 10;
@@ -71,6 +71,23 @@ pub(super) enum Body {
     ValueQuery(ValueNames),
     /// The answer to a `ValueQuery`.
     Values(Vec<(RegisterKey, Bytes)>),
+}
+
+impl Body {
+    /// Returns whether every ballot in this message has a successor that is plausible after the wall time `now`.
+    pub(super) fn has_plausible_ballots(&self, now: Timestamp) -> bool {
+        let is_plausible = |vote: &Vote| vote.has_plausible_ballots(now);
+        match self {
+            Self::Votes(batch) => (batch.values().flatten()).all(|(vote, _)| match vote {
+                ShortVote::Whole(vote) => is_plausible(vote),
+                ShortVote::Endorsement(_) | ShortVote::Acceptance(_) => true,
+            }),
+            Self::RepeatedVotes(votes) => votes.iter().all(|(_, vote)| is_plausible(vote)),
+            Self::PullResponse(response) => (response.vote_page.iter())
+                .all(|page| page.votes.iter().all(|(_, vote, _)| is_plausible(vote))),
+            _ => true,
+        }
+    }
 }
 
 /// Asks for the entries that the sender has not read, and during a sync for the votes too.

@@ -27,6 +27,7 @@ mod sync;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod unproven;
 mod value_versions;
 mod vote;
 mod vote_batch;
@@ -65,6 +66,8 @@ pub use self::retirement::UsableEpochs;
 use self::seal::Seal;
 pub use self::seal::SealRules;
 use self::sync::SyncProgress;
+use self::unproven::UnprovenValues;
+pub use self::unproven::{ProofRequirement, ProofRule};
 use self::value_versions::ValueVersions;
 pub use self::value_versions::VersionedValues;
 use self::vote::{Proposal, ProposalKind};
@@ -94,6 +97,11 @@ pub enum RegisterEvent {
     StoredValuesChanged {
         /// The register.
         key: RegisterKey,
+    },
+    /// Peers have stated values that the owner must verify. See [`Registers::list_unproven_values`].
+    ValuesClaimed {
+        /// The group of their registers.
+        group: Bytes,
     },
     /// A register is decided. Decisions arrive in any order, also before `Synced`.
     Decided {
@@ -151,6 +159,7 @@ pub struct Registers {
     value_versions: ValueVersions,
     removals: Removals,
     seal: Seal,
+    unproven: UnprovenValues,
     events: VecDeque<RegisterEvent>,
     conflicts: Conflicts,
 }
@@ -187,6 +196,7 @@ impl Registers {
             value_versions: ValueVersions::default(),
             removals: Removals::new(roster, identity, rules),
             seal: Seal::default(),
+            unproven: UnprovenValues::default(),
             events: VecDeque::new(),
         };
         registers.load_records(stored, migrate_index);
@@ -348,6 +358,7 @@ impl Registers {
         self.apply_seal(context);
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
+        self.poll_review_timer(context);
         let is_pending = |key: &RegisterKey| self.open_registers.contains_key(key);
         let votes = self
             .vote_delay
@@ -383,6 +394,9 @@ impl Registers {
 
     /// Returns the next event. When none is left, it starts one write for all changes so far.
     pub fn poll_event(&mut self, context: &mut Context) -> Option<RegisterEvent> {
+        if self.events.is_empty() {
+            self.advance_review(context);
+        }
         if self.events.is_empty()
             && !self.changed_keys.is_empty()
             && self.writer.is_batch_due(context.now)

@@ -84,6 +84,7 @@ impl Registers {
             return;
         }
         self.seal.is_applied = true;
+        self.review_unproven_values();
         for (key, register) in &mut self.open_registers {
             let instance = &mut register.instance;
             instance.is_sealed = self.seal.covers_key(key);

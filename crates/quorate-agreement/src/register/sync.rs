@@ -99,11 +99,14 @@ impl Registers {
         first: &RegisterKey,
         page: VotePage,
     ) {
-        let is_expected = self.get_next_sync_key(from).as_ref() == Some(first);
-        let Some(sync) = self.sync.as_mut().filter(|_| is_expected) else {
+        if self.get_next_sync_key(from).as_ref() != Some(first) {
             return;
-        };
+        }
         for (key, vote, values) in page.votes {
+            if self.log.find_outcome(&key).is_some() {
+                continue;
+            }
+            let vote = self.filter_sync_vote(&key, from, vote);
             if self.log.find_outcome(&key).is_none() {
                 let register = self.open_registers.entry(key.clone()).or_default();
                 register.instance.vote.recover_from(&vote);
@@ -117,6 +120,9 @@ impl Registers {
                 }
             }
         }
+        let Some(sync) = &mut self.sync else {
+            return;
+        };
         let partial_read = sync.partial_reads.remove(&from);
         let is_source = partial_read.map_or(page.is_source, |(_, is_source)| is_source);
         if let Some(next_key) = page.next_key {

@@ -79,6 +79,7 @@ pub struct Cluster {
     identities: Vec<Arc<Identity>>,
     pub rules: RemovalRules,
     pub seal_rules: Option<super::SealRules>,
+    pub proof_rule: Option<super::ProofRule>,
     /// The receiving party and its event, by time and serial number.
     queue: BTreeMap<(u64, u64), (usize, Event)>,
     event_count: u64,
@@ -105,6 +106,7 @@ impl Cluster {
             identities: identities.into_iter().map(Arc::new).collect(),
             rules: RemovalRules::default(),
             seal_rules: None,
+            proof_rule: None,
             queue: BTreeMap::new(),
             event_count: 0,
         }
@@ -142,6 +144,7 @@ impl Cluster {
             let (disk, rules) = (self.nodes[party].disk.clone(), self.rules);
             let keys = (self.roster.clone(), self.identities[party].clone());
             let (seed, seal_rules) = (self.rng.random(), self.seal_rules.clone());
+            let proof_rule = self.proof_rule;
             self.run_handler(party, |registers, context| {
                 let registers = registers.insert(Registers::new(
                     context,
@@ -153,6 +156,9 @@ impl Cluster {
                 ));
                 if let Some(rules) = seal_rules {
                     registers.set_seal_rules(rules);
+                }
+                if let Some(rule) = proof_rule {
+                    registers.set_proof_rule(rule);
                 }
             });
         }

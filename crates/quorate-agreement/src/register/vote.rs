@@ -2,10 +2,14 @@
 
 use bytes::Bytes;
 use quorate_types::ids::Digest;
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// What a [sealed](super::seal) party chooses. It starts with no valid varint, so it is the encoding of no owner's value.
 pub(super) const MOVED: Bytes = Bytes::from_static(&[u8::MAX; 20]);
+
+/// The highest plausible round at the wall time 0.
+const BASE_ROUND_LIMIT: u64 = 1 << 24;
 
 /// A Paxos ballot. The default is the shared ballot 0, which has no owner.
 #[derive(
@@ -66,6 +70,14 @@ impl EndorsementState {
     pub(crate) fn is_abstaining(self) -> bool {
         matches!(self, Self::Ambiguous | Self::Void)
     }
+
+    /// Returns the state that excludes the same values, and supports none.
+    fn to_reservation(self) -> Self {
+        match self.is_abstaining() {
+            true => Self::Ambiguous,
+            false => Self::Reserved,
+        }
+    }
 }
 
 /// The value that an acceptor supports.
@@ -98,6 +110,25 @@ impl Vote {
         }
     }
 
+    /// Returns the accepted value, or the endorsed one unless a sync has only copied it.
+    pub(crate) fn get_supported_value(&self) -> Option<&Bytes> {
+        let is_supporting = (self.get_endorsement()).is_none_or(|(_, state)| state.is_supporting());
+        self.get_value().filter(|_| is_supporting)
+    }
+
+    /// Returns what counts of this vote while its value is [unproven](super::unproven). No party copies
+    /// a stored value, and a reservation completes no quorum.
+    pub(crate) fn restrict_unproven(mut self) -> Option<Self> {
+        match &mut self.choice {
+            Choice::Empty => {}
+            Choice::Endorsed(proposal, state) => {
+                (proposal.kind, *state) = (ProposalKind::Stored, state.to_reservation())
+            }
+            Choice::Accepted(..) => return None,
+        }
+        Some(self)
+    }
+
     /// Returns the endorsement, unless a value was accepted.
     pub(crate) fn get_endorsement(&self) -> Option<(&Proposal, EndorsementState)> {
         match &self.choice {
@@ -121,6 +152,14 @@ impl Vote {
             Choice::Accepted(ballot, value) if *ballot == self.promised => Some((*ballot, value)),
             _ => None,
         }
+    }
+
+    /// Returns whether the ballots are ordered, and within a limit that rises with the wall time `now`, so
+    /// that an invented ballot always has a successor.
+    pub(crate) fn has_plausible_ballots(&self, now: Timestamp) -> bool {
+        let max_round = BASE_ROUND_LIMIT + (now - Timestamp::default()).as_secs();
+        u64::from(self.promised.round) <= max_round
+            && self.get_accepted_ballot() <= Some(self.promised)
     }
 
     /// Compares two votes of one incarnation.
@@ -161,10 +200,7 @@ impl Vote {
         if let Choice::Endorsed(proposal, state) = &mut self.choice
             && proposal.kind == ProposalKind::Stored
         {
-            *state = match state.is_abstaining() {
-                true => EndorsementState::Ambiguous,
-                false => EndorsementState::Reserved,
-            };
+            *state = state.to_reservation();
         }
     }
 

@@ -176,7 +176,9 @@ impl Registers {
     pub(super) fn resolve_votes(&mut self, key: &RegisterKey) {
         if let Some(register) = self.open_registers.get_mut(key) {
             for (peer, vote) in std::mem::take(&mut register.unresolved_votes) {
-                self.record_short_vote(key.clone(), peer, &vote);
+                if self.is_pending(key) {
+                    self.record_short_vote(key.clone(), peer, &vote);
+                }
             }
         }
     }
@@ -193,7 +195,7 @@ impl Registers {
             register.unresolved_votes.insert(peer, vote.clone());
             return vote.get_digest();
         };
-        self.record_vote(key, peer, vote);
+        self.record_peer_vote(key, peer, vote);
         None
     }
 }

@@ -108,11 +108,12 @@ impl Registers {
         max_count: usize,
     ) -> Result<Option<&mut OpenRegister>, ProposeError> {
         self.changed_keys.insert(key.clone());
-        let mut register = self.open_own_register(&key, &proposal.value, max_count)?;
-        if let Some(register) = &mut register {
-            register.instance.add_proposal(proposal);
-        }
-        Ok(register)
+        let Some(register) = self.open_own_register(&key, &proposal.value, max_count)? else {
+            return Ok(None);
+        };
+        register.instance.add_proposal(proposal);
+        self.admit_proven_values(&key);
+        Ok(self.open_registers.get_mut(&key))
     }
 
     /// Returns the register `key` for the caller's `value`, or `None` if it is decided or sealed.
@@ -154,7 +155,7 @@ impl Registers {
             };
             match outcome {
                 Some(outcome) => _ = outcomes.insert(outcome.subject, outcome.value),
-                None => self.record_vote(key, from, vote),
+                None => self.record_peer_vote(key, from, vote),
             }
         }
         let outcomes = (outcomes.into_iter())
@@ -182,6 +183,7 @@ impl Registers {
             register.instance.durable_votes.remove(&party);
             register.unresolved_votes.remove(&party);
         }
+        self.unproven.discard_votes(party);
     }
 
     /// Applies the voting rules to every register that has changed.
@@ -214,7 +216,9 @@ impl Registers {
                             || self.value_versions.refuses_value(party, &key, value)
                     },
                 );
-                if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters)) {
+                if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters))
+                    || self.unproven.blocks_ballot(&key, &instance.vote)
+                {
                     instance.start_ballot(&self.quorums, self.incarnation.nonce);
                 }
                 let (instance, mut reserved_vote) = (&register.instance, previous_vote.clone());
@@ -383,6 +387,7 @@ impl Registers {
             match subject {
                 Subject::Register(key) => {
                     self.open_registers.remove(&key);
+                    self.discard_statements(&key, &value);
                     if value != MOVED {
                         self.events.push_back(RegisterEvent::Decided { key, value });
                     }
@@ -409,6 +414,7 @@ impl Registers {
     /// Removes the registers of `group` and of its subgroups, and returns their decisions.
     pub(super) fn remove_group(&mut self, group: &[u8]) -> Vec<(RegisterKey, Bytes)> {
         self.continuity.cancel_binding(group);
+        self.unproven.discard_group(group);
         let mut decisions = Vec::new();
         for range in RegisterKey::list_group_ranges(group) {
             let decided = (self.log.iter_decisions(range.start.clone()))

@@ -479,12 +479,19 @@ pub(super) async fn request_slot<E: Environment>(
     let mut exchange = Exchange::start_request(client, "reading the input slot", request, deadline);
     let (mut approved_version, mut next_occurrences) = (0, Vec::new());
     let (mut latest, mut may_be_sealed, mut slot_count) = (SlotStatus::default(), true, 0);
+    let (threshold, mut absence_count) = (client.roster.get_parameters().threshold, 0);
     for _ in 0..client.get_quorum_size() {
         if let (_, ResponseBody::Slot(mut status)) = exchange.receive_answer().await? {
             may_be_sealed &= std::mem::take(&mut status.may_be_sealed);
             slot_count = slot_count.max(std::mem::take(&mut status.slot_count));
             approved_version = approved_version.max(std::mem::take(&mut status.approved_version));
             next_occurrences.extend(status.next_occurrence.take());
+            // No t parties can close an empty slot. If they are right, the commit is superseded.
+            let is_absent = status.is_closed && status.revision_count == 0;
+            absence_count += usize::from(is_absent);
+            if is_absent && absence_count <= threshold {
+                *status = SlotStatus::default();
+            }
             latest = std::cmp::max_by_key(latest, *status, |slot| {
                 (
                     slot.position,
@@ -497,14 +504,14 @@ pub(super) async fn request_slot<E: Environment>(
                 )
             });
         }
-        if is_optimistic && !may_be_sealed && latest == SlotStatus::default() {
+        if is_optimistic && !may_be_sealed && absence_count == 0 && latest == SlotStatus::default()
+        {
             break;
         }
         exchange.relay_to_undialed_parties();
     }
     // No t parties can make the client pass over an occurrence.
     next_occurrences.sort_unstable();
-    let threshold = client.roster.get_parameters().threshold;
     Ok(SlotStatus {
         slot_count,
         approved_version,

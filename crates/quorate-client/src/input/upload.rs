@@ -700,6 +700,7 @@ impl<'a, E: Environment> Upload<'a, E> {
 
 /// Returns the amounts tag of the bank's input to `job`, once its slot is closed.
 async fn wait_for_final_tag<E: Environment>(client: &Client<E>, job: &JobId) -> Option<Digest> {
+    let mut absence_witnesses = PartySet::default();
     loop {
         let deadline = client.compute_deadline(MAX_RETRY_DELAY);
         let request = RequestBody::GetSlot(job.clone());
@@ -710,7 +711,14 @@ async fn wait_for_final_tag<E: Environment>(client: &Client<E>, job: &JobId) -> 
                 ResponseBody::Slot(slot) if !slot.is_closed => {
                     exchange.repeat_request(party, SLOT_POLL_INTERVAL)
                 }
-                ResponseBody::Slot(slot) => return slot.amounts_tag,
+                ResponseBody::Slot(slot) if slot.revision_count > 0 => return slot.amounts_tag,
+                // No t parties can close an empty slot.
+                ResponseBody::Slot(slot) => {
+                    absence_witnesses.insert(party);
+                    if absence_witnesses.len() > client.roster.get_parameters().threshold {
+                        return slot.amounts_tag;
+                    }
+                }
                 _ => {}
             }
         }

@@ -30,11 +30,6 @@ impl Engine {
         self.scheduler.get_job(plan).is_some()
     }
 
-    /// Returns whether this party abandoned `plan` before it started.
-    pub fn has_abandonment_record(&self, plan: PlanDigest) -> bool {
-        self.abandoned_plans.contains(&plan)
-    }
-
     /// Returns whether this party has a snapshot of `plan`, or a job that may write one.
     pub fn may_have_snapshot(&self, plan: PlanDigest) -> bool {
         self.is_started(plan) || self.stored_jobs.contains_job(plan)

@@ -197,6 +197,30 @@ impl Directory {
         })
     }
 
+    /// Returns whether the amendment in `value` is signed, and the occurrences that it declares missed have
+    /// ended by the wall time `now`. `value` belongs to the chain of `id`.
+    pub(super) fn verify_chain_value(&self, id: &JobId, value: &[u8], now: Timestamp) -> bool {
+        let has_ended = |last: Option<u32>| {
+            self.get_definition(id).is_some_and(|definition| {
+                let now = now + definition.value.get_timer_tolerance();
+                last < definition.value.find_occurrence(now)
+            })
+        };
+        let is_signed =
+            |amendment: &AmendmentProposal| self.verify_definition(id, &amendment.definition);
+        let Some((value, roster_version)) = split_version(value) else {
+            return false;
+        };
+        roster_version <= self.roster.get_version()
+            && match value {
+                ChainValue::Missed => has_ended(id.get_occurrence()),
+                ChainValue::MissedUntil(last) => has_ended(Some(last)),
+                ChainValue::Amendment(amendment) => is_signed(&amendment),
+                ChainValue::Request(request) => request.amendment.as_ref().is_none_or(is_signed),
+                _ => true,
+            }
+    }
+
     /// Returns whether this party knows that the series with the name of `id` has no further occurrence.
     pub(crate) fn has_series_ended(&self, id: &JobId) -> bool {
         (self.iter_occurrences(id).next_back())

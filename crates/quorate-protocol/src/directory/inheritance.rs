@@ -177,6 +177,11 @@ impl Directory {
             .collect()
     }
 
+    /// Records that the previous epoch has retired.
+    pub(crate) fn record_retirement(&mut self) {
+        self.members.record_retirement(&mut self.registers);
+    }
+
     /// Lets the parties decide the approved `successor`, because 2t+1 of its parties are ready.
     pub(crate) fn permit_successor(&mut self, successor: Option<&Roster>) {
         (self.members).permit_epoch(&mut self.registers, successor.map(Roster::get_epoch));

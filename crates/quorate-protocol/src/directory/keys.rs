@@ -67,6 +67,11 @@ impl KeyEpochs {
         }
     }
 
+    /// Returns whether `epoch` is decided or deleted, or no job needs keys.
+    pub(super) fn has_known_epoch(&self, registers: &Registers, epoch: u64) -> bool {
+        self.setup.is_none() || !matches!(self.find_keys(registers, epoch), Ok(None))
+    }
+
     pub(super) fn open_keys(&self, epoch: u64, value: &[u8]) -> Option<PrssKeys> {
         self.setup.as_ref()?.open_keys(epoch, value).ok()
     }

@@ -143,6 +143,7 @@ impl Directory {
             self.open_jobs.remove(id);
         } else {
             self.propose_ends(context, content, id);
+            self.review_values(context, &id.to_group());
         }
         is_decided
     }

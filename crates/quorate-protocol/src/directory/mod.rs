@@ -9,6 +9,7 @@ mod approved_recipients;
 mod archive;
 mod archiver;
 mod archiving;
+mod claimed_values;
 mod closing;
 mod end_times;
 mod expiry;
@@ -65,6 +66,7 @@ pub(crate) use self::announcements::{Announcements, MAX_ANNOUNCED_ITEM_COUNT};
 pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
+pub(crate) use self::claimed_values::select_directory_requirement;
 use self::end_times::EndTimeProposals;
 use self::expiry::Expiry;
 use self::failure_times::{FAILURE_PREFIX, LocalEndTimes, SUCCESS_PREFIX};
@@ -495,6 +497,7 @@ impl Directory {
                 RegisterEvent::StoredValuesChanged { key } => {
                     _ = self.update_undecided_bundles(context, content, &key)
                 }
+                RegisterEvent::ValuesClaimed { group } => self.review_values(context, &group),
                 RegisterEvent::Bound { group } => self.mark_changed(JobId::from_group(&group)),
                 RegisterEvent::Decided { key, value } if key.index >= FIRST_ENGINE_INDEX => {
                     if let Some(id) = JobId::from_group(&key.group)

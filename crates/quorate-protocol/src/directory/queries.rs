@@ -129,10 +129,7 @@ impl Directory {
     /// Returns whether a member without a party has signed the definition of `job` for the ID `id`. A peer
     /// can claim any decision, and with an invented creation time the job would expire at once.
     pub(super) fn has_signed_definition(&self, id: &JobId, job: &Job) -> bool {
-        let definition = &job.instance.definition;
-        job.get_id() == *id
-            && self.roster.get_party(definition.signer).is_none()
-            && definition.verify_stored_signature(&self.roster).is_ok()
+        job.get_id() == *id && self.verify_definition(id, &job.instance.definition)
     }
 
     pub(super) fn get_tombstone(&self, id: &JobId) -> Option<Tombstone> {

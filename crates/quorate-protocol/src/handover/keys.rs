@@ -1,10 +1,12 @@
 //! The registers with which an epoch ends, and those with which it ends its predecessor.
 
-use quorate_agreement::register::{RegisterIndex, RegisterKey, Registers, SealRules};
+use quorate_agreement::register::{
+    ProofRequirement, RegisterIndex, RegisterKey, Registers, SealRules,
+};
 use quorate_types::ids::{PartyId, encode_value};
 use serde::Serialize;
 
-use crate::directory::is_handed_over;
+use crate::directory::{is_handed_over, select_directory_requirement};
 
 const GROUP: &[u8] = b"h";
 // The stored values of [`RegisterIndex::kind`].
@@ -19,6 +21,24 @@ pub(crate) fn build_seal_rules() -> SealRules {
     }
 }
 
+/// Returns whether `value` needs a proof in the register `key`. Every reader verifies a retirement itself.
+pub(crate) fn select_proof_requirement(key: &RegisterKey, value: &[u8]) -> ProofRequirement {
+    match key.group == GROUP && *key != build_retirement_key() {
+        true => ProofRequirement::Always,
+        false => select_directory_requirement(key, value),
+    }
+}
+
+/// Admits a peer's seal if `is_successor_ready`, and its nonces after the seal. Before that, a nonce is proven
+/// by this party's own proposal. The successor must be certified.
+pub(super) fn admit_values(registers: &mut Registers, is_successor_ready: bool) {
+    for (key, value) in registers.list_unproven_values(GROUP) {
+        if registers.is_sealed() || (key.index.kind == SEAL && is_successor_ready) {
+            registers.admit_value(&key, &value);
+        }
+    }
+}
+
 /// Returns the register that decides the nonce of the first store of the successor's `party`, or that it has none.
 pub(super) fn build_nonce_key(party: PartyId) -> RegisterKey {
     let (kind, fields) = (NONCE, [party.0.into(), 0, 0]);
@@ -30,9 +50,9 @@ pub(super) fn build_retirement_key() -> RegisterKey {
     RegisterKey::new(GROUP, RegisterIndex::from_kind(RETIREMENT))
 }
 
-/// Proposes `value` unless the register has a proposal. The caller repeats the call until the decision.
+/// Proposes `value` unless this party has a value for the register. The caller repeats the call until the decision.
 pub(super) fn propose_value(registers: &mut Registers, key: RegisterKey, value: &impl Serialize) {
-    if !registers.is_pending(&key)
+    if !registers.has_own_value(&key)
         && let Err(error) = registers.propose_value(key, encode_value(value).into())
     {
         tracing::debug!(%error, "a proposal of the handover was refused");

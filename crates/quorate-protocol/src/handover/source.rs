@@ -15,7 +15,7 @@ use quorate_types::time::Timestamp;
 
 use super::blobs::BlobServer;
 use super::inputs::InputSupply;
-use super::keys::{build_nonce_key, build_seal_rules, propose_value};
+use super::keys::{admit_values, build_nonce_key, build_seal_rules, propose_value};
 use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, Status};
 use super::outcomes::list_outcomes;
 use super::{layers, results};
@@ -296,6 +296,7 @@ impl HandoverSource {
     /// is lost before the seal thus leaves its party's nonce register to the next one.
     fn propose_values(&mut self, now: Timestamp, registers: &mut Registers, successor: &Roster) {
         let is_imminent = self.has_quorum(successor, |progress| progress.is_ready);
+        admit_values(registers, is_imminent);
         registers.set_removals_paused(is_imminent || registers.is_sealed());
         for (party, progress) in self.iter_progress(successor) {
             if progress.nonce.is_some() && registers.is_sealed() {

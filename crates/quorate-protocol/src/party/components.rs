@@ -31,7 +31,7 @@ use crate::directory::{
     Announcement, Archiver, Command, Directory, Job, KeyEpochs, Members, REMOVAL_RULES, Retention,
     RetentionPeriod,
 };
-use crate::handover::keys::build_seal_rules;
+use crate::handover::keys::{build_seal_rules, select_proof_requirement};
 use crate::handover::{HandoverSource, HandoverTarget};
 use crate::inputs::{
     Consumer, DealtInputs, InputOutput, InputRequest, InputStore, InputSums, MaskedInputs,
@@ -119,6 +119,7 @@ impl Components {
             random.fork_source(),
         );
         registers.set_seal_rules(build_seal_rules());
+        registers.set_proof_rule(select_proof_requirement);
         let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
         let pairwise_keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
         let live_roster = LiveRoster::new(roster());

@@ -51,6 +51,9 @@ impl Components {
         self.resources.content.set_predecessor(target.is_some());
         self.resources.results.set_predecessor(target.is_some());
         self.service.get_host_mut().has_predecessor = target.is_some();
+        if target.is_none() {
+            self.resources.directory.record_retirement();
+        }
         self.target = target;
         self.runs.missing_old_party_count = 0;
         let awaited_jobs = std::mem::take(&mut self.runs.inherited_progress).into_keys();

@@ -91,10 +91,10 @@ impl Resources {
         let (outcome, signatures) = read_decision(directory, id)?;
         let threshold = directory.get_roster().get_parameters().threshold;
         // An earlier release, or a forger, can have put an unsigned value into the register of a job
-        // that has really failed. The party's own observation, or t+1 votes, then replace the signatures.
+        // that has really failed. The party's own vote, or t+1 others, then replace the signatures. Its own
+        // abandonment does not, because the other parties may have the result.
         let has_evidence = |plan| {
             directory.has_recorded_failure(id)
-                || self.engine.has_abandonment_record(plan)
                 || self.outcomes.get_votes_with_own(id).is_some()
                 || (self.outcomes.votes.get(id))
                     .is_some_and(|votes| votes.signatures.len() > threshold)
@@ -172,7 +172,8 @@ impl Outcomes {
     }
 
     /// Proposes the `outcome` of the job `id`, which this party has abandoned or cannot run. Returns the
-    /// decision, which such a party accepts without signatures. After `None`, the call is to be repeated.
+    /// decision, unless that is a failure without this party's vote or t+1 signatures. After `None`, the call
+    /// is to be repeated.
     pub(super) fn propose_outcome(
         &mut self,
         context: &mut Context,
@@ -195,7 +196,12 @@ impl Outcomes {
                 tracing::warn!(job = %id, %error, "the proposal of the result will be repeated");
             }
         }
-        decision.map(|(outcome, _)| outcome)
+        let (decision, signatures) = decision?;
+        let statement = FailureStatement(directory.get_job(id)?.get_plan()?.digest);
+        (decision == Outcome::Finished
+            || outcome != Outcome::Finished
+            || statement.is_proven_by(directory.get_roster(), &signatures))
+        .then_some(decision)
     }
 
     fn sign_vote(&self, directory: &Directory, id: &JobId, cause: String) -> Option<FailureVote> {

@@ -144,12 +144,9 @@ pub(super) fn cancel_job(
     let Some(ResponseBody::Definition(definition)) = read_definition(directory, id)? else {
         return Ok(None);
     };
-    // The jobs of a removed creator continue, so any other creator can cancel them.
-    let roster = directory.get_roster();
-    let is_successor = roster.get_member(definition.signer).is_none()
-        && roster.get_name(definition.signer).is_some()
-        && roster.get_bank(member).is_none();
-    if definition.signer != member && !is_successor {
+    let may_cancel =
+        definition.signer == member || directory.is_successor(definition.signer, member);
+    if !may_cancel || !directory.has_signed_request(member, id, signature) {
         return Err(Refusal::NotCreator(id.clone()));
     }
     let is_series = definition.value.specification.series.is_some();

@@ -1,5 +1,8 @@
 //! One deviating party can neither speak for another member nor make the others delete data.
 
+mod claimed_values;
+mod roster_changes;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -409,9 +412,7 @@ async fn party_behind_one_relay_syncs_after_a_restart_and_learns_that_its_clock_
     assert_eq!(statistics.clock_error_seconds, 3600);
 }
 
-/// A known issue: a party believes a peer's decisions.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "JobClosed")]
 async fn one_party_cannot_cancel_a_job() {
     let cluster = &Cluster::start_default().await;
     let job = cluster
@@ -490,14 +491,16 @@ async fn unsigned_failure_stays_final_and_reaches_a_party_that_has_no_record_of_
     assert!(matches!(outcome, Err(ClientError::JobFailed(..))));
 }
 
-/// A known issue: a party with an empty disk believes the first decision that it reads.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "waiting for the result")]
 async fn cancellation_that_one_party_claims_as_decided_prevents_no_repair() {
+    assert_repair_despite_decision(CLOSING_INDEX, Closing::Cancelled { ends_series: false }).await;
+}
+
+/// Checks that a wiped party repairs a result after it has read the forged `value` of the register `index`.
+async fn assert_repair_despite_decision(index: [u8; 4], value: impl Serialize) {
     let cluster = &Cluster::start_default().await;
     let (job, _) = run_job(cluster, "daily").await;
-    let closing = Closing::Cancelled { ends_series: false };
-    forge_entry(cluster, (DECISION_PREFIX, "jdaily", CLOSING_INDEX), closing);
+    forge_entry(cluster, (DECISION_PREFIX, "jdaily", index), value);
     sleep_seconds(5).await;
     cluster.lock_world().wipe_disk(0);
     cluster.start_parties([0]);

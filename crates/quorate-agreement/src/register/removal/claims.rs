@@ -249,6 +249,7 @@ impl Registers {
                     || (includes_unknown && !knows_group(subject))
             })
             .flat_map(|(_, claim)| claim.holders.keys().copied())
+            .chain((self.unproven.list_holders().iter()).filter(|_| includes_unknown))
             .collect()
     }
 

@@ -5,6 +5,8 @@ mod continuity_model;
 mod formats;
 mod model;
 mod model_checks;
+mod preemption;
+mod proof_model;
 mod randomized;
 mod receipts;
 mod recovery;

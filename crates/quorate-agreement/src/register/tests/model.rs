@@ -25,6 +25,9 @@ pub(crate) const RETIREMENT: &str = "no decision names an epoch that a quorum re
 pub(crate) const REPLACEMENT: &str = "an epoch is deleted, and its replacement is decided";
 pub(crate) const RETENTION: &str = "an epoch is decided although a party reports it as unused";
 
+pub(crate) const VALIDITY: &str = "no party supports a forged value";
+
+pub(crate) const FORGED: Bytes = Bytes::from_static(b"forged");
 pub(crate) const OLD_EPOCH: Bytes = Bytes::from_static(b"old epoch");
 const NEW_EPOCH: Bytes = Bytes::from_static(b"new epoch");
 
@@ -62,6 +65,36 @@ pub(crate) struct RetirementRules {
     pub uses_value_versions: bool,
 }
 
+/// How parties treat the votes for a value of which they have no proof.
+#[derive(Clone)]
+pub(crate) struct ProofRules {
+    /// Each vote for this legitimate value may or may not be proven at its receiver.
+    pub delayed_value: Option<Bytes>,
+    /// The last party has also sent these votes, and may answer a sync with them. [`FORGED`] has no proof.
+    pub forged_votes: Vec<Vote>,
+    /// The votes for an unproven value count as [`Vote::restrict_unproven`] says.
+    pub restricts_votes: bool,
+    /// A peer whose acceptance is deferred does not count as a responder.
+    pub excludes_holders: bool,
+}
+
+impl ProofRules {
+    /// Returns each way in which a receiver may count `vote`. `None` defers it.
+    fn list_counted_votes(rules: Option<&Self>, vote: &Vote) -> Vec<Option<Vote>> {
+        let (whole, restricted) = (Some(vote.clone()), vote.clone().restrict_unproven());
+        match (
+            rules.filter(|rules| rules.restricts_votes),
+            vote.get_value(),
+        ) {
+            (Some(_), Some(value)) if *value == FORGED => vec![restricted],
+            (Some(rules), Some(value)) if rules.delayed_value.as_ref() == Some(value) => {
+                vec![whole, restricted]
+            }
+            _ => vec![whole],
+        }
+    }
+}
+
 /// The values of a party with this version of the roster.
 struct EpochValues(u32);
 
@@ -94,6 +127,7 @@ pub(crate) struct RegisterModel {
     /// Votes of superseded incarnations are discarded.
     pub has_fencing: bool,
     pub retirement: Option<RetirementRules>,
+    pub proofs: Option<ProofRules>,
 }
 
 /// One process. Steps name it by its index, which is `identity` unless it is a duplicate.
@@ -133,6 +167,8 @@ pub(crate) enum Step {
     ReadPeer {
         party: usize,
         peer: usize,
+        /// The part of the peer's vote that counts.
+        vote: Option<Vote>,
     },
     RetireEpoch {
         party: usize,
@@ -146,11 +182,11 @@ impl RegisterModel {
         self.extend_view(state, vector, &mut Vec::new(), visit);
     }
 
-    fn extend_view<'a>(
+    fn extend_view(
         &self,
-        state: &'a State,
+        state: &State,
         vector: Vector,
-        view: &mut Vec<(usize, u8, &'a Vote, bool)>,
+        view: &mut Vec<(usize, u8, Vote, bool)>,
         visit: &mut impl FnMut(&Instance, bool),
     ) {
         let get_identity = |party: usize| state.parties[party].identity;
@@ -161,7 +197,7 @@ impl RegisterModel {
             return;
         }
         let mut instance = Instance::default();
-        for &(party, _, vote, _) in view.iter() {
+        for &(party, _, ref vote, _) in view.iter() {
             instance.record_vote(PartyId(get_identity(party) as u8), vote.clone());
         }
         visit(&instance, view.iter().any(|&(.., has_retired)| has_retired));
@@ -170,9 +206,12 @@ impl RegisterModel {
         }
         for party in view.last().map_or(0, |last| last.0 + 1)..state.parties.len() {
             for (sent_vector, vote, has_retired) in &state.parties[party].sent_votes {
-                view.push((party, sent_vector[get_identity(party)], vote, *has_retired));
-                self.extend_view(state, merge_vectors(vector, *sent_vector), view, visit);
-                view.pop();
+                let votes = ProofRules::list_counted_votes(self.proofs.as_ref(), vote);
+                for vote in votes.into_iter().flatten() {
+                    view.push((party, sent_vector[get_identity(party)], vote, *has_retired));
+                    self.extend_view(state, merge_vectors(vector, *sent_vector), view, visit);
+                    view.pop();
+                }
             }
         }
     }
@@ -238,7 +277,15 @@ impl RegisterModel {
         });
     }
 
-    fn read_peer(&self, state: &mut State, party: usize, peer: usize) {
+    fn iter_forged_votes(&self, party: usize) -> impl Iterator<Item = &Vote> {
+        (self
+            .proofs
+            .iter()
+            .filter(move |_| party + 1 == self.proposals.len()))
+        .flat_map(|rules| &rules.forged_votes)
+    }
+
+    fn read_peer(&self, state: &mut State, party: usize, peer: usize, vote: Option<Vote>) {
         let own = &state.parties[party];
         let (identity, incarnation) = (own.identity, own.get_incarnation());
         state.parties[peer].merge_vector(std::array::from_fn(|index| {
@@ -247,10 +294,12 @@ impl RegisterModel {
         let source = state.parties[peer].clone();
         let own = &mut state.parties[party];
         own.merge_vector(source.vector);
-        own.vote.recover_from(&source.vote);
+        let is_excluded =
+            vote.is_none() && (self.proofs.as_ref()).is_some_and(|rules| rules.excludes_holders);
+        own.vote.recover_from(&vote.unwrap_or_default());
         own.has_retired |=
             source.has_retired && self.retirement.is_some_and(|rules| rules.is_recovered);
-        if let Some((responders, sources)) = &mut own.sync {
+        if let Some((responders, sources)) = own.sync.as_mut().filter(|_| !is_excluded) {
             responders.insert(PartyId(source.identity as u8));
             if !source.is_damaged {
                 sources.insert(PartyId(source.identity as u8));
@@ -363,10 +412,14 @@ impl Model for RegisterModel {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let parties = Vec::from_iter((0..self.proposals.len()).map(|identity| PartyState {
+        let mut parties = Vec::from_iter((0..self.proposals.len()).map(|identity| PartyState {
             identity,
             ..PartyState::default()
         }));
+        let forger = parties.len() - 1;
+        parties[forger].sent_votes = (self.iter_forged_votes(forger))
+            .map(|vote| (Vector::default(), vote.clone(), false))
+            .collect();
         vec![State {
             parties,
             ballot_count: 0,
@@ -383,7 +436,14 @@ impl Model for RegisterModel {
                     let peers = state.parties.iter().positions(|peer| {
                         own.can_exchange(peer) && !sources.contains(PartyId(peer.identity as u8))
                     });
-                    steps.extend(peers.map(|peer| Step::ReadPeer { party, peer }));
+                    for peer in peers {
+                        let answers =
+                            (self.iter_forged_votes(peer)).chain([&state.parties[peer].vote]);
+                        let votes = answers.flat_map(|vote| {
+                            ProofRules::list_counted_votes(self.proofs.as_ref(), vote)
+                        });
+                        steps.extend(votes.map(|vote| Step::ReadPeer { party, peer, vote }));
+                    }
                 }
             }
             // A retirement without a report only removes choices of the old epoch.
@@ -445,8 +505,8 @@ impl Model for RegisterModel {
                 own.sync = Some(Default::default());
                 self.finish_sync(own);
             }
-            Step::ReadPeer { party, peer } => {
-                self.read_peer(&mut state, party, peer);
+            Step::ReadPeer { party, peer, vote } => {
+                self.read_peer(&mut state, party, peer, vote);
                 self.finish_sync(&mut state.parties[party]);
             }
             Step::RetireEpoch { party } => state.parties[party].has_retired = true,
@@ -488,6 +548,11 @@ impl Model for RegisterModel {
                     voters.map(|own| own.identity).all_unique()
                 },
             ));
+        }
+        if self.proofs.is_some() {
+            properties.push(Property::always(VALIDITY, |_, state: &State| {
+                (state.parties.iter()).all(|own| own.vote.get_supported_value() != Some(&FORGED))
+            }));
         }
         if self.retirement.is_some() {
             properties.extend([

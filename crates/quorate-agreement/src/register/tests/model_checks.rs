@@ -29,6 +29,7 @@ pub(super) fn build_four_party_model(max_ballot_count: usize, faults: &[Fault]) 
         faults: faults.to_vec(),
         has_fencing: true,
         retirement: None,
+        proofs: None,
     }
 }
 

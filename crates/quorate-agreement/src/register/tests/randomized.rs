@@ -8,7 +8,9 @@ use quorate_types::ids::{PartyId, PartySet};
 use rand::Rng;
 
 use crate::register::testing::{ABSENT, Cluster};
-use crate::register::{RegisterIndex, RegisterKey, Registers, RemovalKind};
+use crate::register::{
+    ProofRequirement, ProofRule, RegisterIndex, RegisterKey, Registers, RemovalKind,
+};
 
 /// The party counts and thresholds. Quorums overlap least at 4t parties.
 const SIZES: [(usize, usize); 5] = [(4, 1), (3, 1), (4, 1), (8, 2), (11, 3)];
@@ -26,15 +28,17 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, proof_rule: Option<ProofRule>) -> Self {
         let (party_count, threshold) = SIZES[seed as usize % SIZES.len()];
         let mut cluster = Cluster::new(party_count, threshold, seed);
         cluster.latency_ms = 1..=cluster.rng.random_range(2..150);
         cluster.write_ms = 1..=cluster.rng.random_range(1..60);
         cluster.fault_probability = cluster.rng.random_range(0.0..0.3);
+        cluster.proof_rule = proof_rule;
         cluster.start_parties(0..party_count);
         Self {
-            has_rollbacks: cluster.rng.random(),
+            // A party with an intact disk completes its sync without the values that stay unproven.
+            has_rollbacks: cluster.rng.random::<bool>() && proof_rule.is_none(),
             backups: vec![StoredState::default(); party_count],
             stale_parties: BTreeMap::new(),
             cluster,
@@ -137,6 +141,9 @@ impl Run {
             42..48 => self.cluster.restrict_votes(PartySet::with_all(party)),
             _ => self.propose_value(party, step),
         }
+        if self.cluster.proof_rule.is_some() {
+            self.cluster.call_parties([peer], admit_values);
+        }
         let pause_ms = self.cluster.rng.random_range(0..200);
         self.cluster.run_for(pause_ms);
         self.update_stale_parties();
@@ -177,6 +184,10 @@ impl Run {
                 assert_eq!(result.is_err(), is_deleted(registers, key));
             }
         });
+        for _ in 0..cluster.proof_rule.map_or(0, |_| 200) {
+            cluster.call_parties(0..cluster.nodes.len(), admit_values);
+            cluster.run_for(100);
+        }
         let duration_ms = cluster
             .wait_until(|registers| registers.is_synced() && registers.open_registers.is_empty());
         assert!(duration_ms < 30_000, "{duration_ms}");
@@ -193,10 +204,18 @@ impl Run {
     }
 }
 
-fn run_seeds(seeds: std::ops::Range<u64>) {
+fn admit_values(registers: &mut Registers) {
+    for group in 0..=(STEP_COUNT / 32) as u8 {
+        for (key, value) in registers.list_unproven_values(&[group]) {
+            registers.admit_value(&key, &value);
+        }
+    }
+}
+
+fn run_seeds(seeds: std::ops::Range<u64>, proof_rule: Option<ProofRule>) {
     for seed in seeds {
         let result = std::panic::catch_unwind(|| {
-            let mut run = Run::new(seed);
+            let mut run = Run::new(seed, proof_rule);
             (0..STEP_COUNT).for_each(|step| run.run_step(step));
             run.check_convergence();
         });
@@ -206,7 +225,19 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn random_faults_keep_agreement_and_progress() {
-    run_seeds(0..50);
+    run_seeds(0..50, None);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn random_faults_keep_agreement_and_progress_with_delayed_proofs() {
+    run_seeds(0..50, Some(|_, _| ProofRequirement::Always));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn exhaustive_many_random_faults_keep_agreement_and_progress_with_delayed_proofs() {
+    run_seeds(50..1000, Some(|_, _| ProofRequirement::Always));
 }
 
 #[test]
@@ -214,7 +245,7 @@ fn random_faults_keep_agreement_and_progress() {
 fn exhaustive_many_random_faults_keep_agreement_and_progress() {
     std::thread::scope(|scope| {
         for chunk in 0..8 {
-            scope.spawn(move || run_seeds(chunk * 1250..(chunk + 1) * 1250));
+            scope.spawn(move || run_seeds(chunk * 1250..(chunk + 1) * 1250, None));
         }
     });
 }

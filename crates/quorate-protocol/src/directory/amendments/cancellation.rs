@@ -8,7 +8,7 @@ use quorate_api::plan::Closing;
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::JobCancelled;
 use quorate_types::identity::Signature;
-use quorate_types::ids::encode_value;
+use quorate_types::ids::{MemberId, encode_value};
 use quorate_types::signed::Signed;
 use serde::{Deserialize, Serialize};
 
@@ -36,22 +36,55 @@ impl Cancellation {
 }
 
 impl Directory {
-    /// Returns whether the decided closing of `job` is a cancellation that its creator has signed.
+    /// Returns whether the decided closing of `job` is a cancellation with a valid signature.
     pub(in crate::directory) fn has_signed_cancellation(&self, job: &Job) -> bool {
         let id = job.instance.get_id();
-        let value = self
-            .registers
-            .get_decision(&id.to_register_key(JobRegister::Closing));
-        let Some(Ok(Cancellation {
-            closing, signature, ..
-        })) = value.map(|value| postcard::from_bytes(value))
-        else {
+        (self.registers)
+            .get_decision(&id.to_register_key(JobRegister::Closing))
+            .is_some_and(|value| self.verify_cancellation(&id, value))
+    }
+
+    /// Returns whether `value` is a cancellation of the job `id` that a member who may cancel it has signed.
+    /// The value names no signer, so each such member is tried.
+    pub(in crate::directory) fn verify_cancellation(&self, id: &JobId, value: &[u8]) -> bool {
+        let (Some(definition), Ok(cancellation)) = (
+            self.get_definition(id),
+            postcard::from_bytes::<Cancellation>(value),
+        ) else {
             return false;
         };
-        let id = id.with_occurrence(id.get_occurrence().filter(|_| !closing.is_end_of_series()));
+        let Closing::Cancelled { ends_series } = cancellation.closing else {
+            return false;
+        };
+        let (creator, id) = (
+            definition.signer,
+            id.with_occurrence(id.get_occurrence().filter(|_| !ends_series)),
+        );
+        let successors = (self.roster.iter_members())
+            .map(|(member, _)| member)
+            .filter(|&member| self.is_successor(creator, member));
+        cancellation.has_chain
+            && (std::iter::once(creator).chain(successors))
+                .any(|signer| self.has_signed_request(signer, &id, cancellation.signature))
+    }
+
+    /// Returns whether `member` may cancel the jobs of `creator`, which continue after its removal.
+    pub(crate) fn is_successor(&self, creator: MemberId, member: MemberId) -> bool {
+        self.roster.get_member(creator).is_none()
+            && self.roster.get_name(creator).is_some()
+            && self.roster.get_bank(member).is_none()
+    }
+
+    /// Returns whether `signature` is that of `signer` on the cancellation of the job or series `job`.
+    pub(crate) fn has_signed_request(
+        &self,
+        signer: MemberId,
+        job: &JobId,
+        signature: Signature,
+    ) -> bool {
         let request = Signed {
-            signer: job.instance.definition.signer,
-            value: JobCancelled { job: &id },
+            signer,
+            value: JobCancelled { job },
             signature,
         };
         request.verify_stored_signature(&self.roster).is_ok()
@@ -74,7 +107,7 @@ impl Directory {
     /// Proposes to cancel the occurrence `id`, unless its closing has a proposal.
     pub(crate) fn propose_early_cancellation(&mut self, id: &JobId, cancellation: &Cancellation) {
         let key = id.to_register_key(JobRegister::Closing);
-        if self.find_closing_vote(id).is_none() && !self.registers.is_pending(&key) {
+        if self.find_closing_vote(id).is_none() && !self.registers.has_own_value(&key) {
             let value = encode_value(cancellation);
             if let Err(error) = self.registers.propose_value(key, value.into()) {
                 tracing::warn!(job = %id, %error, "a cancellation was refused");

@@ -24,6 +24,12 @@ pub(super) fn encode_version_group(version: u32) -> Vec<u8> {
     [VERSION_PREFIX, version.to_string().as_bytes()].concat()
 }
 
+/// Returns the version, if the group of `key` is a result of [`encode_version_group`].
+pub(super) fn decode_version(key: &RegisterKey) -> Option<u32> {
+    let digits = str::from_utf8(key.group.strip_prefix(VERSION_PREFIX)?).ok()?;
+    digits.parse().ok()
+}
+
 pub(super) fn encode_approval_group(fingerprint: Digest) -> Vec<u8> {
     [APPROVAL_PREFIX, fingerprint.to_string().as_bytes()].concat()
 }

@@ -6,6 +6,7 @@
 mod consent;
 mod keys;
 mod requests;
+mod verification;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -61,6 +62,8 @@ pub(crate) struct Members {
     successors: Vec<Roster>,
     /// The epoch of the successor whose parties are ready.
     permitted_epoch: Option<Digest>,
+    /// Whether the epoch before this party's has retired, or does not exist.
+    is_predecessor_retired: bool,
     /// Whether the registers have refused a value, which the next tick proposes again.
     has_refusal: bool,
 }
@@ -72,6 +75,7 @@ impl Members {
             identity,
             chain: Roster::clone(&roster),
             adopted_chain: Roster::clone(&roster),
+            is_predecessor_retired: roster.get_epoch_version() == 0,
             roster,
             proposals: BTreeMap::new(),
             successors: Vec::new(),
@@ -102,8 +106,20 @@ impl Members {
     /// Lets this party propose the successor with `epoch`, and no other.
     pub(super) fn permit_epoch(&mut self, registers: &mut Registers, epoch: Option<Digest>) {
         if std::mem::replace(&mut self.permitted_epoch, epoch) != epoch {
+            registers.review_unproven_values();
             self.propose_values(registers);
         }
+    }
+
+    /// Lets this party sign a change of the parties, which proves the previous retirement to every process.
+    pub(super) fn record_retirement(&mut self, registers: &mut Registers) {
+        self.is_predecessor_retired = true;
+        self.propose_values(registers);
+    }
+
+    /// Returns whether the parties of `roster` are this epoch's, or are ready.
+    fn is_permitted(&self, roster: &Roster) -> bool {
+        [Some(self.roster.get_epoch()), self.permitted_epoch].contains(&Some(roster.get_epoch()))
     }
 
     fn find_successors(&self, registers: &Registers) -> Vec<Roster> {
@@ -195,6 +211,7 @@ impl Members {
         self.read_proposals(registers);
         self.successors = self.find_successors(registers);
         self.propose_values(registers);
+        registers.review_unproven_values();
         self.roster.advance_to(&self.chain)
     }
 
@@ -343,6 +360,7 @@ impl Members {
             .chain
             .get_parent()
             .filter(|_| self.get_chain() != self.chain)
+            .filter(|_| self.is_predecessor_retired || self.get_next_version().is_some())
         {
             let sign_version =
                 || Some(parent.sign_successor(&self.identity, self.party, fingerprint));
@@ -357,10 +375,9 @@ impl Members {
     /// Makes the approved proposals for `version` final, and proposes a final one. Returns false if the
     /// registers cannot take a value now.
     fn propose_version(&self, registers: &mut Registers, version: u32) -> bool {
-        let epochs = [Some(self.roster.get_epoch()), self.permitted_epoch];
         let mut is_accepted = registers.is_synced();
         for proposal @ (signed, roster) in self.iter_proposals() {
-            if !epochs.contains(&Some(roster.get_epoch())) {
+            if !self.is_permitted(roster) {
                 continue;
             }
             let next_key = build_proposal_key(version, signed.signer, signed.value.position + 1);
@@ -378,7 +395,7 @@ impl Members {
     }
 }
 
-/// Proposes the result of `build_value`, unless the register has a vote or a decision. Returns false if the
+/// Proposes the result of `build_value`, unless this party has a value for the register. Returns false if the
 /// registers cannot take it now.
 fn propose_once<T: Serialize>(
     registers: &mut Registers,
@@ -386,7 +403,7 @@ fn propose_once<T: Serialize>(
     build_value: impl FnOnce(&Registers) -> Option<T>,
 ) -> bool {
     registers.is_synced()
-        && (registers.is_pending(&key)
+        && (registers.has_own_value(&key)
             || registers.get_decision(&key).is_some()
             || build_value(registers).is_none_or(|value| {
                 registers

@@ -1,0 +1,95 @@
+//! Verifies the values that peers state for the registers of roster changes. One invalid decision would
+//! block an approval, a member's proposals or all later changes.
+
+use quorate_agreement::register::{RegisterKey, Registers};
+use quorate_api::roster_change::{RosterApproval, RosterProposal, is_key_rotation};
+use quorate_types::ids::MemberId;
+use quorate_types::roster::{LinkSignature, Roster};
+use quorate_types::signed::Signed;
+
+use super::keys::{
+    build_approval_key, build_decision_key, build_proposal_key, build_signature_key,
+    decode_proposal_key, decode_version,
+};
+use super::{Decision, FINAL_MARKER, Members, read_approvals, read_decision};
+
+impl Members {
+    /// Returns whether this party can verify `value` for the register `key` now.
+    pub(in crate::directory) fn verify_value(
+        &self,
+        registers: &Registers,
+        key: &RegisterKey,
+        value: &[u8],
+    ) -> bool {
+        let Some(version) = decode_version(key) else {
+            return postcard::from_bytes(value).is_ok_and(|signed: Signed<RosterApproval>| {
+                *key == build_approval_key(signed.value.fingerprint, signed.signer)
+                    && signed.verify_stored_signature(&self.chain).is_ok()
+            });
+        };
+        let known = (self.chain.get_ancestor(version)).or(self.adopted_chain.get_ancestor(version));
+        if let Some(name) = decode_proposal_key(key) {
+            // No party reads the proposals of a decided version again.
+            known.is_some() || self.verify_proposal(registers, (version, name), value)
+        } else if *key == build_decision_key(version) {
+            postcard::from_bytes(value)
+                .is_ok_and(|decision| self.verify_claimed_decision(version, known, &decision))
+        } else {
+            let verify_signature = |(roster, signature): (Roster, LinkSignature)| {
+                *key == build_signature_key(version, signature.party)
+                    && (roster.get_parent()).is_some_and(|parent| {
+                        parent.verify_successor(roster.get_fingerprint(), &signature)
+                    })
+            };
+            (known.zip(postcard::from_bytes(value).ok())).is_some_and(verify_signature)
+        }
+    }
+
+    /// A change of the parties also needs this party's own permission, which follows the previous retirement.
+    fn verify_claimed_decision(
+        &self,
+        version: u32,
+        known: Option<Roster>,
+        decision: &Decision,
+    ) -> bool {
+        let decided = (self.get_next_version() == Some(version))
+            .then(|| self.verify_decision(decision))
+            .flatten();
+        match (known, decided) {
+            (Some(known), Some(decided)) => known.get_fingerprint() == decided.get_fingerprint(),
+            (Some(known), None) => {
+                version <= self.chain.get_version()
+                    && known.get_change() == decision.proposal.value.change.as_ref()
+            }
+            (None, decided) => decided.is_some_and(|roster| self.is_permitted(&roster)),
+        }
+    }
+
+    fn verify_proposal(
+        &self,
+        registers: &Registers,
+        (version, (proposer, position)): (u32, (MemberId, u32)),
+        value: &[u8],
+    ) -> bool {
+        if self.get_next_version() != Some(version) {
+            return false;
+        }
+        if value != FINAL_MARKER {
+            return postcard::from_bytes(value).is_ok_and(|signed: Signed<RosterProposal>| {
+                (signed.signer, signed.value.position) == (proposer, position)
+                    && signed.value.parent == self.chain.get_fingerprint()
+                    && signed.verify_signature(&self.chain).is_ok()
+            });
+        }
+        let proposed = position.checked_sub(1).and_then(|previous| {
+            let signed =
+                read_decision(registers, &build_proposal_key(version, proposer, previous))?;
+            self.apply_proposal(&signed).ok()?
+        });
+        proposed.is_some_and(|roster| {
+            let approvals = read_approvals(registers, roster.get_fingerprint()).into_iter();
+            is_key_rotation(&roster, proposer)
+                || self.select_approvals(&roster, approvals).is_some()
+        })
+    }
+}
