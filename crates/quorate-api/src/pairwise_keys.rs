@@ -6,6 +6,9 @@ use quorate_types::ids::{Digest, PartyId};
 use quorate_types::roster::Roster;
 use zeroize::Zeroizing;
 
+/// The size of the synthetic nonce that precedes an encrypted value.
+const NONCE_BYTES: usize = 16;
+
 /// One bank's secret with each party, itself included.
 pub struct PairwiseKeys {
     /// The bank that holds the keys.
@@ -71,6 +74,38 @@ impl PairwiseKeys {
             .collect()
     }
 
+    /// Encrypts `plaintext` for this party's own disk. The nonce is a keyed hash of `plaintext`, so no rollback
+    /// repeats a keystream for other data, and it authenticates the result.
+    pub fn encrypt_stored(&self, plaintext: &[u8]) -> Vec<u8> {
+        let nonce = self.compute_storage_nonce(plaintext);
+        let mut output = [&nonce, plaintext].concat();
+        self.apply_storage_keystream(&nonce, &mut output[NONCE_BYTES..]);
+        output
+    }
+
+    /// Inverts [`Self::encrypt_stored`]. Returns `None` if `data` is no result of it under these keys.
+    pub fn decrypt_stored(&self, data: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        let (nonce, ciphertext) = data.split_first_chunk()?;
+        let mut plaintext = Zeroizing::new(ciphertext.to_vec());
+        self.apply_storage_keystream(nonce, &mut plaintext);
+        (self.compute_storage_nonce(&plaintext) == *nonce).then_some(plaintext)
+    }
+
+    fn compute_storage_nonce(&self, plaintext: &[u8]) -> [u8; NONCE_BYTES] {
+        let own_secret = &self.secrets[self.party.to_index()];
+        let key = Zeroizing::new(blake3::derive_key(
+            "quorate v5 storage nonce",
+            &**own_secret,
+        ));
+        blake3::keyed_hash(&key, plaintext).as_bytes().as_chunks().0[0]
+    }
+
+    fn apply_storage_keystream(&self, nonce: &[u8; NONCE_BYTES], data: &mut [u8]) {
+        let label = Digest::from_value("quorate v5 storage keystream", nonce);
+        self.derive_keystream(self.party, label)
+            .add_bytes(0, 0, data);
+    }
+
     fn expand_secret(&self, secret: &[u8; 32], label: Digest) -> Keystream {
         let context = [self.roster.get_epoch().0, label.0];
         let hash = Zeroizing::new(*blake3::keyed_hash(secret, context.as_flattened()).as_bytes());
@@ -92,6 +127,27 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn stored_data_keeps_its_encoding_and_opens_only_intact_and_with_its_key() {
+        let parameters = SharingParameters::new(4, 1).unwrap();
+        let (roster, identities) =
+            Roster::generate_local(parameters, &mut ChaCha8Rng::seed_from_u64(1));
+        let [keys, other_keys] = [0, 1]
+            .map(|party| PairwiseKeys::new(&roster, &identities[party], PartyId(party as u8)));
+        let data = keys.encrypt_stored(&[7; 40]);
+        assert_eq!(
+            &Digest::from_bytes(&data).to_string()[..16],
+            "b35966f3449cf66a"
+        );
+        assert_eq!(*keys.decrypt_stored(&data).unwrap(), [7; 40]);
+        assert!(other_keys.decrypt_stored(&data).is_none());
+        for index in 0..data.len() {
+            let mut copy = data.clone();
+            copy[index] ^= 1;
+            assert!(keys.decrypt_stored(&copy).is_none(), "byte {index}");
+        }
+    }
 
     #[test]
     fn a_flipped_bit_of_a_secret_is_detected() {

@@ -10,6 +10,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use quorate_component::storage::RecordKey;
@@ -23,6 +24,9 @@ use super::{FORMAT_VERSION, RecordChanges, StorageStatistics, files};
 
 /// The log is compacted when it exceeds twice the size of the live records by this much.
 pub(super) const COMPACTION_SLACK_BYTES: u64 = 4 << 20;
+
+/// A log of this age is compacted if it has superseded records, since those can hold deleted keys.
+const MAX_FILE_AGE: Duration = Duration::from_secs(24 * 3600);
 
 /// Orders all commits that a party ever made, across lost and restored disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +57,10 @@ pub(super) struct RecordLog {
     /// The durable commits since the start of `compaction`.
     deferred_commits: Vec<(LogPosition, RecordChanges)>,
     live_bytes: u64,
+    /// When the file was created, or a compaction last started.
+    compacted_at: SystemTime,
+    /// Whether a record was replaced or deleted since then.
+    has_superseded_records: bool,
     position: LogPosition,
     /// The position of the last frame, while it is not known to be durable.
     unsynced_position: Option<LogPosition>,
@@ -105,6 +113,9 @@ impl RecordLog {
             compaction: None,
             deferred_commits: Vec::new(),
             live_bytes: 0,
+            compacted_at: (file.metadata().and_then(|metadata| metadata.created()))
+                .unwrap_or(SystemTime::UNIX_EPOCH),
+            has_superseded_records: false,
             position: LogPosition::default(),
             unsynced_position: None,
             tail: None,
@@ -224,17 +235,19 @@ impl RecordLog {
         Ok(())
     }
 
-    /// Starts to rewrite the file without superseded records if they dominate it, or completes that
+    /// Starts to rewrite the file without superseded records if they dominate it or it is old, or completes that
     /// rewrite. It waits for the rewrite only if the file has reached twice its limit meanwhile. All commits
     /// must be finished.
     pub(super) fn compact_if_needed(&mut self) -> io::Result<()> {
         let limit_bytes = self.get_limit_bytes();
         let used_bytes = self.tail.as_ref().map_or(0, |tail| tail.used_bytes);
+        let is_old = (self.compacted_at.elapsed().ok()).is_none_or(|age| age >= MAX_FILE_AGE);
         match &self.compaction {
             Some(compaction) if compaction.is_finished() || used_bytes > 2 * limit_bytes => {
                 self.wait_for_compaction()?
             }
-            None if used_bytes > limit_bytes => {
+            None if used_bytes > limit_bytes || (is_old && self.has_superseded_records) => {
+                (self.compacted_at, self.has_superseded_records) = (SystemTime::now(), false);
                 let (owner, position, records) = (self.owner, self.position, self.records.clone());
                 let encode = move || encode_snapshot(owner, position, &records);
                 self.compaction = Some(Compaction::start_thread(&self.path, encode)?);
@@ -317,6 +330,7 @@ impl RecordLog {
         for (key, value) in changes {
             if let Some(old_value) = records.remove(&key) {
                 self.live_bytes -= (key.len() + old_value.len()) as u64;
+                self.has_superseded_records = true;
             }
             if let Some(value) = value {
                 self.live_bytes += (key.len() + value.len()) as u64;
@@ -357,4 +371,32 @@ fn encode_snapshot(
     let changes = Vec::from_iter(records.iter().map(|(key, value)| (key, Some(value))));
     frame::encode_frame(&mut content, &mut chain, &(position, changes));
     (content, chain)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deleted_record_leaves_the_file_within_a_day() {
+        const SECRET: &[u8] = b"sealed seeds";
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("records.log");
+        let mut log = RecordLog::open_file(path.clone(), Digest([1; 32]), Arc::default()).unwrap();
+        for (sequence, value) in [(1, Some(SECRET.into())), (2, None)] {
+            let position = LogPosition {
+                incarnation: 1,
+                sequence,
+            };
+            (log.commit_changes(position, vec![(vec![b'k'], value)])).unwrap();
+        }
+        for (age, expected) in [(MAX_FILE_AGE / 2, true), (MAX_FILE_AGE, false)] {
+            log.compacted_at = SystemTime::now() - age;
+            log.compact_if_needed().unwrap();
+            log.wait_for_compaction().unwrap();
+            let content = std::fs::read(&path).unwrap();
+            let has_secret = content.windows(SECRET.len()).any(|window| window == SECRET);
+            assert_eq!(has_secret, expected, "{age:?}");
+        }
+    }
 }

@@ -9,14 +9,19 @@ use itertools::chain;
 use quorate_types::ids::{Digest, PlanDigest};
 use quorate_types::time::Timestamp;
 
+use super::encryption::{FileKey, is_encrypted};
 use super::message::ResultOutput;
 use super::shares::{OutputShares, Owner, ResultRecord};
 use crate::action::Action;
 use crate::context::Context;
-use quorate_component::peers::timeouts::ARCHIVE_IDLE_TIMEOUT;
+use quorate_component::peers::timeouts::{ARCHIVE_IDLE_TIMEOUT, BLOB_WRITE_RETRY_DELAY};
 use quorate_component::storage::{
     BlobName, ReadError, ReadResult, RecordKey, StoredState, WriteId,
 };
+use quorate_transfer::content::Urgency;
+
+/// The most files of an earlier release that are read and encrypted at once.
+const MAX_ENCRYPTION_COUNT: usize = 8;
 
 fn get_record_key(plan: PlanDigest) -> RecordKey {
     [&[b'o', 1], &plan.0.0[..]].concat()
@@ -35,6 +40,12 @@ struct Read {
 
 pub(super) struct ResultFiles {
     owner: Owner,
+    pub key: FileKey,
+    /// The plans whose file or record a release up to 0.4.0 has stored unencrypted.
+    plaintext_plans: BTreeSet<PlanDigest>,
+    /// The writes that replace those files with equal, encrypted ones.
+    encryptions: Vec<(WriteId, PlanDigest)>,
+    next_encryption_at: Timestamp,
     /// The encoded record of each file that is believed to be intact.
     records: BTreeMap<PlanDigest, Bytes>,
     /// The files that have no record, are on a restored disk, or cannot be read now, each with its record.
@@ -50,23 +61,29 @@ pub(super) struct ResultFiles {
 }
 
 impl ResultFiles {
-    pub(super) fn new(owner: Owner, stored: &StoredState) -> Self {
+    pub(super) fn new(owner: Owner, key: FileKey, stored: &StoredState) -> Self {
         let (mut records, mut unchecked_plans) = (BTreeMap::new(), BTreeMap::new());
-        let mut locks = BTreeMap::new();
+        let (mut locks, mut plaintext_plans) = (BTreeMap::new(), BTreeSet::new());
         let is_disk_intact = !stored.has_unchecked_files();
         for name in &stored.blobs {
             if let BlobName::Result(plan) = *name {
                 if stored.records.contains_key(&get_lock_key(plan)) {
                     locks.insert(plan, None);
                 }
-                match stored.records.get(&get_record_key(plan)) {
-                    Some(record) if is_disk_intact => _ = records.insert(plan, record.clone()),
-                    record => _ = unchecked_plans.insert(plan, record.cloned()),
+                let record = stored.records.get(&get_record_key(plan));
+                plaintext_plans.extend(record.filter(|record| !is_encrypted(record)).map(|_| plan));
+                match record.and_then(|record| key.decrypt_data(record)) {
+                    Some(record) if is_disk_intact => _ = records.insert(plan, record),
+                    record => _ = unchecked_plans.insert(plan, record),
                 }
             }
         }
         Self {
             owner,
+            key,
+            plaintext_plans,
+            encryptions: Vec::new(),
+            next_encryption_at: Timestamp::default(),
             records,
             unchecked_plans,
             provisional_plans: BTreeSet::new(),
@@ -123,8 +140,7 @@ impl ResultFiles {
     /// Stores the record of the file of `plan`, if that is provisional.
     pub(super) fn confirm_file(&mut self, context: &mut Context, plan: PlanDigest) {
         if self.provisional_plans.remove(&plan) {
-            let record = self.records.get(&plan).cloned();
-            let changes = chain([(get_record_key(plan), record)], self.take_lock(plan));
+            let changes = chain([self.build_record_change(plan)], self.take_lock(plan));
             context.outbox.write_records(changes.collect());
         }
     }
@@ -211,8 +227,11 @@ impl ResultFiles {
         };
         match result {
             Ok(file) => {
+                (self.plaintext_plans).extend((!is_encrypted(&file)).then_some(plan));
+                let key = self.key.clone();
                 context.outbox.spawn_task(read.priority, move || {
-                    let shares = OutputShares::decode_file(&file, owner, plan);
+                    let shares = (key.decrypt_data(&file))
+                        .and_then(|content| OutputShares::decode_file(&content, owner, plan));
                     ResultOutput::File(plan, shares.ok_or_else(|| Digest::from_bytes(&file)))
                 });
                 return false;
@@ -256,11 +275,68 @@ impl ResultFiles {
         plan: PlanDigest,
         shares: OutputShares,
     ) {
-        let (name, file) = (BlobName::Result(plan), shares.encode_file(self.owner, plan));
-        let id = (context.outbox).write_blob_with_priority(name, file, u8::MAX);
+        let id = self.write_file(context, plan, &shares);
         self.reads.remove(&plan);
         self.writes.insert(plan, (id, shares.record.clone()));
         self.cache.insert(plan, (shares, context.now));
+    }
+
+    fn write_file(
+        &self,
+        context: &mut Context,
+        plan: PlanDigest,
+        shares: &OutputShares,
+    ) -> WriteId {
+        let file = self.key.encrypt_data(&shares.encode_file(self.owner, plan));
+        (context.outbox).write_blob_with_priority(BlobName::Result(plan), file, u8::MAX)
+    }
+
+    /// Reads the next unencrypted files, and replaces those that are in memory. A file that is not checked yet
+    /// is found again by its read.
+    pub(super) fn encrypt_files(&mut self, context: &mut Context) {
+        if !self.encryptions.is_empty() || context.now < self.next_encryption_at {
+            return;
+        }
+        let plans = self.plaintext_plans.iter().take(MAX_ENCRYPTION_COUNT);
+        for plan in Vec::from_iter(plans.copied()) {
+            let (record, priority) = (self.get_record(plan), Urgency::LOWEST.to_priority());
+            if record.is_none() {
+                self.plaintext_plans.remove(&plan);
+            } else if !self.is_writing(plan)
+                && let Some(shares) = self.load_shares(context, plan, priority).cloned()
+            {
+                // After a failed write, the cache has other shares than the file.
+                if record.as_ref() == Some(&shares.record) {
+                    let id = self.write_file(context, plan, &shares);
+                    self.encryptions.push((id, plan));
+                }
+                self.cache.remove(&plan);
+            }
+        }
+    }
+
+    /// Returns whether `id` is a write of [`Self::encrypt_files`]. The record follows its file.
+    pub(super) fn finish_encryption(
+        &mut self,
+        context: &mut Context,
+        id: WriteId,
+        is_durable: bool,
+    ) -> bool {
+        let Some((_, plan)) = (self.encryptions.extract_if(.., |write| write.0 == id)).next()
+        else {
+            return false;
+        };
+        if !is_durable {
+            self.next_encryption_at = context.now + BLOB_WRITE_RETRY_DELAY;
+        } else if self.plaintext_plans.remove(&plan) && self.is_confirmed(plan) {
+            (context.outbox).write_records(vec![self.build_record_change(plan)]);
+        }
+        true
+    }
+
+    fn build_record_change(&self, plan: PlanDigest) -> (RecordKey, Option<Bytes>) {
+        let record = (self.records.get(&plan)).map(|record| self.key.encrypt_data(record));
+        (get_record_key(plan), record)
     }
 
     /// Returns the plan whose file or lock `id` has written.
@@ -307,7 +383,7 @@ impl ResultFiles {
         if self.records.insert(plan, record.clone()).as_ref() != Some(&record)
             && self.is_confirmed(plan)
         {
-            (context.outbox).write_records(vec![(get_record_key(plan), Some(record))]);
+            (context.outbox).write_records(vec![self.build_record_change(plan)]);
         }
     }
 }

@@ -5,6 +5,7 @@
 //! snapshot, knows that 2t peers have files of the same sharing. Inputs, snapshot and keys stay until then.
 //! `docs/stored-results.md` has the arguments.
 
+mod encryption;
 mod files;
 mod helper;
 mod inherited;
@@ -26,6 +27,7 @@ use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
+use self::encryption::FileKey;
 use self::files::ResultFiles;
 use self::lock_rules::LockRules;
 pub use self::message::{Holding, PartId, ResultMessage, ResultOutput};
@@ -101,7 +103,7 @@ impl Results {
         Self {
             owner,
             lock_rules: LockRules::new(keys.parameters.party_count, owner.threshold),
-            files: ResultFiles::new(owner, stored),
+            files: ResultFiles::new(owner, FileKey(keys.clone()), stored),
             queue: ResultQueue::default(),
             window: BTreeMap::new(),
             recoveries: Recoveries::new(keys),
@@ -245,6 +247,7 @@ impl Results {
         paused_urgency: Option<Urgency>,
     ) {
         self.files.expire_cache(context.now);
+        self.files.encrypt_files(context);
         self.recoveries.expire_requests(context);
         if context.now >= self.next_retry_at {
             self.next_retry_at = context.now + LOSS_RETRY_DELAY;
@@ -336,6 +339,9 @@ impl Results {
         id: WriteId,
         is_durable: bool,
     ) -> bool {
+        if self.files.finish_encryption(context, id, is_durable) {
+            return true;
+        }
         let Some(plan) = self.files.finish_write(context, id, is_durable) else {
             return false;
         };

@@ -137,6 +137,7 @@ impl Cluster {
     fn read_shares(&self) -> Vec<Option<Vec<u8>>> {
         Vec::from_iter(self.nodes.iter().map(|node| {
             let file = node.files.get(&BlobName::Result(PLAN))?;
+            let file = &node.results.files.key.decrypt_data(file)?;
             Some(
                 OutputShares::decode_file(file, node.results.owner, PLAN)?
                     .get_view(0)?
@@ -385,7 +386,7 @@ fn a_provisional_file_that_is_read_before_its_job_has_ended_counts_as_missing() 
         blobs: [name].into(),
         ..StoredState::default()
     };
-    node.results.files = ResultFiles::new(owner, &stored);
+    node.results.files = ResultFiles::new(owner, node.results.files.key.clone(), &stored);
     node.results.set_predecessor(true);
 
     let mut outbox = Outbox::default();

@@ -1,6 +1,7 @@
 //! Deadlines, status, recipients and certificates.
 
 mod default_policy;
+mod encryption;
 mod ended_jobs;
 mod input_ranges;
 mod long_verifications;

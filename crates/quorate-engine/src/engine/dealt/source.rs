@@ -48,7 +48,10 @@ impl RandomnessSource for DealtSource {
     }
 
     fn append_masks(&self, public: Bytes, snapshot: &Snapshot) -> Bytes {
-        Bytes::from_owner(Buffer::from(append_encoding(&public, &snapshot.masks)))
+        let masks = Buffer::from(append_encoding(&[], &snapshot.masks));
+        [&public[..], &self.0.encrypt_stored(&masks)]
+            .concat()
+            .into()
     }
 
     fn restore_masks(
@@ -57,7 +60,12 @@ impl RandomnessSource for DealtSource {
         stored_masks: Option<&[u8]>,
     ) -> Option<CertifiedSnapshot> {
         match stored_masks {
-            Some(masks) => public.with_masks(self, postcard::from_bytes(masks).ok()?),
+            Some(masks) => {
+                // Releases up to 0.4.0 stored plaintext. The certificate verifies either form.
+                let decrypted = self.0.decrypt_stored(masks);
+                let masks = decrypted.as_deref().map_or(masks, Vec::as_slice);
+                public.with_masks(self, postcard::from_bytes(masks).ok()?)
+            }
             None => Some(public),
         }
     }

@@ -16,6 +16,7 @@ use quorate_types::sealing::Sealed;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use super::encryption::decrypt_result;
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::completeness::wait_until_complete;
 use crate::world::Packet;
@@ -23,7 +24,10 @@ use crate::world::Packet;
 /// The elements of the one view of [`build_parameters`], and the tag.
 const SHARE_BYTES: usize = 8 * (3 + 1);
 
-async fn start_cluster((party_count, threshold): (usize, usize), is_dealt: bool) -> Cluster {
+pub(super) async fn start_cluster(
+    (party_count, threshold): (usize, usize),
+    is_dealt: bool,
+) -> Cluster {
     let mut parameters = SharingParameters::new(party_count, threshold).unwrap();
     if is_dealt {
         parameters = parameters.with_dealt_randomness().unwrap();
@@ -37,7 +41,7 @@ async fn start_cluster((party_count, threshold): (usize, usize), is_dealt: bool)
 }
 
 /// Runs a job whose total is the number of banks, and waits for as long as its archiving takes.
-async fn run_job(cluster: &Cluster) -> Job {
+pub(super) async fn run_job(cluster: &Cluster) -> Job {
     let job = cluster.create_job(&build_parameters("job")).await.unwrap();
     cluster.submit_inputs(&job, 0..cluster.banks.len(), 1).await;
     sleep_seconds(8).await;
@@ -46,8 +50,9 @@ async fn run_job(cluster: &Cluster) -> Job {
 
 /// Returns the shares in the result file of the party `index`.
 fn read_shares(cluster: &Cluster, index: usize) -> Option<Vec<u64>> {
-    let blobs = &cluster.lock_world().nodes[index].blobs;
-    let (_, file) = (blobs.iter()).find(|(name, _)| matches!(name, BlobName::Result(_)))?;
+    let node = &cluster.lock_world().nodes[index];
+    let (_, file) = (node.blobs.iter()).find(|(name, _)| matches!(name, BlobName::Result(_)))?;
+    let file = decrypt_result(node, file);
     Some(Field::Prime.decode_elements(&file[file.len() - SHARE_BYTES..]))
 }
 
