@@ -47,6 +47,8 @@ pub(super) struct Incoming {
     started_targets: PartySet,
     is_verifying: bool,
     outcomes: BTreeMap<PartyId, StorageOutcome>,
+    /// The former values of `outcomes`, which peers may still be relaying.
+    replaced_outcomes: Vec<(PartyId, StorageOutcome)>,
     contacted_at: Timestamp,
     progressed_at: Timestamp,
     admitted_at: Timestamp,
@@ -64,6 +66,7 @@ impl Incoming {
             started_targets: PartySet::default(),
             is_verifying: false,
             outcomes: BTreeMap::new(),
+            replaced_outcomes: Vec::new(),
             contacted_at: now,
             progressed_at: now,
             admitted_at: now,
@@ -304,7 +307,17 @@ impl Incoming {
 
     /// Returns whether the outcome is new.
     pub(super) fn record_outcome(&mut self, party: PartyId, outcome: &StorageOutcome) -> bool {
-        self.outcomes.insert(party, outcome.clone()).as_ref() != Some(outcome)
+        // Mutual upstreams would relay two outcomes of one party forever. So a replaced outcome is
+        // recorded again only if it is a receipt that replaces a refusal.
+        if let Some(current) = self.outcomes.get(&party) {
+            let was_replaced = self.replaced_outcomes.contains(&(party, outcome.clone()));
+            if current == outcome || (was_replaced && (outcome.is_err() || current.is_ok())) {
+                return false;
+            }
+            self.replaced_outcomes.push((party, current.clone()));
+        }
+        self.outcomes.insert(party, outcome.clone());
+        true
     }
 
     /// Drops the payload if `party` has its outcome and no target is to be expected.

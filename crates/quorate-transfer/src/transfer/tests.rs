@@ -806,3 +806,19 @@ fn a_congested_downlink_causes_no_change_of_the_forwarder() {
         assert!(copy_count < 13.1, "{copy_count}");
     }
 }
+
+#[test]
+fn two_alternating_outcomes_of_one_party_are_relayed_a_bounded_number_of_times() {
+    let signature = Signature::from_bytes(&[1; 64]);
+    let refusal = Err(quorate_api::transfer::SignedRefusal {
+        refusal: quorate_api::refusal::Refusal::JobClosed("job".parse().unwrap()),
+        signature,
+    });
+    let mut transfer = incoming::Incoming::new(Timestamp(0), 1);
+    let receipt = Ok(signature);
+    let relayed_count = ([&receipt, &refusal].into_iter().cycle().take(10))
+        .filter(|outcome| transfer.record_outcome(PartyId(0), outcome))
+        .count();
+    assert_eq!(relayed_count, 3);
+    assert_eq!(transfer.list_outcomes(), [(PartyId(0), receipt)]);
+}
