@@ -8,7 +8,8 @@
 confirmation of a whole copy reset the backoff. The pause in the heartbeats while the latency rose counted as congestion, which replaces the fallback to direct copies with another probe.
 An input that is already proposed makes its job wait for that upload.
 
-**Fix.** Those timeouts grow by what the median round trip to the peers exceeds 0.3 s. The median is due to the party's own link, so a single distant peer is still replaced.
+**Fix.** Those timeouts grow with the median round trip to the peers, once it exceeds 0.3 s. The median is due to the party's own link, so a single distant peer is still replaced.
+A probed party keeps the bundle for two round trips, since the request to forward it follows by one. With the longer timeouts alone, the test's first bundle took 28 s.
 
 **Test.** `a_long_round_trip_is_not_taken_for_silence`.
 

@@ -50,7 +50,7 @@ const FORWARDING_TIMEOUT: Duration = Duration::from_millis(1200);
 const FORWARDER_MBIT: u64 = 100;
 /// A forwarder that has returned others' receipts is probably waiting for a slow target.
 const PROVEN_FORWARDER_FACTOR: u32 = 4;
-/// The timeouts allow for round trips of up to this time, and grow by the excess of longer ones.
+/// The timeouts allow for round trips of up to this time, and grow for longer ones.
 const MAX_USUAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(300);
 /// A longer gap between two polls means that this process was frozen.
 const FREEZE_DURATION: Duration = Duration::from_millis(400);
@@ -110,7 +110,7 @@ pub(super) struct RouteSelector {
     /// The rate of the forwarder while it shared the link with the other probed party.
     probe_rate: RateSample,
     silence_timeout: Duration,
-    /// What the sender's own link adds to every answer, beyond [`MAX_USUAL_ROUND_TRIP_TIME`].
+    /// What the timeouts allow for the sender's own link, if it exceeds [`MAX_USUAL_ROUND_TRIP_TIME`].
     excess_delay: Duration,
     fast_copy_mbit: u64,
     saturated_until: Timestamp,
@@ -148,7 +148,8 @@ impl RouteSelector {
     }
 
     pub(super) fn set_round_trip_time(&mut self, time: Duration) {
-        self.excess_delay = time.saturating_sub(MAX_USUAL_ROUND_TRIP_TIME);
+        // Some timeouts leave less than the usual time, so a much longer round trip is added in full.
+        self.excess_delay = (2 * time.saturating_sub(MAX_USUAL_ROUND_TRIP_TIME)).min(time);
     }
 
     pub(super) fn has_recent_route(&self, now: Timestamp) -> bool {

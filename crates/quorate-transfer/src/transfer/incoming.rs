@@ -320,9 +320,16 @@ impl Incoming {
         true
     }
 
-    /// Drops the payload if `party` has its outcome and no target is to be expected.
-    pub(super) fn release_payload(&mut self, now: Timestamp, party: PartyId) {
-        let may_be_probe = self.rate.size_bytes > 0 && now - self.progressed_at < PAYLOAD_LIFETIME;
+    /// Drops the payload if `party` has its outcome and no target is to be expected. The targets follow
+    /// the data by the `round_trip_time` to the sender.
+    pub(super) fn release_payload(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        round_trip_time: Duration,
+    ) {
+        let lifetime = PAYLOAD_LIFETIME.max(2 * round_trip_time);
+        let may_be_probe = self.rate.size_bytes > 0 && now - self.progressed_at < lifetime;
         if matches!(self.state, State::Complete(_))
             && self.outcomes.contains_key(&party)
             && !may_be_probe

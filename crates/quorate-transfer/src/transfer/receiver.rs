@@ -608,7 +608,9 @@ impl Receiver {
             }
         }
         if sender.is_delivered(id, context.responsive_peers) {
-            transfer.release_payload(now, party);
+            let round_trip_time = (self.roster.get_bank_party(id.bank))
+                .map(|peer| context.peer_view.get_round_trip_time(peer));
+            transfer.release_payload(now, party, round_trip_time.unwrap_or_default());
         }
         if let Some(payload) = bank.start_verification(id, party) {
             self.complete_bundles.push_back((id.clone(), payload));

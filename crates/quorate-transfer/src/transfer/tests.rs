@@ -180,9 +180,9 @@ impl Network {
             for party in PartySet::with_all(PARTY_COUNT).iter() {
                 self.deliver_messages(party);
                 if self.now_us.is_multiple_of(20_000) {
-                    let time = (party == OWN_PARTY).then_some(2 * self.added_latency);
                     self.run_party(party, |receiver, context| {
-                        receiver.handle_tick(context, &[time; PARTY_COUNT])
+                        let times = context.peer_view.round_trip_times;
+                        receiver.handle_tick(context, times)
                     });
                 }
                 self.transmit_ranges(party);
@@ -252,6 +252,10 @@ impl Network {
             return;
         }
         let peers = PartySet::with_all(PARTY_COUNT).without_party(party);
+        let round_trip_times: [_; PARTY_COUNT] = std::array::from_fn(|index| {
+            let is_delayed = party == OWN_PARTY || index == OWN_PARTY.to_index();
+            Some(2 * self.added_latency * u32::from(is_delayed))
+        });
         let context = &mut quorate_component::context::Context {
             now: Timestamp(self.now_us),
             party,
@@ -260,6 +264,7 @@ impl Network {
             wall_clock: Default::default(),
             peer_view: quorate_component::peers::PeerView {
                 recent_peers: peers,
+                round_trip_times: &round_trip_times,
                 punctual_peers: if node.is_congested {
                     PartySet::default()
                 } else {

@@ -120,18 +120,16 @@ fn slow_banks_without_a_party_leave_the_pool_to_the_others() {
 
 #[test]
 fn a_long_round_trip_is_not_taken_for_silence() {
-    const LATENCY: Duration = Duration::from_millis(1500);
-    for bandwidth_mbit in [FAST_MBIT, 10] {
-        let mut network = Network::new(bandwidth_mbit);
-        network.added_latency = LATENCY;
-        for index in 0..12 {
-            network.send_from_client(index, build_bank_range(BANK.0, index));
-            // The heartbeats pause while the latency rises.
-            network.nodes[0].is_congested = index == 0;
-            network.run_for(LATENCY);
-            // The probe and the copies take at most a round trip each, and a released copy one more.
-            let stored_count = network.list_stored_transfers(QUORUM_SIZE).len() as u64;
-            assert!(stored_count + 6 > index, "{bandwidth_mbit} Mbit/s: {index}");
-        }
+    const LATENCY_MS: u64 = 1500;
+    let mut network = Network::new(10);
+    network.added_latency = Duration::from_millis(LATENCY_MS);
+    network.run_for(Duration::from_secs(1));
+    for index in 0..3 {
+        network.send_from_client(index, build_bank_range(BANK.0, index));
+        // The probe takes one round trip, and the forwarder's receipts another.
+        let duration_ms = wait_for_receipts(&mut network, index);
+        assert!(duration_ms < 5 * LATENCY_MS, "{index}: {duration_ms}");
     }
+    let copy_count = network.count_sent_copies(OWN_PARTY);
+    assert!(copy_count < 5.5, "{copy_count}");
 }
