@@ -134,6 +134,7 @@ impl Registers {
             sync.sources.insert(from);
         } else {
             self.handle_damaged_parties(context);
+            self.review_unproven_values();
         }
     }
 

@@ -248,14 +248,18 @@ impl Registers {
         }
     }
 
-    /// Returns the proven part of a `vote` in the sync answer of `peer`.
+    /// Returns the proven part of a `vote` in the sync answer of `peer`, which includes its promise.
     pub(super) fn filter_sync_vote(
         &mut self,
         key: &RegisterKey,
         peer: PartyId,
         vote: Vote,
     ) -> Vote {
-        (self.filter_vote(key, peer, vote, Statement::SyncVote)).unwrap_or_default()
+        let promise = Vote {
+            promised: vote.promised,
+            ..Vote::default()
+        };
+        (self.filter_vote(key, peer, vote, Statement::SyncVote)).unwrap_or(promise)
     }
 
     /// Learns the decision that `peer` reports, or defers it.

@@ -232,12 +232,19 @@ fn random_faults_keep_agreement_and_progress() {
 #[ignore = "second tier"]
 fn random_faults_keep_agreement_and_progress_with_delayed_proofs() {
     run_seeds(0..50, Some(|_, _| ProofRequirement::Always));
+    // At three parties, this run depends on what a sync takes from deferred votes.
+    run_seeds(436..437, Some(|_, _| ProofRequirement::Always));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn exhaustive_many_random_faults_keep_agreement_and_progress_with_delayed_proofs() {
-    run_seeds(50..1000, Some(|_, _| ProofRequirement::Always));
+    std::thread::scope(|scope| {
+        for chunk in 0..8 {
+            let seeds = chunk * 500..(chunk + 1) * 500;
+            scope.spawn(move || run_seeds(seeds, Some(|_, _| ProofRequirement::Always)));
+        }
+    });
 }
 
 #[test]
