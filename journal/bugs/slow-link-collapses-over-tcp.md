@@ -26,7 +26,9 @@ until TCP's window shows a fast link. That state outlasts reconnections. A silen
 Submissions then took 8.2, 7.7, 7.1 and 7.8 s, and waits 9.4 to 10.9 s. Without the last of these changes they took 7.3, 8.9 and 12.5 s.
 
 **What remains.** That is still three times the link's time. Each peer has 30 to 50 kB in its socket when the link is reserved, and BBR sends those at 50% of loss for
-about 4 s. With four clusters on four cores, variants with Reno, with a lower threshold for resetting that backlog, and with a smaller `TCP_NOTSENT_LOWAT` took 9 to 32 s, so they could not be compared.
+about 4 s. With four clusters on four cores, variants with Reno, with a lower threshold for resetting that backlog, and with a smaller `TCP_NOTSENT_LOWAT` took 9 to 32 s, so they could not be compared. Beside only one small
+cluster, the lower threshold took 6.9, 13.9 and 19.1 s, and the smaller `TCP_NOTSENT_LOWAT` 7.9, 7.6, 7.6 and 16.8 s. Neither was kept.
+`quorate-bench slow-bank` at 1 Mbit/s waited 8.4 and 9.4 s over TCP.
 
 **Rejected.** Ending the datagrams at every reservation: fast lossy links are reserved for a moment too. A pause of 20 s after heavy loss alone
 was tried: it expired between two jobs, missed the links of the slow party itself, and submissions still took 16 to 104 s on a saturated host.
