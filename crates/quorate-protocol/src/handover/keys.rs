@@ -29,11 +29,19 @@ pub(crate) fn select_proof_requirement(key: &RegisterKey, value: &[u8]) -> Proof
     }
 }
 
-/// Admits a peer's seal if `is_successor_ready`, and its nonces after the seal. Before that, a nonce is proven
+/// Admits a peer's seal if `is_successor_ready`, and its nonces if `admits_nonces`. Otherwise a nonce is proven
 /// by this party's own proposal. The successor must be certified.
-pub(super) fn admit_values(registers: &mut Registers, is_successor_ready: bool) {
+pub(super) fn admit_values(
+    registers: &mut Registers,
+    is_successor_ready: bool,
+    admits_nonces: bool,
+) {
     for (key, value) in registers.list_unproven_values(GROUP) {
-        if registers.is_sealed() || (key.index.kind == SEAL && is_successor_ready) {
+        let is_admitted = match key.index.kind {
+            SEAL => is_successor_ready || registers.is_sealed(),
+            _ => admits_nonces,
+        };
+        if is_admitted {
             registers.admit_value(&key, &value);
         }
     }

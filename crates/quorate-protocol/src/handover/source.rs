@@ -44,6 +44,8 @@ pub(crate) struct HandoverSource {
     new_parties: BTreeMap<(Digest, PartyId), NewParty>,
     /// Since when the announcements have shown a quorum of the certified successor that can start.
     startable_since: Option<Timestamp>,
+    /// When this process first saw its party sealed.
+    sealed_at: Option<Timestamp>,
     /// Follows this party's own log, so that a report hashes only the last entries.
     log: LogCopy,
     report: Option<Report>,
@@ -60,6 +62,7 @@ impl HandoverSource {
             is_seal_forced: false,
             blob_bytes: 0,
             startable_since: None,
+            sealed_at: None,
             identity,
             new_parties: BTreeMap::new(),
             log: LogCopy::default(),
@@ -296,7 +299,10 @@ impl HandoverSource {
     /// is lost before the seal thus leaves its party's nonce register to the next one.
     fn propose_values(&mut self, now: Timestamp, registers: &mut Registers, successor: &Roster) {
         let is_imminent = self.has_quorum(successor, |progress| progress.is_ready);
-        admit_values(registers, is_imminent);
+        // An invented nonce must not precede the announced one, but that of a lost store may be accepted already.
+        self.sealed_at = self.sealed_at.or(registers.is_sealed().then_some(now));
+        let admits_nonces = (self.sealed_at).is_some_and(|time| now - time > ANNOUNCEMENT_LIFETIME);
+        admit_values(registers, is_imminent, admits_nonces);
         registers.set_removals_paused(is_imminent || registers.is_sealed());
         for (party, progress) in self.iter_progress(successor) {
             if progress.nonce.is_some() && registers.is_sealed() {

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use quorate_sim::Simulation;
+use quorate_protocol::message::Message;
+use quorate_protocol::results::ResultMessage;
 use quorate_sim::history::FaultKind;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_sim::{Scenario, Simulation};
+use quorate_types::ids::{PartyId, PartySet, encode_value};
 
 use crate::common::{TestResult, select_parties};
 use crate::party_changes::{
@@ -75,6 +77,13 @@ fn disks_that_are_replaced_before_the_seal_start_the_new_epoch_with_a_bare_quoru
 }
 
 #[test]
+#[ignore = "second tier"]
+fn disks_that_are_lost_after_the_decision_only_delay_the_seal() -> TestResult {
+    ([125_000_100, 1_140_625_225].into_iter())
+        .try_for_each(|seed| Scenario::from_seed(seed).run_simulation().map(drop))
+}
+
+#[test]
 fn the_last_announcement_of_a_stopped_party_completes_no_quorum_for_the_seal() -> TestResult {
     let (mut simulation, spares) = start_with_spares(3, 3, 3)?;
     let simulation = &mut simulation;
@@ -87,6 +96,40 @@ fn the_last_announcement_of_a_stopped_party_completes_no_quorum_for_the_seal() -
     simulation.run_for(10 * SECOND);
     assert!(!is_sealed(simulation));
     simulation.end_fault(second_outage);
+    wait_for_retirement(simulation, 1, PartySet::default())
+}
+
+/// Replaces each nonce that party 0 sends, and drops the true nonces of the other parties.
+fn forge_nonces(sender: PartyId, message: &mut Message) {
+    // The length of a register's value, and the tag of `Some`.
+    const PREFIX: [u8; 2] = [33, 1];
+    const FORGED_NONCE: [u8; 32] = [7; 32];
+    let Message::Register(inner) = message else {
+        return;
+    };
+    let original = encode_value(inner);
+    let mut forged = original.clone();
+    for (index, window) in original.windows(34).enumerate() {
+        if window.starts_with(&PREFIX) && forged[index..].starts_with(&PREFIX) {
+            forged[index + 2..][..32].copy_from_slice(&FORGED_NONCE);
+        }
+    }
+    match postcard::from_bytes(&forged) {
+        Ok(value) if sender == PartyId(0) || forged == original => *inner = value,
+        _ => *message = ResultMessage::Holdings(Vec::new()).into(),
+    }
+}
+
+#[test]
+fn one_party_cannot_void_the_nonces_of_the_new_parties() -> TestResult {
+    let simulation = &mut start_parties(4, 5)?;
+    simulation.start_party_changes(&[rekey_parties([1])]);
+    wait_for_decision(simulation)?;
+    simulation.set_filtered_receivers(select_parties(1..4));
+    simulation.set_message_filter(forge_nonces);
+    simulation.run_until("the epoch is sealed", TIMEOUT, is_sealed)?;
+    simulation.run_for(SECOND);
+    simulation.set_message_filter(|_, _| {});
     wait_for_retirement(simulation, 1, PartySet::default())
 }
 
