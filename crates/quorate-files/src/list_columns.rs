@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use quorate_circuit::report::RowMap;
+use quorate_circuit::report::{MAX_LIMIT_HUNDREDTHS, RowMap};
 
-use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, DecimalParser, Rounding};
+use crate::amount::{DecimalParser, Rounding};
 use crate::counterparties::{COLUMNS, CounterpartyList, ID_COLUMN};
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::exposures::check_value_column;
@@ -15,9 +15,6 @@ use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
 use crate::table::{
     Cell, Column, ColumnType, TableSource, matches_column, read_table_with_headings,
 };
-
-/// A limit applies to the total of up to 100 banks.
-const MAX_LIMIT_HUNDREDTHS: i64 = 100 * AMOUNT_LIMIT_HUNDREDTHS;
 
 /// The cell of one counterparty.
 pub(crate) struct ListCell {

@@ -10,6 +10,9 @@ use crate::integer::{combine_values, encode_integers};
 use crate::stage::NodeId;
 use crate::{Builder, ProgramError};
 
+/// The exclusive bound of the absolute value of a row's limit, which applies to the total of up to 100 banks.
+pub const MAX_LIMIT_HUNDREDTHS: i64 = 100 * AMOUNT_LIMIT_HUNDREDTHS;
+
 /// A report ranks each mapped total minus its limit, and releases only the rows above their limits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportMapping {
@@ -27,7 +30,7 @@ impl ReportMapping {
         self.bank_count = self.bank_count.max(bank_count);
     }
 
-    /// Checks the mapping against the `parameters` that have it, and that its limits are in the range of an amount.
+    /// Checks the mapping against the `parameters` that have it, and that its limits are below [`MAX_LIMIT_HUNDREDTHS`].
     pub(super) fn validate_limits(
         &self,
         parameters: &ReportParameters,
@@ -44,9 +47,9 @@ impl ReportMapping {
             }
         }
         // A higher one would let the creator choose the group limit, at which a bank's client refuses its input.
-        if self.get_max_limit() >= AMOUNT_LIMIT_HUNDREDTHS as u128 {
+        if self.get_max_limit() >= MAX_LIMIT_HUNDREDTHS as u128 {
             return refuse(format!(
-                "the largest limit is {} hundredths, expected less than {AMOUNT_LIMIT_HUNDREDTHS}",
+                "the largest limit is {} hundredths, expected less than {MAX_LIMIT_HUNDREDTHS}",
                 self.get_max_limit()
             ));
         }

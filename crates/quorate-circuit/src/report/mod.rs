@@ -40,7 +40,7 @@ mod variables;
 pub use bounds::{can_outgrow_tables, compute_amount_limit, compute_gross_limit};
 pub use holders::HolderRule;
 pub use ids::{fold_id_case, normalize_id, trim_id};
-pub use mapping::ReportMapping;
+pub use mapping::{MAX_LIMIT_HUNDREDTHS, ReportMapping};
 pub use output::ReportRow;
 pub use parameters::{
     AMOUNT_LIMIT_HUNDREDTHS, MAX_COUNTERPARTY_COUNT, ReportParameters, ReportView, TopKAlgorithm,

@@ -311,8 +311,8 @@ fn an_input_of_another_list_is_mapped_before_the_sum() -> TestResult {
 
 /// A higher limit could overflow a total, and would lower the group limit of the banks.
 #[test]
-fn a_limit_beyond_that_of_an_amount_is_refused() {
-    const MAX_LIMIT: i64 = MAX_AMOUNT;
+fn only_a_limit_that_no_list_can_have_is_refused() {
+    const MAX_LIMIT: i64 = 10i64.pow(17) - 1;
     let validate_limit =
         |limit| build_parameters(build_identity(3), Some(limit), 1).validate_limits();
     validate_limit(|_| MAX_LIMIT).unwrap();
