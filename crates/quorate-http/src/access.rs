@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::{Method, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -214,10 +214,22 @@ fn guard_stream(
 
 /// Returns the path of `uri` with the [`LOGGED_PARAMETERS`].
 fn describe_object(uri: &Uri) -> String {
-    let pairs = (uri.query().unwrap_or_default().split('&')).filter(|pair| {
-        pair.split_once('=')
-            .is_some_and(|(name, _)| LOGGED_PARAMETERS.contains(&name))
-    });
-    let text = Vec::from_iter([uri.path()].into_iter().chain(pairs)).join(" ");
+    // The handlers decode a name, so its spelling must not keep it out of the log.
+    let pairs = Query::<Vec<(String, String)>>::try_from_uri(uri).map(|query| query.0);
+    let pairs = (pairs.into_iter().flatten())
+        .filter(|(name, _)| LOGGED_PARAMETERS.contains(&name.as_str()))
+        .map(|(name, value)| format!("{name}={value}"));
+    let text = Vec::from_iter([uri.path().to_owned()].into_iter().chain(pairs)).join(" ");
     text.chars().take(MAX_LOGGED_LENGTH).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_escaped_parameter_name_is_logged_and_an_amount_is_not() {
+        let uri = Uri::from_static("/v1/jobs/a/result?re%70ort=all&expect_total=5");
+        assert_eq!(describe_object(&uri), "/v1/jobs/a/result report=all");
+    }
 }
