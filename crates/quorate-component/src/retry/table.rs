@@ -16,7 +16,9 @@ use crate::context::Context;
 use crate::peers::timeouts::{MEASUREMENT_LIFETIME, SILENT_LINK_TIMEOUTS};
 
 /// Each piece counts as at least this size, which bounds the number of requests.
-const MIN_PIECE_BYTES: usize = 8 << 10;
+const MIN_PIECE_BYTES: u64 = 8 << 10;
+/// Under a small limit a piece counts as less, so that this many small items can be requested together.
+const MIN_REQUEST_COUNT: u64 = 64;
 
 #[derive(Clone)]
 struct Source {
@@ -27,6 +29,8 @@ struct Source {
 
 struct Request {
     size_bytes: usize,
+    /// What each piece takes of a window.
+    counted_bytes: u64,
     /// The sources whose pieces have not arrived.
     pending: BTreeMap<PartyId, RequestStart>,
     pieces: BTreeMap<PartyId, Bytes>,
@@ -127,8 +131,10 @@ impl<Key: Ord> RequestTable<Key> {
         size_bytes: usize,
         sources: PartySet,
     ) -> &mut Request {
+        let share_bytes = self.max_bytes / (MIN_REQUEST_COUNT * self.piece_count as u64);
         let mut request = Request {
             size_bytes,
+            counted_bytes: (size_bytes as u64).max(share_bytes.clamp(1, MIN_PIECE_BYTES)),
             pending: BTreeMap::new(),
             pieces: BTreeMap::new(),
             sent_at: now,
@@ -136,7 +142,7 @@ impl<Key: Ord> RequestTable<Key> {
         };
         for source in sources.iter() {
             let window = &mut self.sources[source.to_index()].window;
-            let start = window.start_request(now, request.get_counted_bytes());
+            let start = window.start_request(now, request.counted_bytes);
             request.pending.insert(source, start);
         }
         self.requested_at = now;
@@ -262,7 +268,7 @@ impl<Key: Ord> RequestTable<Key> {
             && let Some(start) = request.pending.remove(&sender)
         {
             let source = &mut self.sources[sender.to_index()];
-            (source.window).record_delivery(now, start, request.get_counted_bytes());
+            (source.window).record_delivery(now, start, request.counted_bytes);
             (source.failed_at, self.delivered_at) = (None, now);
             if now - request.sent_at < self.backoff.get_delay(SILENT_LINK_TIMEOUTS) / 4 {
                 self.backoff.record_success();
@@ -280,13 +286,9 @@ impl Request {
         self.pending.keys().copied().collect()
     }
 
-    fn get_counted_bytes(&self) -> u64 {
-        self.size_bytes.max(MIN_PIECE_BYTES) as u64
-    }
-
     fn release_bytes(&self, sources: &mut [Source]) {
         for source in self.pending.keys() {
-            (sources[source.to_index()].window).release_bytes(self.get_counted_bytes());
+            (sources[source.to_index()].window).release_bytes(self.counted_bytes);
         }
     }
 }

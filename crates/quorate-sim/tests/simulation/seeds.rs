@@ -181,12 +181,10 @@ fn the_tag_of_a_short_first_layer_is_not_compared_between_attempts() {
     run_seed(FIRST_DEALT_SEED + 6433);
 }
 
-/// The quorum needs a party that recovers many small masks. The seed's `catch_up_window_bytes` of 16 KiB
-/// admits one request at a time.
+/// The quorum needs a party that recovers many small masks. The seed's `catch_up_window_bytes` is 16 KiB.
 const SERIAL_MASKS_SEED: u64 = FIRST_DEALT_SEED + 5343;
 
 #[test]
-#[should_panic(expected = "Resumption: job job-0 was due and had a quorum")]
 #[ignore = "second tier"]
 fn masks_are_recovered_within_the_time_to_resume_under_a_small_window() {
     run_seed(SERIAL_MASKS_SEED);

@@ -121,3 +121,12 @@ fn timeout_doubles_and_requests_stay_while_all_helpers_deliver_late() {
         assert!(request_items(table, context, 1).is_empty());
     });
 }
+
+#[test]
+fn a_small_limit_admits_many_small_items_and_bounds_their_number() {
+    run_test(4, |table, context| {
+        *table = RequestTable::new(6, 4, (16 << 10, 16 << 10));
+        let sources = (0..=u8::MAX).map(|key| table.start_request(context, key, 8, context.peers));
+        assert_eq!(sources.flatten().count(), 64);
+    });
+}
