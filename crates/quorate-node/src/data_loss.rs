@@ -43,7 +43,7 @@ fn refuse_retired_backup(stores: &PartyStores, chain: &Chain, name: &str) -> Res
     });
     for roster in chain.iter_retired_epochs().filter(|_| !has_live_store) {
         if let Some(owner) = StoreOwner::find_by_name(&roster, name)
-            && stores.has_restored_blobs(owner)?
+            && (stores.has_restored_blobs(owner)? || stores.has_unreplaced_blobs(owner)?)
         {
             let successor = (chain.get_roster().iter_epochs())
                 .take_while(|later| later.get_epoch() != roster.get_epoch());

@@ -32,6 +32,8 @@ pub(crate) enum Erasure {
     AllStores,
     /// A restored backup may be the only copy, until the party has recovered the live epoch from its peers.
     ExceptRestoredStores,
+    /// A process that has not seen the retirement cannot tell whether the state file was restored with the store.
+    ExceptUnreplacedStores,
 }
 
 /// The steps of a [`StoreTask`] that have succeeded, and the errors of the others.
@@ -99,6 +101,7 @@ impl StoreTask {
         let name = find_member_name(&self.files, self.chain.get_roster())?;
         self.chain.iter_retired_epochs().find_map(|roster| {
             let owner = StoreOwner::find_by_name(&roster, &name)?;
+            (!self.stores.may_be_rolled_back(&roster).ok()?).then_some(())?;
             let stored = self.stores.load_latest_store(owner).ok()??;
             Some((roster.get_epoch_version(), stored))
         })
@@ -136,7 +139,10 @@ impl StoreTask {
     /// Returns whether no retired store of the member `name` is left.
     fn erase_stores(&self, name: &str, erasure: Erasure) -> Result<bool, StorageError> {
         let erase_store = |owner| {
-            if erasure == Erasure::ExceptRestoredStores && self.stores.has_restored_blobs(owner)? {
+            if (erasure != Erasure::AllStores && self.stores.has_restored_blobs(owner)?)
+                || (erasure == Erasure::ExceptUnreplacedStores
+                    && self.stores.has_unreplaced_blobs(owner)?)
+            {
                 tracing::warn!(
                     "the restored store of a retired epoch is erased once this party has recovered the current one"
                 );

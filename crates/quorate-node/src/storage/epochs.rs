@@ -21,8 +21,10 @@ use super::{
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
 /// The copy of the chain file in the directory of a store, and so in its backups.
 pub(super) const CHAIN_FILE_NAME: &str = "roster.chain";
-/// The first byte of a chain file.
-const CHAIN_FORMAT_VERSION: u8 = 1;
+/// The first byte of a chain file. Release 0.4.0 ignores this version, and so keeps a store that was restored for it.
+const CHAIN_FORMAT_VERSION: u8 = 2;
+/// The same layout, as release 0.4.0 writes it.
+const FIRST_CHAIN_FORMAT_VERSION: u8 = 1;
 
 /// The stores of one party. No other process opens or erases them while this or one of them is open.
 #[derive(Clone)]
@@ -75,17 +77,52 @@ impl StorageConfig {
         }
     }
 
-    /// Extends `roster` by the chain files. They have their own signatures, so an invalid one is ignored.
-    pub(crate) fn load_chain(&self, roster: Roster) -> Result<Chain, StorageError> {
-        let mut chain = Chain::new(roster);
+    /// Returns the chain format of the release that has last written the state file, or 0 if that has no chain file.
+    ///
+    /// A chain file of a later format is *abandoned*: the operator has since gone back to the earlier release, whose
+    /// cluster has neither made those changes nor retired its epoch.
+    fn read_chain_version(&self) -> Result<u8, StorageError> {
+        Ok(match state_slots::read_format_version(&self.state_file)? {
+            Some(..=2) => 0,
+            Some(3) => FIRST_CHAIN_FORMAT_VERSION,
+            Some(4..) | None => CHAIN_FORMAT_VERSION,
+        })
+    }
+
+    /// Returns the path, the format version and the content of each chain file that decodes.
+    fn read_chain_files(&self) -> Result<Vec<(PathBuf, u8, ChainUpdate)>, StorageError> {
+        let mut chain_files = Vec::new();
         for path in self.list_chain_paths(self.list_stored_epochs()?) {
             let data = match fs::read(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 outcome => outcome.with_path(&path)?,
             };
-            if let Ok((CHAIN_FORMAT_VERSION, update)) =
-                postcard::from_bytes::<(u8, ChainUpdate)>(&data)
+            if let Ok((version @ FIRST_CHAIN_FORMAT_VERSION..=CHAIN_FORMAT_VERSION, update)) =
+                postcard::from_bytes(&data)
             {
+                chain_files.push((path, version, update));
+            }
+        }
+        Ok(chain_files)
+    }
+
+    /// Deletes the abandoned chain files, which a converted state file would no longer reveal.
+    fn remove_abandoned_chains(&self) -> Result<(), StorageError> {
+        let max_version = self.read_chain_version()?;
+        for (path, version, _) in self.read_chain_files()? {
+            if version > max_version {
+                tracing::warn!(path = %path.display(), "deleting the chain file of an upgrade that was rolled back");
+                (fs::remove_file(&path).and_then(|()| files::sync_parent(&path))).with_path(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Extends `roster` by the chain files that are not abandoned. They have their own signatures, so an invalid one is ignored.
+    pub(crate) fn load_chain(&self, roster: Roster) -> Result<Chain, StorageError> {
+        let (mut chain, max_version) = (Chain::new(roster), self.read_chain_version()?);
+        for (_, version, update) in self.read_chain_files()? {
+            if version <= max_version {
                 chain.apply_update(update);
             }
         }
@@ -107,7 +144,7 @@ impl StorageConfig {
 }
 
 impl PartyStores {
-    /// Locks the state file, and creates it and the data directory if they are missing.
+    /// Locks the state file, creates it and the data directory if they are missing, and deletes abandoned chain files.
     pub(crate) fn lock_files(config: &StorageConfig) -> Result<Self, StorageError> {
         let (directory, path) = (&config.data_directory, &config.state_file);
         files::create_directory(directory).with_path(directory)?;
@@ -117,6 +154,7 @@ impl PartyStores {
         if (path.canonicalize().with_path(path)?).starts_with(canonical_directory) {
             return Err(StorageError::StateInsideData(path.clone()));
         }
+        config.remove_abandoned_chains()?;
         Ok(Self {
             config: config.clone(),
             _state_file_lock: file.into(),
@@ -155,6 +193,14 @@ impl PartyStores {
         Ok(free_bytes.saturating_sub(MIN_HEADROOM_BYTES))
     }
 
+    /// Returns whether the state file may have been restored with the store of the retired epoch of `roster`: it is of
+    /// an earlier release, or a chain file has the retirement already. The store then proves nothing about later epochs.
+    pub(crate) fn may_be_rolled_back(&self, roster: &Roster) -> Result<bool, StorageError> {
+        let chain = self.config.load_chain(roster.clone())?;
+        Ok(self.config.read_chain_version()? < CHAIN_FORMAT_VERSION
+            || (chain.iter_retired_epochs()).any(|retired| retired.get_epoch() == roster.get_epoch()))
+    }
+
     /// Returns the records of the closed store of `owner`, if it is the latest one in the state file.
     pub(crate) fn load_latest_store(
         &self,
@@ -179,8 +225,10 @@ impl PartyStores {
         chain: &Chain,
         epoch_versions: &[u32],
     ) -> Result<(), StorageError> {
+        // Until a store has converted the state file, the current version would count as abandoned.
+        let version = (self.config.read_chain_version()?).max(FIRST_CHAIN_FORMAT_VERSION);
+        let data = [vec![version], encode_chain(chain)].concat();
         // Each file is attempted, since they may be on different volumes.
-        let data = encode_chain(chain);
         (self.config.list_chain_paths(epoch_versions.iter().copied()))
             .iter()
             .map(|path| files::write_durably(path, &data).with_path(path))
@@ -188,7 +236,7 @@ impl PartyStores {
     }
 }
 
-/// Returns the content of a chain file.
+/// Returns the content of a chain file after its version.
 pub(crate) fn encode_chain(chain: &Chain) -> Vec<u8> {
-    encode_value(&(CHAIN_FORMAT_VERSION, chain.build_update(0)))
+    encode_value(&chain.build_update(0))
 }

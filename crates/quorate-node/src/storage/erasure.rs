@@ -7,11 +7,13 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
+use quorate_protocol::host::is_store_active;
+
 use super::blob_files::{is_blob_file, list_directory_names};
 use super::epochs::CHAIN_FILE_NAME;
 use super::record_store::LOG_FILE_NAME;
 use super::state_slots::{self, SLOT_SIZE_BYTES};
-use super::{PartyStores, StorageError, StoreOwner, WithPath, files, frame};
+use super::{PartyStores, StorageError, StoreOwner, WithPath, files, frame, read_records};
 
 impl PartyStores {
     /// Returns whether the store of `owner` has blobs although the state file does not count it as intact, as
@@ -19,13 +21,31 @@ impl PartyStores {
     pub(crate) fn has_restored_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
         let slots = state_slots::read_store_slots(&self.config.state_file, owner)?;
         let latest = slots.iter().max_by_key(|slot| slot.write_count);
+        Ok(latest.is_none_or(|slot| slot.state.is_damaged) && self.has_blobs(owner)?)
+    }
+
+    /// Returns whether the store of `owner` has blobs although no later store is intact and active, as after its restore
+    /// with the state file.
+    pub(crate) fn has_unreplaced_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
+        let slots = state_slots::read_slots(&self.config.state_file, owner.member)?;
+        let latest = (slots.iter())
+            .filter(|slot| slot.store.epoch_version > owner.store.epoch_version)
+            .max_by_key(|slot| (slot.store.epoch_version, slot.write_count));
+        // The state file counts a store as intact before that has taken over or recovered anything.
+        let is_replaced = latest.is_some_and(|slot| {
+            let log_path = self.config.get_log_path(slot.store.epoch_version);
+            !slot.state.is_damaged
+                && read_records(&log_path).is_ok_and(|records| is_store_active(&records))
+        });
+        Ok(!is_replaced && self.has_blobs(owner)?)
+    }
+
+    fn has_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
         let config = self.config.select_version(owner.store.epoch_version);
-        if latest.is_none_or(|slot| slot.state.is_damaged) {
-            for name in list_directory_names() {
-                let path = config.data_directory.join(name);
-                if !list_blob_files(&path).with_path(&path)?.is_empty() {
-                    return Ok(true);
-                }
+        for name in list_directory_names() {
+            let path = config.data_directory.join(name);
+            if !list_blob_files(&path).with_path(&path)?.is_empty() {
+                return Ok(true);
             }
         }
         Ok(false)

@@ -5,7 +5,10 @@
 //!
 //! A commit is acknowledged once it is durable in the log, and the state file durably counts it or has a
 //! copy of it. The copy lets both files be synced at once. A start appends the copies that the log lacks.
+//! Those that the log refuses stay in the state file, and precede the next commit.
 
+use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
@@ -53,6 +56,10 @@ pub(super) struct RecordStore {
     sync_pool: SyncPool,
     state: PartyState,
     sequence: u64,
+    /// The copies that the log has refused at the start, oldest first.
+    unlogged_copies: VecDeque<AppendedCommit>,
+    /// Whether the state file still has the copies of an earlier incarnation.
+    has_earlier_copies: bool,
     /// Whether neither file had any content when the store was opened.
     is_new: bool,
     /// The directory of the snapshots, once it has been compared with the stamp. Each commit then renews that.
@@ -78,11 +85,28 @@ impl RecordStore {
             owner.store.digest,
             Arc::clone(&statistics),
         )?;
-        if let Some(state) = loaded.as_mut() {
-            append_copies(&mut log, state, copies);
+        let mut unlogged_copies = VecDeque::new();
+        if let Some(state) = loaded.as_mut()
+            && is_complete(*state, log.get_position(), &copies)
+        {
+            unlogged_copies = select_copies(log.get_position(), copies);
+            if let Err(error) = append_copies(&mut log, &mut unlogged_copies) {
+                tracing::warn!(%error, "cannot append the last commit to the record log");
+            }
+            state.position = log.get_position();
         }
         let state = derive_start_state(loaded, log.get_position());
         state_file.write_all_slots(state).with_path(state_path)?;
+        if unlogged_copies.is_empty() {
+            state_file.remove_copies().with_path(state_path)?;
+        }
+        let mut records = log.get_records().clone();
+        for (key, value) in unlogged_copies.iter().flat_map(|copy| &copy.changes) {
+            match value {
+                Some(value) => records.insert(key.clone(), value.clone()),
+                None => records.remove(key),
+            };
+        }
         state_slots::remove_separate_file(state_path, owner)?;
         statistics
             .is_damaged
@@ -97,7 +121,7 @@ impl RecordStore {
                 DiskCondition::Intact
             },
             incarnation: state.incarnation,
-            records: log.get_records().clone(),
+            records,
             ..StoredState::default()
         };
         let store = Self {
@@ -109,6 +133,8 @@ impl RecordStore {
             sync_pool: SyncPool::new(2 * MAX_PENDING_COMMIT_COUNT).with_path(directory)?,
             state,
             sequence: 0,
+            has_earlier_copies: !unlogged_copies.is_empty(),
+            unlogged_copies,
             statistics,
         };
         Ok((store, stored))
@@ -165,6 +191,13 @@ impl RecordStore {
         is_marked_intact: bool,
         handles: Option<SyncHandles>,
     ) -> io::Result<PendingCommit> {
+        if self.has_earlier_copies {
+            append_copies(&mut self.log, &mut self.unlogged_copies)?;
+            self.state.position = self.log.get_position();
+            self.state_file.write_all_slots(self.state)?;
+            self.state_file.remove_copies()?;
+            self.has_earlier_copies = false;
+        }
         if self.is_restored {
             changes.insert(0, (UNCHECKED_FILES_KEY.into(), Some(Bytes::new())));
         }
@@ -229,30 +262,38 @@ impl RecordStore {
 }
 
 /// Returns whether a log at `log_position` has every commit that `state` counts.
-fn is_complete(state: PartyState, log_position: LogPosition) -> bool {
-    // Only a crash of the last run leaves the log ahead. A log of another incarnation is a backup, even
-    // if a wrong clock has made its incarnation greater.
-    log_position == state.position
-        || (log_position > state.position && log_position.incarnation == state.incarnation)
+fn is_complete(state: PartyState, log_position: LogPosition, copies: &[AppendedCommit]) -> bool {
+    // Only a crash of the last run leaves the log ahead, by its own commits or by appended copies. Another log of
+    // another incarnation is a backup, even if a wrong clock has made its incarnation greater.
+    let is_of_last_run = log_position.incarnation == state.incarnation
+        || copies.iter().any(|copy| copy.position == log_position);
+    log_position == state.position || (log_position > state.position && is_of_last_run)
 }
 
-/// Appends the `copies` that continue a complete `log`. The counter of `state` includes them, so the
-/// log is damaged if it does not accept one.
-fn append_copies(log: &mut RecordLog, state: &mut PartyState, copies: Vec<AppendedCommit>) {
+/// Returns the `copies` that continue a log at `position`, in their order.
+fn select_copies(mut position: LogPosition, mut copies: Vec<AppendedCommit>) -> VecDeque<AppendedCommit> {
     // A commit that has failed has the same predecessor as the next one.
-    while is_complete(*state, log.get_position())
-        && let Some(copy) = (copies.iter())
-            .filter(|copy| copy.previous_position == log.get_position())
-            .filter(|copy| copy.position.incarnation == state.incarnation)
-            .max_by_key(|copy| copy.position)
-    {
-        state.position = copy.position;
-        if let Err(error) = log.commit_changes(copy.position, copy.changes.clone()) {
-            tracing::warn!(%error, "cannot append the last commit to the record log");
+    copies.sort_by_key(|copy| (copy.previous_position, Reverse(copy.position)));
+    copies.retain(|copy| {
+        let is_next = copy.previous_position == position;
+        if is_next {
+            position = copy.position;
         }
-    }
+        is_next
+    });
+    copies.into()
 }
 
+/// Moves `copies` to `log`, up to the first that it refuses.
+fn append_copies(log: &mut RecordLog, copies: &mut VecDeque<AppendedCommit>) -> io::Result<()> {
+    while let Some(copy) = copies.front() {
+        log.commit_changes(copy.position, copy.changes.clone())?;
+        copies.pop_front();
+    }
+    Ok(())
+}
+
+/// The counter of `loaded` equals `log_position` if the log is complete.
 fn derive_start_state(loaded: Option<PartyState>, log_position: LogPosition) -> PartyState {
     let previous = loaded.unwrap_or_default();
     // The clock keeps incarnations increasing when the state file is lost together with the data.
@@ -260,6 +301,6 @@ fn derive_start_state(loaded: Option<PartyState>, log_position: LogPosition) -> 
     PartyState {
         incarnation: (previous.incarnation.max(log_position.incarnation) + 1).max(clock_ms as u64),
         position: previous.position.max(log_position),
-        is_damaged: previous.is_damaged || loaded.is_none() || !is_complete(previous, log_position),
+        is_damaged: previous.is_damaged || loaded.is_none() || previous.position != log_position,
     }
 }

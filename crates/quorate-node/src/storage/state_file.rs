@@ -160,9 +160,13 @@ impl StateFile {
         files::probe_file(&self.file)
     }
 
-    /// Writes `state` to both alternating slots, so that it survives the corruption of one, and removes the others.
+    /// Writes `state` to both alternating slots, so that it survives the corruption of one.
     pub(super) fn write_all_slots(&mut self, state: PartyState) -> io::Result<()> {
-        (0..SLOT_COUNT).try_for_each(|_| self.write_state(state))?;
+        (0..SLOT_COUNT).try_for_each(|_| self.write_state(state))
+    }
+
+    /// Clears all slots but the alternating ones.
+    pub(super) fn remove_copies(&self) -> io::Result<()> {
         state_slots::clear_region(&self.file, self.owner, UNSYNCED_SLOT_OFFSET)
     }
 }

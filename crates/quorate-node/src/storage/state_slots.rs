@@ -55,6 +55,24 @@ pub(super) fn read_slots(path: &Path, member: Digest) -> Result<Vec<Slot>, Stora
     read_file(path, StoreOwner::from(member).store)
 }
 
+/// Returns the highest format version of the alternating slots in the state file at `path`, whoever owns it.
+pub(super) fn read_format_version(path: &Path) -> Result<Option<u32>, StorageError> {
+    let content = read_content(path)?;
+    let slots = (content.chunks(REGION_SIZE_BYTES))
+        .flat_map(|region| region.chunks(SLOT_SIZE_BYTES).take(SLOT_COUNT));
+    let decode_version = |mut slot| {
+        frame::decode_frame(&mut slot, &mut frame::FIRST_KEY.clone()).map(|(version, _): (u32, Digest)| version)
+    };
+    Ok(slots.filter_map(decode_version).max())
+}
+
+fn read_content(path: &Path) -> Result<Vec<u8>, StorageError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        outcome => outcome.with_path(path),
+    }
+}
+
 /// Returns the valid slots of the store of `owner`.
 pub(super) fn read_store_slots(path: &Path, owner: StoreOwner) -> Result<Vec<Slot>, StorageError> {
     let mut slots = read_slots(path, owner.member)?;
@@ -92,10 +110,7 @@ pub(super) fn remove_separate_file(path: &Path, owner: StoreOwner) -> Result<(),
 
 /// Every header must have the digest of `first_store`. A slot that names no store belongs to that one.
 fn read_file(path: &Path, first_store: StoreId) -> Result<Vec<Slot>, StorageError> {
-    let content = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        outcome => outcome.with_path(path)?,
-    };
+    let content = read_content(path)?;
     let mut slots = Vec::new();
     for region in content.chunks(REGION_SIZE_BYTES) {
         let offsets = ((0..=UNSYNCED_SLOT_OFFSET).step_by(SLOT_SIZE_BYTES))

@@ -181,6 +181,23 @@ fn backups_of_a_retired_epoch_are_refused_and_recovered_by_the_named_steps() {
 
 #[test]
 #[ignore = "second tier"]
+fn a_retired_store_that_is_restored_with_its_state_file_is_kept() {
+    let consortium = &mut start_with_report();
+    restart_after(consortium, "mkdir backup; cp -a data party.state backup", &BANKS);
+    (consortium.run_as(DESK, "cluster status --wait")).expect_success();
+    remove_last_party(consortium);
+    restart_after(consortium, "rm -r data; cp -a backup/* .", &BANKS[..3]);
+    assert_no_quorum(consortium, "other");
+    restart_after(consortium, "", &BANKS[..3]);
+    assert_no_quorum(consortium, "other");
+    assert!(consortium.get_path("alder/data/records.log").exists());
+    consortium.kill_party("alder");
+    (consortium.run_quorate("party accept-data-loss --config alder/party.toml"))
+        .expect_error(1, "delete alder/party.state.chain");
+}
+
+#[test]
+#[ignore = "second tier"]
 fn restored_hosts_take_the_roster_from_their_backups_and_from_a_client() {
     let consortium = &mut start_with_report();
     remove_last_party(consortium);

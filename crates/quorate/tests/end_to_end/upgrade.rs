@@ -192,3 +192,40 @@ fn a_change_of_the_parties_of_0_4_0_keeps_all_inputs_and_results() {
 fn a_change_of_the_parties_of_0_4_0_keeps_all_inputs_and_results_with_dealt_randomness() {
     check_party_change("0.4.0-dealt-change");
 }
+
+/// An operator goes back by restoring `data/`, `party.state` and the configuration, which leaves the chain file.
+#[test]
+#[ignore = "second tier"]
+fn a_second_upgrade_ignores_the_retirement_that_followed_the_first() {
+    for name in ["0.3.0-prss", "0.4.0-prss"] {
+        let first = start_cluster(name);
+        (first.run_quorate("cluster change cluster --rekey bank-02")).expect_success();
+        let parties = first.get_parties();
+        let paths = Vec::from_iter(parties.iter().map(|party| format!("{party}/party.state.chain")));
+        let directory = first.get_directory();
+        wait_until("the first stores are erased", || {
+            (parties.iter())
+                .all(|party| !directory.join(format!("{party}/data/records.log")).exists())
+        });
+        let read_chain = |path| std::fs::read(directory.join(path)).unwrap();
+        let mut chains = Vec::from_iter(paths.iter().map(read_chain));
+        drop(first);
+        for chain in &mut chains {
+            assert_ne!(chain[0], 1, "release 0.4.0 would erase its restored store");
+            if name < "0.4.0" {
+                // As after a first upgrade to 0.4.0.
+                chain[0] = 1;
+            }
+        }
+        let second = TestCluster::start_after_setup("", |directory| {
+            unpack_cluster(name, "ended", directory);
+            for (path, chain) in paths.iter().zip(chains) {
+                std::fs::write(directory.join("cluster").join(path), chain).unwrap();
+            }
+        });
+        // The state files now have the current version.
+        second.kill_banks(1..=paths.len());
+        second.start_banks(1..=paths.len());
+        check_cluster(&second, name < "0.4.0");
+    }
+}
