@@ -21,7 +21,7 @@ use quorate_types::roster::{LiveRoster, Roster};
 use quorate_types::time::Timestamp;
 
 use super::amendments::MissedRange;
-use super::archive::JobRecord;
+use super::archive::{JobRecord, encode_versioned};
 use super::closing::{EndSupport, Ends};
 use super::input_refusals::InputRefusals;
 use super::programs::ProgramNeed;
@@ -89,6 +89,8 @@ pub(crate) struct Job {
     /// An invalid program sets it before the job ends.
     failure: Option<JobFailure>,
     referenced_blobs: BTreeSet<Digest>,
+    /// The record that [`Self::store_record`] has referenced.
+    record_digest: Option<Digest>,
     /// By bank and position, the referenced bundles that this party has a receipt for, or misses.
     undecided_bundles: BTreeMap<(usize, u32), Vec<BundleId>>,
 }
@@ -135,6 +137,7 @@ impl Job {
             input_refusals: InputRefusals::default(),
             failure: None,
             referenced_blobs: BTreeSet::new(),
+            record_digest: None,
             undecided_bundles: BTreeMap::new(),
         };
         for blob in blobs {
@@ -170,6 +173,24 @@ impl Job {
             instance: self.instance.clone(),
             slots: self.get_slots().iter().map(Slot::to_chain).collect(),
         })
+    }
+
+    /// Stores and references the record of a job that runs, ahead of its result. A backup can copy the blobs any time
+    /// before the log, whose archive entry has then replaced the registers that the record derives from.
+    pub(super) fn store_record(&mut self, context: &mut Context, content: &mut Content) {
+        let is_run = matches!(self.get_decided_closing(), Some(Closing::Run { .. }));
+        if is_run
+            && self.report.is_none()
+            && let Some(record) = self.build_record()
+        {
+            let data = encode_versioned(&record);
+            let id = ContentId::from_bytes(&data);
+            if !content.is_held(id.digest) {
+                content.store_blob_with_priority(context, id.digest, data, Timestamp::default(), u8::MAX);
+            }
+            content.add_reference(id, context.now + REPAIR_DELAY);
+            self.record_digest = Some(id.digest);
+        }
     }
 
     /// Returns the job of this set's report with `index`. If `previous` has the same definition and bank count, they
@@ -660,7 +681,7 @@ impl Job {
         if self.report.is_none() {
             self.release_inputs(context, content);
         }
-        for digest in self.referenced_blobs {
+        for digest in self.referenced_blobs.into_iter().chain(self.record_digest) {
             content.remove_reference(context, digest);
         }
     }

@@ -139,6 +139,9 @@ impl Directory {
                 let expired_lists = (job.get_slots().iter())
                     .filter_map(|slot| Some(slot.get_expired_record()?.get_terms()?.rows?.list));
                 (self.retained_blobs).add_blobs(context.now, content, id, expired_lists);
+                if let Some(job) = self.jobs.get_mut(id) {
+                    job.store_record(context, content);
+                }
             }
             self.open_jobs.remove(id);
         } else {

@@ -83,7 +83,9 @@ impl Runs {
         id: &JobId,
     ) {
         let plan = resources.directory.get_job(id).and_then(Job::get_plan);
-        if plan.is_some_and(|plan| resources.results.get_record(plan.digest).is_some())
+        // A restored file is read only once its result is required, which a lost snapshot prevents.
+        let results = &resources.results;
+        if plan.is_some_and(|plan| results.get_record(plan.digest).is_some() || results.has_unchecked_file(plan.digest))
             || resources.find_outcome(id) == Some(Outcome::Finished)
         {
             self.keep_committed_result(context, resources, id);

@@ -1,13 +1,17 @@
 //! Ended jobs lose their inputs and registers, and keep their results, receipts and status.
 
+mod hot_backups;
 mod input_deletion;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorate_api::refusal::Refusal;
-use quorate_client::{InputReceipt, ListOptions, Policy};
+use quorate_client::{InputReceipt, Job, ListOptions, Policy};
 use quorate_component::storage::BlobName;
 use quorate_protocol::directory::DirectoryConfig;
+use quorate_types::ids::encode_value;
 
 use crate::amendments::*;
 use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
@@ -47,6 +51,19 @@ fn count_results(cluster: &Cluster, index: usize) -> usize {
         .keys()
         .filter(is_result))
     .count()
+}
+
+/// Removes the record of `job` from `blobs`. Release 0.4.0 stores it only for the archiving.
+fn remove_record(blobs: &mut BTreeMap<BlobName, Bytes>, job: &Job) {
+    let (instance, blob_count) = (encode_value(&job.instance), blobs.len());
+    blobs.retain(|_, data| !data[1..].starts_with(&instance));
+    assert_eq!(blobs.len(), blob_count - 1);
+}
+
+fn restart_without_record(cluster: &Cluster, job: &Job) {
+    cluster.stop_parties(0..4);
+    (cluster.lock_world().nodes.iter_mut()).for_each(|node| remove_record(&mut node.blobs, job));
+    cluster.start_parties(0..4);
 }
 
 /// Replaces every disk in turn, so that all data afterwards comes from repairs.
@@ -337,6 +354,7 @@ async fn a_result_survives_a_backup_that_has_the_entry_of_its_job_without_the_re
         for (index, (blobs, records)) in backups.into_iter().enumerate() {
             let node = &mut cluster.lock_world().nodes[index];
             node.blobs = blobs;
+            remove_record(&mut node.blobs, &job);
             // The backup of party 0 has reached the log after the archiving.
             if index > 0 {
                 node.stored.records = records;

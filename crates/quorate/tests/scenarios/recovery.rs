@@ -101,6 +101,8 @@ async fn missed_and_corrupted_blobs_are_repaired() {
     let expected = cluster.count_blobs()[0];
     assert_eq!(cluster.count_blobs(), [expected; 4]);
     assert_eq!(cluster.wait_for_total(&job).await, 3);
+    // The job's record is a further blob.
+    let expected = expected + 1;
     // The storage layer reports a blob with a wrong checksum as missing.
     cluster.lock_world().nodes[0]
         .blobs

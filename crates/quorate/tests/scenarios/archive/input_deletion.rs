@@ -95,6 +95,7 @@ async fn full_disks_archive_a_job_and_free_its_inputs() {
     assert_eq!(cluster.wait_for_total(&job).await, 4);
     sleep_seconds(1).await;
     set_disks_full(cluster, true);
+    super::restart_without_record(cluster, &job);
     sleep_seconds(INPUT_DELETION_SECONDS).await;
     assert_eq!(cluster.count_blobs(), [ARCHIVED_BLOB_COUNT - 1; 4]);
 

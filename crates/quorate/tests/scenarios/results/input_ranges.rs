@@ -72,7 +72,8 @@ async fn an_input_outside_its_declared_range_gives_no_wrong_output() {
         let (cluster, job) = start_job(parameters, 1).await;
         cluster.submit_inputs(&job, 1..4, 1).await;
         sleep_seconds(1).await;
-        let blob_counts = cluster.count_blobs();
+        // Only the job's record is added.
+        let blob_counts = Vec::from_iter(cluster.count_blobs().iter().map(|count| count + 1));
         let outcome = submit_invalid_input(&cluster, &job).await;
         assert_eq!(wait_for_output(&cluster, &job).await, [9, 9, 0]);
         assert_eq!(get_refusal(outcome), Refusal::UnprovenRange(job.get_id()));

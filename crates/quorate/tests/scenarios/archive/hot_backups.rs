@@ -1,0 +1,106 @@
+//! Backups of running parties that begin after the release of a result, and end after the archiving of its job.
+
+use quorate_component::storage::{ACCEPTED_LOSS_KEY, BlobName, UNCHECKED_FILES_KEY};
+
+use super::INPUT_DELETION_SECONDS;
+use crate::amendments::{REPORTS, choose_parameters, create_series, format_rows, submit_inputs};
+use crate::cluster::{Cluster, build_parameters, sleep_seconds};
+
+/// The entries of the data directory.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Entry {
+    Checkpoints,
+    Content,
+    Log,
+    Results,
+}
+
+fn get_entry(name: &BlobName) -> Entry {
+    match name {
+        BlobName::Checkpoint(_) => Entry::Checkpoints,
+        BlobName::Content(_) => Entry::Content,
+        BlobName::Result(_) => Entry::Results,
+    }
+}
+
+/// All parties copy `early_entries` before the archiving and the others after it, restore them, and accept the loss.
+async fn back_up_and_restore(cluster: &Cluster, early_entries: &[Entry]) {
+    sleep_seconds(1).await;
+    let early_copies = Vec::from_iter(
+        (cluster.lock_world().nodes.iter())
+            .map(|node| (node.blobs.clone(), node.stored.records.clone())),
+    );
+    sleep_seconds(INPUT_DELETION_SECONDS).await;
+    assert!(!cluster.count_archived_jobs().contains(&0));
+    cluster.stop_parties(0..4);
+    for (index, (mut blobs, records)) in early_copies.into_iter().enumerate() {
+        let node = &mut cluster.lock_world().nodes[index];
+        let is_early = |name: &BlobName| early_entries.contains(&get_entry(name));
+        blobs.retain(|name, _| is_early(name));
+        node.blobs.retain(|name, _| !is_early(name));
+        node.blobs.extend(blobs);
+        if early_entries.contains(&Entry::Log) {
+            node.stored.records = records;
+        }
+        let markers = [UNCHECKED_FILES_KEY, ACCEPTED_LOSS_KEY];
+        (node.stored.records).extend(markers.map(|key| (key.into(), Default::default())));
+    }
+    cluster.start_parties(0..4);
+    // A proof of a loss takes less time.
+    sleep_seconds(30).await;
+}
+
+async fn check_backups(is_dealt: bool, early_entries: &[Entry]) {
+    let parameters = choose_parameters(is_dealt);
+    let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+    back_up_and_restore(cluster, early_entries).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 4, "{early_entries:?}");
+    sleep_seconds(INPUT_DELETION_SECONDS).await;
+    assert_eq!(cluster.count_archived_jobs(), [1; 4], "{early_entries:?}");
+    assert_eq!(cluster.wait_for_total(&job).await, 4, "{early_entries:?}");
+    cluster.stop_parties(0..4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_survives_backups_that_copy_the_content_before_the_log() {
+    check_backups(false, &[Entry::Checkpoints, Entry::Content]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_survives_backups_that_copy_the_log_before_the_directories() {
+    check_backups(false, &[Entry::Log]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "second tier"]
+async fn a_result_survives_backups_in_any_order() {
+    use Entry::*;
+    for (is_dealt, mask) in (1..15).flat_map(|mask| [(false, mask), (true, mask)]) {
+        let entries = [Checkpoints, Content, Log, Results].into_iter().enumerate();
+        let early = entries.filter_map(|(index, entry)| (mask >> index & 1 == 1).then_some(entry));
+        check_backups(is_dealt, &Vec::from_iter(early)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "second tier"]
+async fn the_reports_of_an_occurrence_survive_backups_in_both_orders() {
+    let orders = [&[Entry::Checkpoints, Entry::Content][..], &[Entry::Log]];
+    for (is_dealt, early_entries) in orders.into_iter().flat_map(|order| [(false, order), (true, order)]) {
+        let parameters = choose_parameters(is_dealt);
+        let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+        let series = create_series(cluster, Some(REPORTS)).await;
+        // The second occurrence carries no input of the first.
+        for occurrence in 1..=2 {
+            submit_inputs(cluster, &series, occurrence, 0..4).await;
+        }
+        let expected = format_rows(cluster, "hourly@1", Some("all")).await;
+        back_up_and_restore(cluster, early_entries).await;
+        let rows = format_rows(cluster, "hourly@1", Some("all")).await;
+        assert_eq!(rows, expected, "{early_entries:?}");
+        cluster.stop_parties(0..4);
+    }
+}
