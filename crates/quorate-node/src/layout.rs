@@ -331,7 +331,7 @@ impl Layout {
         let erasure = match has_recovered {
             true => Some(Erasure::AllStores),
             false if self.has_kept_restored_store => None,
-            false if self.closed_stores.is_empty() => Some(Erasure::ExceptUnreplacedStores),
+            false if self.closed_stores.is_empty() => Some(Erasure::OnlyIfReplaced),
             false => Some(Erasure::ExceptRestoredStores),
         };
         let task = StoreTask {

@@ -33,7 +33,7 @@ pub(crate) enum Erasure {
     /// A restored backup may be the only copy, until the party has recovered the live epoch from its peers.
     ExceptRestoredStores,
     /// A process that has not seen the retirement cannot tell whether the state file was restored with the store.
-    ExceptUnreplacedStores,
+    OnlyIfReplaced,
 }
 
 /// The steps of a [`StoreTask`] that have succeeded, and the errors of the others.
@@ -140,7 +140,7 @@ impl StoreTask {
     fn erase_stores(&self, name: &str, erasure: Erasure) -> Result<bool, StorageError> {
         let erase_store = |owner| {
             if (erasure != Erasure::AllStores && self.stores.has_restored_blobs(owner)?)
-                || (erasure == Erasure::ExceptUnreplacedStores
+                || (erasure == Erasure::OnlyIfReplaced
                     && self.stores.has_unreplaced_blobs(owner)?)
             {
                 tracing::warn!(

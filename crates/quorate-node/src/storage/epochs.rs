@@ -112,7 +112,8 @@ impl StorageConfig {
         for (path, version, _) in self.read_chain_files()? {
             if version > max_version {
                 tracing::warn!(path = %path.display(), "deleting the chain file of an upgrade that was rolled back");
-                (fs::remove_file(&path).and_then(|()| files::sync_parent(&path))).with_path(&path)?;
+                (fs::remove_file(&path).and_then(|()| files::sync_parent(&path)))
+                    .with_path(&path)?;
             }
         }
         Ok(())
@@ -198,7 +199,8 @@ impl PartyStores {
     pub(crate) fn may_be_rolled_back(&self, roster: &Roster) -> Result<bool, StorageError> {
         let chain = self.config.load_chain(roster.clone())?;
         Ok(self.config.read_chain_version()? < CHAIN_FORMAT_VERSION
-            || (chain.iter_retired_epochs()).any(|retired| retired.get_epoch() == roster.get_epoch()))
+            || (chain.iter_retired_epochs())
+                .any(|retired| retired.get_epoch() == roster.get_epoch()))
     }
 
     /// Returns the records of the closed store of `owner`, if it is the latest one in the state file.

@@ -271,7 +271,10 @@ fn is_complete(state: PartyState, log_position: LogPosition, copies: &[AppendedC
 }
 
 /// Returns the `copies` that continue a log at `position`, in their order.
-fn select_copies(mut position: LogPosition, mut copies: Vec<AppendedCommit>) -> VecDeque<AppendedCommit> {
+fn select_copies(
+    mut position: LogPosition,
+    mut copies: Vec<AppendedCommit>,
+) -> VecDeque<AppendedCommit> {
     // A commit that has failed has the same predecessor as the next one.
     copies.sort_by_key(|copy| (copy.previous_position, Reverse(copy.position)));
     copies.retain(|copy| {

@@ -61,7 +61,8 @@ pub(super) fn read_format_version(path: &Path) -> Result<Option<u32>, StorageErr
     let slots = (content.chunks(REGION_SIZE_BYTES))
         .flat_map(|region| region.chunks(SLOT_SIZE_BYTES).take(SLOT_COUNT));
     let decode_version = |mut slot| {
-        frame::decode_frame(&mut slot, &mut frame::FIRST_KEY.clone()).map(|(version, _): (u32, Digest)| version)
+        frame::decode_frame(&mut slot, &mut frame::FIRST_KEY.clone())
+            .map(|(version, _): (u32, Digest)| version)
     };
     Ok(slots.filter_map(decode_version).max())
 }

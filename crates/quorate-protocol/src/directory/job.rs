@@ -186,7 +186,13 @@ impl Job {
             let data = encode_versioned(&record);
             let id = ContentId::from_bytes(&data);
             if !content.is_held(id.digest) {
-                content.store_blob_with_priority(context, id.digest, data, Timestamp::default(), u8::MAX);
+                content.store_blob_with_priority(
+                    context,
+                    id.digest,
+                    data,
+                    Timestamp::default(),
+                    u8::MAX,
+                );
             }
             content.add_reference(id, context.now + REPAIR_DELAY);
             self.record_digest = Some(id.digest);

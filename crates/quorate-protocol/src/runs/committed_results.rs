@@ -85,8 +85,9 @@ impl Runs {
         let plan = resources.directory.get_job(id).and_then(Job::get_plan);
         // A restored file is read only once its result is required, which a lost snapshot prevents.
         let results = &resources.results;
-        if plan.is_some_and(|plan| results.get_record(plan.digest).is_some() || results.has_unchecked_file(plan.digest))
-            || resources.find_outcome(id) == Some(Outcome::Finished)
+        if plan.is_some_and(|plan| {
+            results.get_record(plan.digest).is_some() || results.has_unchecked_file(plan.digest)
+        }) || resources.find_outcome(id) == Some(Outcome::Finished)
         {
             self.keep_committed_result(context, resources, id);
         }

@@ -183,7 +183,11 @@ fn backups_of_a_retired_epoch_are_refused_and_recovered_by_the_named_steps() {
 #[ignore = "second tier"]
 fn a_retired_store_that_is_restored_with_its_state_file_is_kept() {
     let consortium = &mut start_with_report();
-    restart_after(consortium, "mkdir backup; cp -a data party.state backup", &BANKS);
+    restart_after(
+        consortium,
+        "mkdir backup; cp -a data party.state backup",
+        &BANKS,
+    );
     (consortium.run_as(DESK, "cluster status --wait")).expect_success();
     remove_last_party(consortium);
     restart_after(consortium, "rm -r data; cp -a backup/* .", &BANKS[..3]);

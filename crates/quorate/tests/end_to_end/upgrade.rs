@@ -201,7 +201,11 @@ fn a_second_upgrade_ignores_the_retirement_that_followed_the_first() {
         let first = start_cluster(name);
         (first.run_quorate("cluster change cluster --rekey bank-02")).expect_success();
         let parties = first.get_parties();
-        let paths = Vec::from_iter(parties.iter().map(|party| format!("{party}/party.state.chain")));
+        let paths = Vec::from_iter(
+            parties
+                .iter()
+                .map(|party| format!("{party}/party.state.chain")),
+        );
         let directory = first.get_directory();
         wait_until("the first stores are erased", || {
             (parties.iter())

@@ -64,7 +64,9 @@ fn a_start_that_cannot_append_a_copy_keeps_the_disk_intact() {
     run.write_record("vote", "b");
     drop(run);
     // The state file has the copy of the last commit, and the counter from before it.
-    let file = fs::File::options().write(true).open(&disk.config.state_file);
+    let file = fs::File::options()
+        .write(true)
+        .open(&disk.config.state_file);
     (file.unwrap())
         .write_all_at(&state[..get_copy_offset(0)], 0)
         .unwrap();

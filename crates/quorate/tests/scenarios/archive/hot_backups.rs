@@ -89,7 +89,10 @@ async fn a_result_survives_backups_in_any_order() {
 #[ignore = "second tier"]
 async fn the_reports_of_an_occurrence_survive_backups_in_both_orders() {
     let orders = [&[Entry::Checkpoints, Entry::Content][..], &[Entry::Log]];
-    for (is_dealt, early_entries) in orders.into_iter().flat_map(|order| [(false, order), (true, order)]) {
+    for (is_dealt, early_entries) in orders
+        .into_iter()
+        .flat_map(|order| [(false, order), (true, order)])
+    {
         let parameters = choose_parameters(is_dealt);
         let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
         let series = create_series(cluster, Some(REPORTS)).await;
