@@ -46,3 +46,9 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples: [{labels: "{}", value: 13}]
+  - name: a restatement that reuses a carried input raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'quorate_stale_bank{series="",bank="bank-03"}', values: 1x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}

@@ -60,6 +60,6 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The carried input of {{ $labels.bank }} to {{ $labels.series }} expires within 2 hours, or has expired."}
       - alert: QuorateBankNotSubmitting
-        expr: quorate_stale_bank == 1 or quorate_absent_bank{series!=""} == 1
+        expr: quorate_stale_bank{series!=""} == 1 or quorate_absent_bank{series!=""} == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.bank }} did not submit to the last occurrence of {{ $labels.series }}."}
