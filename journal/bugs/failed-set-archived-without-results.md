@@ -1,6 +1,6 @@
 # A set with one failed report lost its other results in a change of the parties
 
-**Found by** a model following the leads of other testers.
+**Found by** a model following up other models' findings.
 
 **How it showed.** The program of an unarchived set reached the new parties more than `archive_delay` after its outcome. They archived the set as
 wholly failed, moved none of its results, and the retirement erased them.

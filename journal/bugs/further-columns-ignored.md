@@ -1,6 +1,6 @@
 # The currency in a column of units, a second column of signs and a title's date were ignored
 
-**Found by** a model testing the clients and connectors, and by a model following the leads of other testers.
+**Found by** a model testing the clients and connectors, and by a model following up other models' findings.
 
 **How it showed.** `JPY m` under `unit` counted as millions of euros. After `--column sign=D/C`, a column with `long` and `short` was no longer examined, and likewise a `multiplier` beside
 an assigned `unit`. A file with `As of: 2020-01-01` above its header fitted any job.

@@ -1,6 +1,6 @@
 # Pence counted as pounds, and a currency in a heading was ignored
 
-**Found by** a model that tried public bug reports of other systems, and by a model following the leads of other testers.
+**Found by** a model that tried public bug reports of other systems, and by a model following up other models' findings.
 
 **How it showed.** Rows in `GBp` counted a hundredfold. Amounts under `Exposure (JPY)` or `All amounts in JPY` were added to a report in euros.
 
