@@ -113,7 +113,7 @@ pub(crate) fn check_group_ids<'a>(
     list: &CounterpartyList,
     groups: impl Iterator<Item = (usize, &'a str)> + Clone,
 ) -> Result<(), (usize, FileErrorKind)> {
-    check_cells((column, column), list, groups.clone(), groups)
+    check_cells((column, column), list, groups.clone(), groups, true)
 }
 
 /// Like [`check_group_ids`] for the `selected` ones among all `groups` of a column, given by its
@@ -124,20 +124,22 @@ pub(crate) fn check_selected_group_ids<'a>(
     groups: impl Iterator<Item = (usize, &'a str)> + Clone,
     selected: impl Iterator<Item = (usize, &'a str)> + Clone,
 ) -> Result<(), (usize, FileErrorKind)> {
-    check_cells(column, list, groups.clone(), selected.clone())?;
+    check_cells(column, list, groups.clone(), selected.clone(), true)?;
     let has_regions = groups.map(|(_, text)| text).any(is_region);
     // An odd cell in another row may hide a default, so the selection is checked by itself too. Only
     // the region `NA` is exempt, since the other regions are in the other rows.
     let others = (selected.clone()).filter(|(_, text)| *text != "NA" || !has_regions);
-    check_cells(column, list, selected, others)
+    check_cells(column, list, selected, others, false)
 }
 
-/// Checks `cells` against what all `groups` show about the values of `column`.
+/// Checks `cells` against what all `groups` show about the values of `column`. Without
+/// `is_whole_column`, the gaps between numbered groups show nothing.
 fn check_cells<'a>(
     (column, heading): (&'static str, &str),
     list: &CounterpartyList,
     groups: impl Iterator<Item = (usize, &'a str)> + Clone,
     cells: impl Iterator<Item = (usize, &'a str)>,
+    is_whole_column: bool,
 ) -> Result<(), (usize, FileErrorKind)> {
     let ids = list.iter_counterparties().map(|row| row.id);
     let listed_ids = LazyCell::new(|| HashSet::from_iter(ids.clone().map(normalize_id)));
@@ -175,7 +177,8 @@ fn check_cells<'a>(
                 || text.starts_with(char::is_alphabetic)
                     && text.matches(char::is_numeric).count() > 2
         };
-        texts.clone().any(is_id)
+        (texts.clone().any(is_id)
+            || has_parent_heading && is_whole_column && has_numeric_ids(texts.clone()))
             && !texts
                 .clone()
                 .any(|text| is_any_of(&["1", "1.0", "true"], text.trim_start_matches('0')))
@@ -255,6 +258,15 @@ fn is_region(text: &str) -> bool {
     let words = iter_words(text).map(|word| word.trim_end_matches(char::is_numeric));
     let mut words = words.filter(|word| !word.is_empty()).peekable();
     words.peek().is_some() && words.all(|word| is_any_of(REGION_WORDS, word))
+}
+
+/// Returns whether the positive integers among `texts` are like 4711023 and 5820417. A numbering from 0
+/// has small ones, or only round ones such as 1000 and 2000.
+fn has_numeric_ids<'a>(texts: impl Iterator<Item = &'a str> + Clone) -> bool {
+    let mut integers = (texts.filter_map(|text| Some(parse_integer(text)?.0)))
+        .filter(|digits| !digits.is_empty() && !digits.starts_with('-'));
+    integers.clone().all(|digits| digits.len() > 2)
+        && integers.any(|digits| digits.trim_end_matches('0').len() > 2)
 }
 
 /// Returns the only negative group if it is like -1 or -999, as a database or a data frame writes "no

@@ -152,16 +152,33 @@ impl<'a> ListColumns<'a> {
         };
         let number_column = build_report_column(ColumnType::Number);
         let columns = [ID_COLUMN, number_column, CURRENCY_COLUMN, AS_OF_COLUMN];
-        let (currency_heading, as_of_heading) = (options.find_heading("currency"), String::new());
-        let headings = [id_heading, heading, currency_heading, Some(as_of_heading)];
-        check_value_column(
-            self.source,
-            &columns,
-            headings,
-            &options,
-            "--column scale=",
-            is_selected,
-        )
+        let check_column = |currency_heading| {
+            let as_of_heading = Some(String::new());
+            let headings = [
+                id_heading.clone(),
+                heading.clone(),
+                currency_heading,
+                as_of_heading,
+            ];
+            check_value_column(
+                self.source,
+                &columns,
+                headings,
+                &options,
+                "--column scale=",
+                &is_selected,
+            )
+        };
+        let currency_heading = options.find_heading("currency");
+        let outcome = check_column(currency_heading.clone())?;
+        if outcome.is_ok() || currency_heading.is_some() {
+            return Ok(outcome);
+        }
+        // Under a title such as `Limits in EUR`, mixed currencies are those of the counterparties.
+        Ok(match check_column(Some(String::new()))? {
+            Ok(qualifiers) if qualifiers.has_general_currency() => Ok(qualifiers),
+            _ => outcome,
+        })
     }
 
     /// Returns the headings of the IDs and of the column `name`, and whether that is the column of the IDs.

@@ -72,6 +72,8 @@ struct Qualifier {
     has_date_heading: bool,
     /// Whether the heading of the amounts names this currency, as `exposure_eur` does.
     is_in_amount_heading: bool,
+    /// Whether the value is from a row above the header, of which only the date counts.
+    is_title: bool,
     /// The first line that has a value, and its text.
     first_value: Option<(usize, String)>,
 }
@@ -124,8 +126,20 @@ impl Qualifiers {
     }
 
     /// Takes the currencies that the heading of the amounts, titles and notes state.
-    pub(crate) fn set_stated_currencies(&mut self, currencies: Vec<StatedCurrency>) {
-        self.stated_currencies = currencies;
+    pub(crate) fn add_stated_currencies(
+        &mut self,
+        currencies: impl Iterator<Item = StatedCurrency>,
+    ) {
+        self.stated_currencies.extend(currencies);
+        if self.has_general_currency() {
+            self.stated_currencies.retain(|stated| !stated.is_partial);
+        }
+    }
+
+    /// Returns whether a column or a text states the currency of all amounts.
+    pub(crate) fn has_general_currency(&self) -> bool {
+        self.iter_currencies().next().is_some()
+            || (self.stated_currencies.iter()).any(|stated| !stated.is_partial)
     }
 
     /// Refuses a column of units with several currencies.
@@ -138,15 +152,22 @@ impl Qualifiers {
         if !matches!(row.location, RowLocation::AboveHeader) {
             return;
         }
-        let text = Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str())).join(" ");
+        let mut text = Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str())).join(" ");
+        if let Some((index, date)) = &row.date_cell
+            && !text.contains(|character: char| character.is_ascii_digit())
+            && row.cells.iter().all(|(text_index, _)| text_index < index)
+        {
+            text = format!("{text} {date}");
+        }
         let (label, date) =
             text.split_at(text.find(|first: char| first.is_ascii_digit()).unwrap_or(0));
         let name = find_qualifier_name(label.trim_end().trim_end_matches(':'));
         if let Some(name) = name.filter(|name| name.starts_with("as_"))
-            && matches!(parse_times(date, false)[..], [StatedTime::Day(_), ..])
+            && !parse_dated_times(date, false).is_empty()
         {
             self.columns.push(Qualifier {
                 first_value: Some((row.line, date.to_owned())),
+                is_title: true,
                 ..Qualifier::new(name)
             });
         }
@@ -235,7 +256,10 @@ impl Qualifiers {
                 (currency.filter(|currency| is_other_unit || !text.eq_ignore_ascii_case(currency)))
                     .map(str::to_owned)
             } else {
-                let times = parse_times(text, qualifier.has_date_heading);
+                let times = match qualifier.is_title {
+                    true => parse_days(text),
+                    false => parse_times(text, qualifier.has_date_heading),
+                };
                 (as_of.filter(|&as_of| !times.iter().any(|time| time.contains_time(as_of))))
                     .map(|as_of| format!("{as_of:.0} or its date without a time"))
             };
@@ -262,6 +286,7 @@ impl Qualifier {
             is_currency: is_currency_name(name),
             has_date_heading: is_date_heading(name),
             is_in_amount_heading: false,
+            is_title: false,
             first_value: None,
         }
     }
@@ -392,6 +417,18 @@ pub(crate) fn is_timestamp(text: &str) -> bool {
             parse_dated_times(text, true)[..],
             [StatedTime::Second(_), ..]
         )
+}
+
+/// Returns each day that `text` may be in: in UTC, and as it is written.
+fn parse_days(text: &str) -> Vec<StatedTime> {
+    let date = text.split([' ', 'T']).next().unwrap_or_default();
+    let times = [(text, false), (text, true), (date, false)]
+        .into_iter()
+        .flat_map(|(text, is_midnight_a_day)| parse_dated_times(text, is_midnight_a_day));
+    Vec::from_iter(times.map(|time| match time {
+        StatedTime::Second(second) => StatedTime::Day(second - second.rem_euclid(SECONDS_PER_DAY)),
+        time => time,
+    }))
 }
 
 /// Returns every reading of `text`. A time without an offset is in UTC.

@@ -14,13 +14,34 @@ const NAMES: [(&str, &str); 8] = [
     ("yen", "JPY"),
     ("₹", "INR"),
     ("francs", "Fr"),
-    ("rmb", "RMB"),
+    ("rmb renminbi yuan", "RMB"),
 ];
 
 const CURRENCY_HEADINGS: &str = "currency ccy währung devise";
 
 /// Further words after which `in USD` or `currency USD` is about the amounts.
-const SUBJECTS: &str = "report are stated expressed shown beträge werte angaben montants";
+const SUBJECTS: &str = "report beträge werte angaben montants";
+
+/// The words between a subject and `in USD`.
+const PREDICATES: &str = "are stated expressed shown denominated";
+
+/// The words between `in` and the name of a currency.
+const NAME_PREFIXES: &str = "us t american australian british canadian chinese hong kong indian japanese \
+    new zealand singapore swiss";
+
+/// A verb and a participle of these follow the currency in `Loans in USD are converted daily`.
+const VERBS: &str = "are were have werden wurden sind sont";
+const PARTICIPLES: &str = "converted translated included excluded umgerechnet convertis";
+
+/// The words that may follow the currency of all amounts.
+const CLAUSE_WORDS: &str = "unless except as sofern soweit sauf";
+
+/// The further codes of ISO 4217, without the words `ALL` and `TOP`. They count only in capitals.
+const OTHER_CODES: &str = "AFN AMD ANG AOA AWG AZN BAM BBD BDT BHD BIF BMD BND BOB BSD BTN BWP BYN BZD CDF \
+    CRC CUP CVE DJF DOP DZD ERN ETB FJD FKP GEL GHS GIP GMD GNF GTQ GYD HNL HTG IQD IRR JMD JOD KES KGS KHR \
+    KMF KPW KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MZN NAD NIO NPR OMR \
+    PAB PEN PGK PKR PYG RSD RWF SBD SCR SDG SHP SLE SOS SRD SSP STN SYP SZL TJS TMT TND TTD TZS UGX UYU UZS \
+    VES VUV WST XAF XCD XCG XOF XPF YER ZMW ZWG";
 
 /// A text that states a currency.
 #[derive(Clone, Debug)]
@@ -31,6 +52,9 @@ pub(crate) struct StatedCurrency {
     pub(crate) labels: Vec<String>,
     /// Whether the text is a cell of a column of units.
     pub(crate) is_unit: bool,
+    /// Whether the text may be about some amounts or their origin, as `Exposures in USD at the ECB rate`
+    /// is. The currency of all amounts overrides it.
+    pub(crate) is_partial: bool,
 }
 
 impl StatedCurrency {
@@ -42,6 +66,7 @@ impl StatedCurrency {
             text: text.to_owned(),
             labels,
             is_unit: true,
+            is_partial: false,
         })
     }
 
@@ -86,23 +111,53 @@ pub(crate) fn list_heading_currencies(heading: &str) -> Vec<String> {
 }
 
 /// Returns the labels of the currencies in a title, if it states one of them for the amounts, as
-/// `All amounts in JPY` does and `USD swaps desk` does not.
-pub(crate) fn list_stated_currencies(text: &str) -> Vec<String> {
+/// `All amounts in JPY` does and `USD swaps desk` does not, and [`StatedCurrency::is_partial`].
+pub(crate) fn list_stated_currencies(text: &str) -> (Vec<String>, bool) {
     if text.len() > MAX_EXAMINED_BYTES {
-        return Vec::new();
+        return (Vec::new(), false);
     }
     let lower_case = text.to_lowercase();
     let tokens = split_tokens(&lower_case);
     let is_unit = Scale::parse_text(text).is_some();
     let has_scale = Scale::find_statement(text).is_some();
-    let is_stated = |(index, token): (usize, &Token)| {
-        find_label(token.text).is_some()
-            && (has_scale && (is_unit || token.is_in_brackets) || is_introduced(&tokens[..index]))
+    let other_codes = Vec::from_iter(
+        iter_words(text).filter(|word| OTHER_CODES.split(' ').any(|code| code == *word)),
+    );
+    let find_token_label = |token: &Token| {
+        let code = (other_codes.iter()).find(|code| code.eq_ignore_ascii_case(token.text));
+        find_label(token.text).or_else(|| code.map(|&code| code.to_owned()))
     };
-    if !tokens.iter().enumerate().any(is_stated) {
-        return Vec::new();
+    // For each currency that is stated, whether the statement is partial.
+    let statements = tokens.iter().enumerate().filter_map(|(index, token)| {
+        find_token_label(token)?;
+        let (before, after) = (&tokens[..index], &tokens[index + 1..]);
+        if has_scale && (is_unit || token.is_in_brackets && find_label(token.text).is_some()) {
+            return Some(false);
+        }
+        if !is_introduced(before) {
+            let is_alone =
+                token.is_in_brackets && after.first().is_none_or(|next| !next.is_in_brackets);
+            return (is_alone && is_table_name(before)).then_some(true);
+        }
+        let mut words = (after.iter())
+            .filter(|token| find_token_label(token).is_none() && !is_scale(token.text))
+            .map(|token| token.text)
+            .filter(|word| !contains_word("and or", word));
+        match words.next() {
+            Some(verb) if contains_word(VERBS, verb) => {
+                (!words.any(|word| contains_word(PARTICIPLES, word))).then_some(true)
+            }
+            Some(word) if !contains_word(CLAUSE_WORDS, word) => Some(true),
+            _ => Some(before.iter().any(|token| token.text == "denominated")),
+        }
+    });
+    match statements.min() {
+        Some(is_partial) => (
+            tokens.iter().filter_map(find_token_label).collect(),
+            is_partial,
+        ),
+        None => (Vec::new(), false),
     }
-    Vec::from_iter(tokens.iter().filter_map(|token| find_label(token.text)))
 }
 
 /// Returns whether `heading` is like `Currency` or `Reporting currency:`.
@@ -115,19 +170,43 @@ pub(crate) fn is_currency_heading(heading: &str) -> bool {
 
 /// Returns whether the tokens `before` a currency end like `amounts in thousands of` or `currency:`.
 fn is_introduced(before: &[Token]) -> bool {
-    let is_scale = |word| Scale::parse_text(word).is_some_and(|scale| scale != Scale::ONE);
     let mut tokens = (before.iter().rev())
-        .skip_while(|token| is_scale(token.text) || contains_word("us t", token.text));
+        .skip_while(|token| is_scale(token.text) || contains_word(NAME_PREFIXES, token.text));
     let is_introduction = |token: &Token| {
         contains_word("in en", token.text) || contains_word(CURRENCY_HEADINGS, token.text)
     };
-    let is_subject = |token: &Token| {
-        token.ends_phrase
-            || token.text.starts_with(char::is_numeric)
-            || contains_word(AMOUNT_WORDS, token.text)
-            || contains_word(SUBJECTS, token.text)
-    };
-    tokens.next().is_some_and(is_introduction) && tokens.next().is_none_or(is_subject)
+    let is_predicate = |token: &&Token| contains_word(PREDICATES, token.text);
+    tokens.next().is_some_and(is_introduction)
+        && match tokens.next() {
+            Some(token) if is_predicate(&token) => {
+                let words = Vec::from_iter(tokens.filter(|token| !is_predicate(token)));
+                words.first().is_none_or(|token| token.ends_phrase)
+                    || words.iter().any(|token| is_subject(token.text))
+            }
+            Some(token) => {
+                token.ends_phrase
+                    || token.text.starts_with(char::is_numeric)
+                    || is_subject(token.text)
+            }
+            None => true,
+        }
+}
+
+/// Returns whether the tokens `before` a currency in brackets are like `All amounts` or `Exposure report`.
+fn is_table_name(before: &[Token]) -> bool {
+    before.last().is_some_and(|last| {
+        !last.is_in_brackets
+            && (contains_word("exposure exposures report", last.text)
+                || before.iter().all(|token| is_subject(token.text)))
+    })
+}
+
+fn is_subject(word: &str) -> bool {
+    contains_word(AMOUNT_WORDS, word) || contains_word(SUBJECTS, word)
+}
+
+fn is_scale(word: &str) -> bool {
+    Scale::parse_text(word).is_some_and(|scale| scale != Scale::ONE)
 }
 
 /// Returns the code or the symbol of a lower-case `word` such as `usd`, `kusd` or `dollars`.

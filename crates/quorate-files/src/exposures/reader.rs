@@ -237,7 +237,11 @@ impl<'a> ExposureReader<'a> {
                 scale_text,
                 terms,
             });
-            amount_sign = text_sign;
+            amount_sign = if terms.is_negated {
+                -text_sign
+            } else {
+                text_sign
+            };
         }
         let other_columns = &mut self.term_checks.other_columns;
         other_columns.start_row(amount_sign);

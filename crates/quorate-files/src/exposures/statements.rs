@@ -9,7 +9,7 @@ use crate::stated_currencies::{
     StatedCurrency, is_currency_heading, list_heading_currencies, list_stated_currencies,
 };
 use crate::table::cell::{contains_word, iter_words};
-use crate::table::{OutsideRow, RowLocation, TableSummary};
+use crate::table::{OutsideRow, RowLocation, TableSummary, matches_column};
 
 /// The words by which a text refers to all amounts of its table.
 const GENERAL_WORDS: &str = "amount amounts exposure exposures values figures";
@@ -53,24 +53,50 @@ pub(super) struct Statement {
     pub(super) scales: Vec<Scale>,
     /// The codes and symbols that it names, if it states a currency.
     currencies: Vec<String>,
+    /// See [`StatedCurrency::is_partial`].
+    is_partial: bool,
 }
 
 impl Statement {
     pub(super) fn new(line: Option<usize>, text: &str, scope: Scope) -> Self {
+        let (currencies, is_partial) = match scope {
+            Scope::Heading => (list_heading_currencies(text), false),
+            _ => list_stated_currencies(text),
+        };
         Self {
             line,
             text: text.to_owned(),
             scope,
             scales: Scale::list_statements(text),
-            currencies: match scope {
-                Scope::Heading => list_heading_currencies(text),
-                _ => list_stated_currencies(text),
-            },
+            currencies,
+            is_partial,
         }
     }
 
     fn from_title(line: Option<usize>, text: &str) -> Self {
         Self::new(line, text, Scope::classify_text(text))
+    }
+
+    /// Like [`Self::from_title`], but `Limits in EUR` states the currency under the `heading` `limit`.
+    fn from_table_title(line: Option<usize>, text: &str, heading: &str) -> Self {
+        let mut statement = Self::from_title(line, text);
+        if let Some((subject, rest)) = text.split_once(' ')
+            && statement.currencies.is_empty()
+            && (matches_column(subject, heading) || matches_column(subject, &format!("{heading}s")))
+        {
+            (statement.currencies, statement.is_partial) =
+                list_stated_currencies(&format!("amounts {rest}"));
+        }
+        statement
+    }
+
+    /// Reads the heading of an empty column, which like `Exposure (USD)` may be about only that column.
+    fn from_empty_column(heading: &str) -> Self {
+        let mut statement = Self::new(None, heading, Scope::AnySubject);
+        if statement.is_partial {
+            statement.currencies.clear();
+        }
+        statement
     }
 
     pub(super) fn into_currency(self) -> Option<StatedCurrency> {
@@ -79,6 +105,7 @@ impl Statement {
             text: self.text,
             labels: self.currencies,
             is_unit: false,
+            is_partial: self.is_partial && !self.scope.is_specific(),
         })
     }
 }
@@ -122,7 +149,7 @@ pub(super) fn list_statements<const N: usize>(
     mut notes: Notes,
 ) -> Vec<Statement> {
     let titles = (summary.outside_rows.iter())
-        .flat_map(|row| list_row_statements(row, summary.column_indices[1]));
+        .flat_map(|row| list_row_statements(row, heading, summary.column_indices[1]));
     let margin_notes = columns.iter().flat_map(|column| {
         let is_note = column.values.is_empty()
             && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {
@@ -130,7 +157,7 @@ pub(super) fn list_statements<const N: usize>(
             });
         let cells = (column.values.iter().filter(|_| column.heading.is_empty()))
             .map(|value| Statement::from_title(Some(value.first_line), &value.text));
-        cells.chain(is_note.then(|| Statement::new(None, &column.heading, Scope::AnySubject)))
+        cells.chain(is_note.then(|| Statement::from_empty_column(&column.heading)))
     });
     let formats = summary.formats.units.iter().map(|unit| Statement {
         scales: vec![unit.scale],
@@ -150,8 +177,12 @@ pub(super) fn list_statements<const N: usize>(
         .collect()
 }
 
-/// Returns each cell of `row`, and the whole row. The amounts are in the column `amount_index`.
-fn list_row_statements(row: &OutsideRow, amount_index: Option<usize>) -> Vec<Statement> {
+/// Returns each cell of `row`, and the whole row. The amounts are under `heading`, in the column `amount_index`.
+fn list_row_statements(
+    row: &OutsideRow,
+    heading: &str,
+    amount_index: Option<usize>,
+) -> Vec<Statement> {
     let (line, texts) = (
         Some(row.line),
         Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str())),
@@ -161,7 +192,7 @@ fn list_row_statements(row: &OutsideRow, amount_index: Option<usize>) -> Vec<Sta
         (_, [name, _]) if is_scale_heading(name, "") || is_currency_heading(name) => {
             return vec![Statement::from_title(line, &texts.join(": "))];
         }
-        (_, [text]) => return vec![Statement::from_title(line, text)],
+        (_, [text]) => return vec![Statement::from_table_title(line, text, heading)],
         // A longer row of another sheet belongs to another table.
         (RowLocation::OtherSheet(_), _) => return Vec::new(),
         _ => {}

@@ -4,14 +4,16 @@
 use super::other_columns::{OtherColumn, OtherColumns};
 use super::signs::{check_sign_column, refuse_format_sign};
 use super::statements::{Notes, Scope, Statement, list_statements};
-use super::units::{UnitReader, UnitSource, check_scale_column, list_unit_currencies};
+use super::units::{
+    UnitReader, UnitSource, check_scale_column, has_instrument_currencies, list_unit_currencies,
+};
 use crate::amount::{DecimalParser, Rounding, get_text_sign};
 use crate::error::{FileErrorKind, LineError};
 use crate::options::InputOptions;
 use crate::qualifiers::Qualifiers;
 use crate::scale::Scale;
 use crate::stated_currencies::list_heading_currencies;
-use crate::table::{Column, TableSource, TableSummary, read_table_with_headings};
+use crate::table::{Column, TableSource, TableSummary, matches_column, read_table_with_headings};
 
 /// What the rows of a table say about its amounts.
 pub(super) struct TermChecks<'a> {
@@ -72,14 +74,13 @@ impl<'a> TermChecks<'a> {
             let currencies = (statements.into_iter())
                 .filter(|statement| !has_heading || statement.scope.is_specific())
                 .filter_map(Statement::into_currency);
-            let unit_currencies = (columns
-                .iter()
-                .filter(|_| checks_unit_columns && !has_heading))
-            .flat_map(|column| list_unit_currencies(column, heading));
-            let currencies = currencies
-                .chain(self.units.currencies)
-                .chain(unit_currencies);
-            qualifiers.set_stated_currencies(currencies.collect());
+            qualifiers.add_stated_currencies(currencies.chain(self.units.currencies));
+            let has_currency = qualifiers.has_general_currency();
+            let unit_currencies = (columns.iter())
+                .filter(|_| checks_unit_columns && !has_heading)
+                .filter(|column| !(has_currency && has_instrument_currencies(column)))
+                .flat_map(|column| list_unit_currencies(column, heading));
+            qualifiers.add_stated_currencies(unit_currencies);
         }
         Ok(unit_source)
     }
@@ -127,6 +128,18 @@ pub(crate) fn check_value_column(
             });
             Ok(())
         })?;
+    // A column such as `limit_currency` describes these numbers, and `currency` then describes the row.
+    let names = ["currency", "ccy"].map(|name| format!("{} {name}", summary.headings[1]));
+    let is_own_currency =
+        |heading: &&String| names.iter().any(|name| matches_column(heading, name));
+    let currency_heading = summary.layout.ignored_columns.iter().find(is_own_currency);
+    if currency_heading.is_some()
+        && options.find_heading("currency").is_none()
+        && !is_own_currency(&&summary.headings[2])
+    {
+        headings[2] = currency_heading.cloned();
+        return check_value_column(source, columns, headings, options, unit_option, is_selected);
+    }
     let other_columns = std::mem::take(&mut checks.other_columns).attach_headings(&summary);
     qualifiers.set_as_of_heading(&summary.headings[3]);
     let ignored_columns = &mut summary.layout.ignored_columns;

@@ -254,6 +254,12 @@ pub(super) fn list_unit_currencies(
         .collect()
 }
 
+/// Returns whether `column` is a `denomination` without scales, which may be that of each instrument.
+pub(super) fn has_instrument_currencies(column: &OtherColumn) -> bool {
+    matches_column(&column.heading, "denomination")
+        && (column.values.iter()).all(|value| Scale::find_statement(&value.text).is_none())
+}
+
 /// Returns whether `heading` names the unit of something else, as `limit_unit` does.
 fn has_other_subject(heading: &str) -> bool {
     let heading = normalize_heading(heading);

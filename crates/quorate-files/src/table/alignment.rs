@@ -83,8 +83,7 @@ impl AlignmentCheck {
         if let Some(index) = self
             .group_index
             .filter(|&index| index > 1 && index < cell_count)
-            && !record.has_leading_space(1)
-            && (2..=index).any(|index| record.has_leading_space(index))
+            && (2..=index).any(|index| record.may_continue_text(index))
         {
             self.split_text_line.get_or_insert(record.line);
         }

@@ -72,6 +72,8 @@ pub(crate) struct OutsideRow {
     pub(crate) line: usize,
     /// The column index and the text of its cells with content.
     pub(crate) cells: Vec<(usize, String)>,
+    /// The column index and the date of a workbook's first date cell, which `cells` omit.
+    pub(crate) date_cell: Option<(usize, String)>,
 }
 
 impl OutsideRow {
@@ -87,6 +89,7 @@ impl OutsideRow {
             location,
             line,
             cells: cells.collect(),
+            date_cell: None,
         }
     }
 
@@ -330,6 +333,13 @@ impl HeaderSearch {
             self.outside_rows.push(row);
         }
         Ok(header)
+    }
+
+    /// Sets [`OutsideRow::date_cell`] of the row at `line`, if that row was pushed last.
+    pub(super) fn set_date_cell(&mut self, line: usize, date_cell: (usize, String)) {
+        if let Some(row) = self.outside_rows.last_mut().filter(|row| row.line == line) {
+            row.date_cell = Some(date_cell);
+        }
     }
 
     /// Returns whether `cells`, a row below `header`, has no amount and repeats a row above it, as the

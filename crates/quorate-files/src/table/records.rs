@@ -16,6 +16,7 @@ pub(super) struct Record<'a> {
     pub(super) line: usize,
     /// Whether a line break or a closing quote shows that the last cell is complete.
     pub(super) is_terminated: bool,
+    has_quote: bool,
     text: &'a str,
     cell_ranges: &'a [Range<usize>],
 }
@@ -39,10 +40,15 @@ impl<'a> Record<'a> {
         }
     }
 
-    /// Returns whether the cell at `index` starts with one space and a letter, as text after a comma does.
-    pub(super) fn has_leading_space(&self, index: usize) -> bool {
-        (self.text[self.cell_ranges[index].clone()].strip_prefix(' '))
+    /// Returns whether the cell at `index`, from 2 on, may be the rest of the previous one, as in
+    /// `A,Acme, Inc.`. A record that has quotes, or a space after its first separator, is not split.
+    pub(super) fn may_continue_text(&self, index: usize) -> bool {
+        let get_source = |index: usize| &self.text[self.cell_ranges[index].clone()];
+        (get_source(index).strip_prefix(' '))
             .is_some_and(|text| text.starts_with(char::is_alphabetic))
+            && !self.has_quote
+            && !get_source(1).starts_with(' ')
+            && !self.get_text(index - 1).is_empty()
     }
 
     /// Returns the text of the cells from `first_index` on.
@@ -105,6 +111,7 @@ impl<'a> RecordReader<'a> {
         Ok(Some(Record {
             line,
             is_terminated: end < bytes.len(),
+            has_quote: false,
             text,
             cell_ranges: &self.cell_ranges,
         }))
@@ -175,6 +182,7 @@ impl<'a> RecordReader<'a> {
         Ok(Record {
             line,
             is_terminated: source[..read_bytes].ends_with(['\r', '\n', '"']),
+            has_quote: true,
             text,
             cell_ranges: &self.cell_ranges,
         })

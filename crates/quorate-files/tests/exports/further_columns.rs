@@ -187,3 +187,59 @@ fn a_program_input_named_exposure_has_the_control_total_of_its_own_rounding() {
     let input = file.parse_arrays(InputTarget::new(&program, 0, Some(&list)));
     assert_eq!(input.unwrap().arrays["exposure"], [2]);
 }
+
+#[test]
+fn a_second_column_that_leaves_the_amounts_unchanged_is_accepted() {
+    let cases = [
+        (
+            "sign\nA,\"1,250\",C,k,-\nB,20.50,D,k,+",
+            "[A -1250000.00, B 20500.00]",
+        ),
+        (
+            "multiplier\nA,9,D,k,1\nB,4,C,k,1",
+            "[A 9000.00, B -4000.00]",
+        ),
+        (
+            "side\nA,9,D,k,long\nA,4,C,k,long\nB,7,D,k,short\nB,1,C,k,short",
+            "[A 5000.00, B 6000.00]",
+        ),
+    ];
+    assert_cases(&cases, |text| {
+        let text = format!("counterparty_id,exposure,D/C,unit,{text}\n");
+        let column = "sign=D/C,scale=unit";
+        read_amounts(text, json!({"column": column, "negative": "C"}))
+    });
+    let text = "counterparty_id,exposure,D/C,sign\nA,\"1,250\",C,-\nB,20.50,D,+\n";
+    let options = json!({"column": "sign=D/C", "negative": "C"});
+    assert_eq!(read_amounts(text, options), "[A -1250.00, B 20.50]");
+}
+
+#[test]
+fn a_space_after_each_separator_is_no_unquoted_comma() {
+    let rows = [
+        "A, \"Acme, Inc.\", G",
+        "A, 3M Company, G",
+        "A, , G",
+        "A,, G",
+        "A,  Acme, G",
+    ];
+    assert_cases(&rows.map(|row| (row, "[G, B]")), |row| {
+        read_groups(format!("counterparty_id, name, group_id\n{row}\nB, Bolt\n"))
+    });
+}
+
+#[test]
+fn the_group_zero_is_a_default_among_numeric_ids() {
+    let cases = [
+        ("A,0\nB,\nC,4711023\nD,5820417", "missing value"),
+        ("A,0\nB,101\nC,205", "missing value"),
+        ("A,0\nB,1000\nC,2000", "[0, 1000, 2000]"),
+        ("A,0\nB,7\nC,123", "[0, 7, 123]"),
+    ];
+    assert_cases(&cases, |rows| {
+        read_groups(format!("counterparty_id,group_id\n{rows}\n"))
+    });
+    let definition = "group_by = 'parent'\nwhere = { desk = 'x' }";
+    let rows = resolve_rows(definition, "parent,desk\nA,0,x\nB,1,y\nC,123,x");
+    assert_eq!(rows, "[(0, 0), (2, 1)]");
+}

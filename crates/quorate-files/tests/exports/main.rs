@@ -25,6 +25,7 @@ mod repeated_rows;
 mod signs;
 mod stated_terms;
 mod sum_rows;
+mod titles_and_notes;
 mod totals;
 mod units;
 mod workbook_cells;

@@ -24,6 +24,9 @@ const STATEMENTS: [(&str, &str); 4] = [
     ("0.01", "in cents|in Cent|in pence"),
 ];
 
+/// The currencies in [`STATEMENTS`] that contradict a job in EUR.
+const OTHER_CURRENCIES: [&str; 6] = ["$", "£", "USD", "AED", "PLN", "francs"];
+
 #[test]
 fn a_stated_unit_is_refused_wherever_it_is_and_the_option_settles_it() {
     for (factor, texts) in STATEMENTS {
@@ -47,8 +50,11 @@ fn a_stated_unit_is_refused_wherever_it_is_and_the_option_settles_it() {
                         refusal.contains(&format!("pass --scale {factor} ")),
                         "{file}: {refusal}"
                     );
-                    // Some of the texts also state another currency.
-                    let options = json!({"column": format!("{column},currency="), "scale": factor});
+                    let has_other_currency =
+                        OTHER_CURRENCIES.iter().any(|name| text.contains(name));
+                    let dismissal = if has_other_currency { ",currency=" } else { "" };
+                    let options =
+                        json!({"column": format!("{column}{dismissal}"), "scale": factor});
                     assert_eq!(read_amounts(&bytes, options), expected, "{file}");
                 }
             }

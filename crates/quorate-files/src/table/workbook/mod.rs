@@ -149,6 +149,11 @@ fn find_header<const N: usize>(
         if let Some(header) = search.push_row(schema, line, row)? {
             return Ok(Some(header));
         }
+        if let Some(date_cell) =
+            (cells.iter()).find_map(|cell| Some((cell.column_index, cell.get_date(workbook)?)))
+        {
+            search.set_date_cell(line, date_cell);
+        }
     }
     Ok(None)
 }

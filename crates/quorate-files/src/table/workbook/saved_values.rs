@@ -42,6 +42,7 @@ pub(super) fn find_outdated_cell(
             first_numbers,
             line,
             operand_indices: Vec::new(),
+            empty_cell_count: 0,
             magnitude: saved.abs(),
         };
         let result = (tokens.len() <= MAX_TOKEN_COUNT).then(|| evaluator.evaluate_sum());
@@ -72,6 +73,8 @@ struct Evaluator<'a> {
     line: usize,
     /// The columns of the numbers of this row that the formula has read.
     operand_indices: Vec<usize>,
+    /// The number of empty cells that the formula has read as 0.
+    empty_cell_count: usize,
     /// The largest absolute value so far.
     magnitude: f64,
 }
@@ -129,7 +132,11 @@ impl Evaluator<'_> {
                 number.parse().ok()?
             }
             [_, ":", ..] => return None,
-            _ => self.read_numbers()?.first().copied().unwrap_or(0.0),
+            _ => {
+                let number = self.read_numbers()?.first().copied();
+                self.empty_cell_count += usize::from(number.is_none());
+                number.unwrap_or(0.0)
+            }
         };
         Some(if self.take_token("%") {
             value / 100.0
@@ -150,7 +157,17 @@ impl Evaluator<'_> {
                 {
                     values.extend(self.read_numbers()?)
                 }
-                _ => values.push(self.evaluate_sum()?),
+                _ => {
+                    let counts = (self.empty_cell_count, self.operand_indices.len());
+                    values.push(self.evaluate_sum()?);
+                    // Spreadsheets differ on whether `(E3)` and `+E3` are references or the number 0.
+                    if matches!(&*function, "MIN" | "MAX")
+                        && self.empty_cell_count > counts.0
+                        && self.operand_indices.len() == counts.1
+                    {
+                        return None;
+                    }
+                }
             }
             if !self.take_token(",") {
                 break;

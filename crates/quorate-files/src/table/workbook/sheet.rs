@@ -151,6 +151,21 @@ impl<'a> SheetCell<'a> {
             )),
         }
     }
+
+    /// Returns the date and time of a number in a date format.
+    pub(super) fn get_date(&self, workbook: &Workbook) -> Option<String> {
+        match self.value_type {
+            ValueType::Number(format @ (NumberFormat::Date | NumberFormat::DateTime)) => {
+                let day_count = self
+                    .text
+                    .parse()
+                    .ok()
+                    .filter(|count: &f64| count.is_finite())?;
+                Some(format_date(day_count, format, workbook.has_1904_epoch))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Omits a midnight that `format` does not display, and the day of a mere time.
