@@ -209,12 +209,16 @@ impl RankComparison<'_> {
             }
             _ => true,
         };
-        match rows {
-            _ if first_rule != second_rule && is_reranked => Some(ChangeCause::AmendedRanking),
+        let cause = match rows {
             [Some(first), Some(second)] => self.explain_move([first, second]),
             [Some(row), None] => self.explain_absence(0, row),
             [None, row] => self.explain_absence(1, row?),
+        };
+        // A rank beyond the other `top` excludes the row under either rule.
+        if first_rule != second_rule && is_reranked && cause != Some(ChangeCause::AmendedTop) {
+            return Some(ChangeCause::AmendedRanking);
         }
+        cause
     }
 
     /// Returns the rank of `row` among the rows that both reports define equally.
@@ -456,6 +460,16 @@ mod tests {
         assert_eq!(
             compare_occurrences(first, second),
             ["B move amended_ranking", "C move", "A exit amended_ranking"]
+        );
+    }
+
+    #[test]
+    fn a_raised_top_adds_rows_also_with_another_minimum_of_holders() {
+        let [first, mut second] = [1, 3].map(|top| build_occurrence(("A=9 B=8 C=7 D=1", top, 1)));
+        second.parameters.holder_rule = Some(HolderRule::new(2, 4));
+        assert_eq!(
+            compare_occurrences(first, second),
+            ["B added amended_top", "C added amended_top"]
         );
     }
 
