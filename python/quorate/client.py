@@ -4,7 +4,7 @@ import json
 import operator
 import os
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -440,13 +440,15 @@ class Client:
         return CallTimer(seconds, is_submission and timeout is None and self._timeout is None)
 
 
-def _build_report(report: str | None, rows: Sequence[tuple[Any, ...]], fields: str) -> Report:
-    report_rows = [
-        ReportRow(rank, counterparty_id, name, None if total is None else Decimal(total))
-        for rank, counterparty_id, name, total, *_ in rows
-    ]
-    limits = {row[1]: Decimal(row[4]) for row in rows if row[4] is not None}
-    missing = {row[1]: row[5] for row in rows if row[5]}
+def _build_report(report: str | None, rows: Iterable[tuple[Any, ...]], fields: str) -> Report:
+    report_rows, limits, missing = [], {}, {}
+    for rank, counterparty_id, name, total, limit, missing_banks in rows:
+        amount = None if total is None else Decimal(total)
+        report_rows.append(ReportRow(rank, counterparty_id, name, amount))
+        if limit is not None:
+            limits[counterparty_id] = Decimal(limit)
+        if missing_banks:
+            missing[counterparty_id] = missing_banks
     return Report(
         rows=report_rows,
         limits=limits,

@@ -19,20 +19,12 @@ use crate::error::{
 };
 use crate::list_orders::ListOrders;
 use crate::program::{EncodedOutput, Program, encode_outputs};
+use crate::rows::Rows;
 use crate::runtime::{is_runtime_stopped, run_blocking, wait_for_future, wait_for_task};
 use crate::tables::{ArrayTable, CounterpartyTable, ExposureTable};
 
-/// The rank, the ID, the name, the total, the limit and the missing banks.
-type ReportRow = (
-    usize,
-    String,
-    String,
-    Option<String>,
-    Option<String>,
-    Vec<String>,
-);
 /// The rows, and the JSON of the other fields.
-type EncodedReport = (Vec<ReportRow>, String);
+type EncodedReport = (Rows, String);
 /// The job ID, the time that the amounts refer to, and the time since the call started.
 type JobSelector = (String, Option<String>, Duration);
 /// Whether an input may replace other amounts, whether it is carried if it is late, and whether its receipt is a proof.
@@ -165,26 +157,20 @@ impl Client {
     }
 
     /// Returns the ID, the name and the group ID of each row.
-    fn get_counterparties(
-        &self,
-        python: Python<'_>,
-        id: &str,
-        timeout: &str,
-    ) -> PyResult<Vec<(String, String, Option<String>)>> {
+    fn get_counterparties(&self, python: Python<'_>, id: &str, timeout: &str) -> PyResult<Rows> {
         let (id, list_orders) = (parse_job_id(id)?, self.list_orders.clone());
         self.run_operation(python, timeout, async move |client, deadline| {
             let job = client.get_job_for_display(&id, deadline).await?;
             list_orders.record_order(&job)?;
             let rows = job.require_counterparties()?.iter_counterparties();
-            Ok(rows
-                .map(|row| {
-                    (
-                        row.id.into(),
-                        row.name.into(),
-                        row.group_id.map(str::to_owned),
-                    )
-                })
-                .collect())
+            let rows = rows.map(|row| {
+                (
+                    row.id.to_owned(),
+                    row.name.to_owned(),
+                    row.group_id.map(str::to_owned),
+                )
+            });
+            Ok(Vec::from_iter(rows).into())
         })
     }
 
@@ -637,7 +623,8 @@ impl Client {
     }
 }
 
-fn encode_rows(result: &JobResult) -> Result<Vec<ReportRow>, ClientError> {
+/// Returns the rank, the ID, the name, the total, the limit and the missing banks of each row.
+fn encode_rows(result: &JobResult) -> Result<Rows, ClientError> {
     let rows = result.to_report()?.rows.into_iter().map(|row| {
         let total = row.total_exposure.map(format_amount);
         (
@@ -649,7 +636,7 @@ fn encode_rows(result: &JobResult) -> Result<Vec<ReportRow>, ClientError> {
             row.missing_banks,
         )
     });
-    Ok(rows.collect())
+    Ok(Vec::from_iter(rows).into())
 }
 
 /// Runs `task`, which reads or parses a table, until `deadline`.

@@ -8,6 +8,7 @@ mod client;
 mod error;
 mod list_orders;
 mod program;
+mod rows;
 mod runtime;
 mod tables;
 mod tokens;

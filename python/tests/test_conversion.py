@@ -194,6 +194,15 @@ def test_a_large_table_is_converted_without_a_copy_that_holds_the_gil():
     assert sys.getallocatedblocks() - block_count < row_count / 10
 
 
+def test_a_long_list_is_returned_without_a_conversion_that_holds_the_gil(clients):
+    desk, row_count = clients[0], 20_000
+    desk.create_report("long-list", [f"C{index}" for index in range(row_count)])
+    block_count = sys.getallocatedblocks()
+    rows = desk._get_client().get_counterparties("long-list", "5min")
+    assert sys.getallocatedblocks() - block_count < row_count / 10
+    assert len(list(rows)) == row_count
+
+
 @pytest.mark.parametrize("values", [[True, False], np.array([True, False]), [np.True_, Decimal(0)]])
 def test_booleans_are_integers_of_a_program(values):
     assert evaluate_expression(lambda x: x, values, 2) == [1, 0]

@@ -1,0 +1,13 @@
+# Returning a long list held the GIL
+
+**Found by** a model testing the connectors.
+
+**How it showed.** `get_counterparties` of 2,000,000 rows stopped all other threads and Ctrl-C for 0.7 to 1.1 s.
+
+**Cause.** The native method returned a `Vec`, which is converted in one step. Reports did the same.
+
+**Fix.** They return an iterator that converts one row per call. Python switches threads between two rows. Its garbage collector still pauses them.
+
+**Rejected.** Batches would need a second loop in Python, and a batch size.
+
+**Test.** `test_a_long_list_is_returned_without_a_conversion_that_holds_the_gil`. **Cost.** One call per row.
