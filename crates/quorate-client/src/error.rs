@@ -88,6 +88,11 @@ pub enum ClientError {
     /// An operation on users' programs was applied to a report.
     #[error("job {0} is a concentration report, not a program")]
     NotCustomProgram(JobId),
+    /// An operation on reports was applied to a user's program.
+    #[error(
+        "job {0} runs a user's program, which has arrays and outputs in place of exposures and a report"
+    )]
+    NotReport(JobId),
     /// The job has not ended.
     #[error("job {0} has not finished")]
     Unfinished(JobId),
@@ -123,6 +128,7 @@ impl ClientError {
             | Self::Roster(_)
             | Self::File(_)
             | Self::NotCustomProgram(_)
+            | Self::NotReport(_)
             | Self::InvalidInput(_) => 2,
             Self::Unfinished(_)
             | Self::PendingChange(..)

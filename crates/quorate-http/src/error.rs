@@ -147,9 +147,9 @@ impl From<ClientError> for ApiError {
             ClientError::File(error) => return error.into(),
             ClientError::Refused(ref refusal) => ErrorCode::from_refusal(refusal),
             ClientError::Policy(..) | ClientError::UnapprovedParties(_) => ErrorCode::OutsidePolicy,
-            ClientError::InvalidCounterparties(_) | ClientError::NotCustomProgram(_) => {
-                ErrorCode::Conflict
-            }
+            ClientError::InvalidCounterparties(_)
+            | ClientError::NotCustomProgram(_)
+            | ClientError::NotReport(_) => ErrorCode::Conflict,
             ClientError::Unauthorized(_) => ErrorCode::Unauthorized,
             ClientError::JobFailed(..) => ErrorCode::JobFailed,
             ClientError::Unfinished(_) => ErrorCode::Unfinished,

@@ -18,6 +18,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa::ToSchema;
+use utoipa::openapi::schema::{ObjectBuilder, SchemaType, Type};
 use zeroize::Zeroizing;
 
 use crate::error::{ApiError, ErrorCode};
@@ -53,10 +54,18 @@ pub(crate) struct ExposureRow<'a> {
     #[serde(borrow)]
     #[schema(value_type = String)]
     counterparty_id: Cow<'a, str>,
-    /// An exact decimal with at most 2 decimal places. A JSON number is read from its digits.
     #[serde(borrow)]
-    #[schema(value_type = String, example = "-1250.75")]
+    #[schema(schema_with = build_exposure_schema, required)]
     exposure: &'a RawValue,
+}
+
+fn build_exposure_schema() -> ObjectBuilder {
+    let description =
+        "An exact decimal with at most 2 decimal places. A JSON number is read from its digits.";
+    ObjectBuilder::new()
+        .schema_type(SchemaType::from_iter([Type::String, Type::Number]))
+        .description(Some(description))
+        .examples(["-1250.75"])
 }
 
 /// The memory that request bodies share.

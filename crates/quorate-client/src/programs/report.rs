@@ -185,12 +185,8 @@ impl Job {
     /// Refuses a job that runs a user's program.
     pub fn require_report(&self) -> Result<(), ClientError> {
         self.require_counterparties()?;
-        self.get_custom_program().map_or(Ok(()), |_| {
-            Err(ClientError::InvalidInput(format!(
-                "job {} runs a user's program, which has arrays and outputs in place of exposures and a report",
-                self.get_id()
-            )))
-        })
+        self.get_custom_program()
+            .map_or(Ok(()), |_| Err(ClientError::NotReport(self.get_id())))
     }
 
     /// Returns the list, and its groups if a bank adds them up before it submits.

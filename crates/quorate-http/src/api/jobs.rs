@@ -98,7 +98,7 @@ pub(super) async fn create_job(
 /// repeating the request is a success.
 #[utoipa::path(post, path = "/v1/jobs/{id}/amend", tag = "jobs", params(JobPath, AmendmentOptions, TimeoutQuery),
     request_body(content(
-        (TableFile = "application/octet-stream"), (Vec<CounterpartyRow> = "application/json"))),
+        (Option<TableFile> = "application/octet-stream"), (Option<Vec<CounterpartyRow>> = "application/json"))),
     responses((status = 200, description = "The next occurrence.", body = JobDescription), ErrorResponses))]
 async fn amend_series(
     State(state): State<ApiState>,
@@ -119,7 +119,7 @@ async fn amend_series(
 /// Name the banks whose policies would refuse an amendment, without making it
 #[utoipa::path(post, path = "/v1/jobs/{id}/amend/check", tag = "jobs", params(JobPath, AmendmentOptions, TimeoutQuery),
     request_body(content(
-        (TableFile = "application/octet-stream"), (Vec<CounterpartyRow> = "application/json"))),
+        (Option<TableFile> = "application/octet-stream"), (Option<Vec<CounterpartyRow>> = "application/json"))),
     responses((status = 200, description = "The refusals, if any.", body = AmendmentCheck), ErrorResponses))]
 async fn check_amendment(
     State(state): State<ApiState>,
