@@ -194,6 +194,10 @@ impl Environment for NetworkEnvironment {
         *self.channels.connected_parties.lock()
     }
 
+    fn get_sending_parties(&self) -> PartySet {
+        self.endpoint.get_sending_parties()
+    }
+
     fn is_dialing_deferred(&self) -> bool {
         self.endpoint.is_dialing_deferred()
     }

@@ -66,6 +66,8 @@ struct ChannelState {
 /// A send queue with at most one writer. It starts closed.
 #[derive(Default)]
 pub(crate) struct Channel {
+    /// Whether a part of an incomplete message has arrived.
+    pub(crate) is_receiving: AtomicBool,
     state: Mutex<ChannelState>,
     drained: Notify,
     reservation_changed: Notify,

@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
-use quorate_types::ids::PartyId;
+use quorate_types::ids::{PartyId, PartySet};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -167,6 +168,18 @@ impl ClientEndpoint {
         }
     }
 
+    /// Returns the parties from which a part of an incomplete message has arrived.
+    pub fn get_sending_parties(&self) -> PartySet {
+        let channels = &self.shared.channels;
+        (self.shared.connector.get_parties())
+            .filter(|party| {
+                channels[party.to_index()]
+                    .is_receiving
+                    .load(Ordering::Relaxed)
+            })
+            .collect()
+    }
+
     /// Returns the traffic with all parties.
     pub fn get_traffic(&self) -> Traffic {
         self.shared.counters.get_traffic()
@@ -306,6 +319,7 @@ impl ClientState {
         let handle_frame = |frame| self.emit_event(ClientEvent::Response { party, frame });
         let error = connection.exchange_messages(stream, handle_frame).await;
         channel.close_queue();
+        channel.is_receiving.store(false, Ordering::Relaxed);
         self.emit_event(ClientEvent::Disconnected(party));
         error
     }

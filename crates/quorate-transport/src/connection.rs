@@ -160,6 +160,7 @@ impl Connection<'_> {
             Received::BlocksFollow => return Ok(false),
             Received::Partial => {}
         }
+        (self.channel.is_receiving).store(reassembler.has_partial_message(), Ordering::Relaxed);
         let mut liveness = liveness.lock();
         liveness.silent_tick_count = 0;
         liveness.is_reader_blocked = false;

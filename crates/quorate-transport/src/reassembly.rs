@@ -53,6 +53,10 @@ pub async fn decode_stream(mut stream: &[u8]) -> Vec<Bytes> {
 }
 
 impl Reassembler {
+    pub(crate) fn has_partial_message(&self) -> bool {
+        !self.partial_messages.is_empty()
+    }
+
     /// Reads one frame, and returns its effect and its size in bytes.
     pub(crate) async fn read_frame(
         &mut self,

@@ -23,6 +23,11 @@ pub trait Environment: Sized + Send + Sync {
     /// Returns the parties that have a connection. Requests to the others may be relayed.
     fn get_connected_parties(&self) -> PartySet;
 
+    /// Returns the parties from which a long response to any request is arriving.
+    fn get_sending_parties(&self) -> PartySet {
+        PartySet::default()
+    }
+
     /// Returns whether only the bank's own party has been dialed, which then relays to the others.
     fn is_dialing_deferred(&self) -> bool {
         false

@@ -20,6 +20,8 @@ const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// An unanswered request is repeated after this time plus [`estimate_upload_time`], because an
 /// overflowing send queue drops messages without closing the connection.
 const RESEND_INTERVAL: Duration = Duration::from_secs(10);
+/// While a response is arriving, an overdue repetition is postponed by this time.
+const RESEND_POSTPONEMENT: Duration = Duration::from_secs(1);
 const SLOW_LINK_BYTES_PER_MILLISECOND: u64 = 2_000;
 /// The other parties are dialed or used once the bank's own party has not answered for this long.
 pub(crate) const OWN_PARTY_TIMEOUT: Duration = Duration::from_millis(600);
@@ -40,6 +42,10 @@ pub(crate) struct Exchange<'a, E: Environment> {
     resend_times: BTreeMap<PartyId, Timestamp>,
     /// The parties to which the request was repeated after a delay.
     repeated_parties: PartySet,
+    /// The parties whose last answer was discarded, so that no other one is under way.
+    retried_parties: PartySet,
+    /// The parties that have sent a result share since their last request.
+    share_senders: PartySet,
     answered_parties: PartySet,
     refusals: BTreeMap<PartyId, Refusal>,
     unreachable_parties: PartySet,
@@ -68,6 +74,8 @@ impl<'a, E: Environment> Exchange<'a, E> {
             deadline: client.progress.extend_deadline(deadline),
             resend_times: BTreeMap::new(),
             repeated_parties: PartySet::default(),
+            retried_parties: PartySet::default(),
+            share_senders: PartySet::default(),
             answered_parties: PartySet::default(),
             refusals: BTreeMap::new(),
             unreachable_parties: PartySet::default(),
@@ -167,6 +175,8 @@ impl<'a, E: Environment> Exchange<'a, E> {
     }
 
     pub(crate) fn send_request(&mut self, mut parties: PartySet) {
+        self.retried_parties = self.retried_parties - parties;
+        self.share_senders = self.share_senders - parties;
         let upload_time = estimate_upload_time(self.client, &self.body);
         let resend_at = self.client.compute_deadline(RESEND_INTERVAL + upload_time);
         self.resend_times
@@ -210,6 +220,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
 
     /// Discards the answer of `party`, and asks it again after `delay`.
     pub(crate) fn repeat_request(&mut self, party: PartyId, delay: Duration) {
+        self.retried_parties.insert(party);
         self.answered_parties = self.answered_parties.without_party(party);
         self.resend_times
             .insert(party, self.client.compute_deadline(delay));
@@ -245,17 +256,29 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 None if wake_at == time => return Ok(None),
                 None if Some(wake_at) == self.dial_at => self.dial_all_parties(),
                 None if wake_at == self.relay.next_attempt_at => self.relay_request(),
-                None => {
-                    let overdue = self
-                        .resend_times
-                        .iter()
-                        .filter(|(_, time)| **time <= wake_at);
-                    let parties = overdue.map(|(party, _)| *party).collect();
-                    self.repeated_parties = self.repeated_parties | parties;
-                    self.send_request(parties);
-                }
+                None => self.resend_overdue_requests(wake_at),
             }
         }
+    }
+
+    /// Repeats the requests that are overdue at `time`, unless the answer may be arriving or queued behind another
+    /// one. A party would send a further copy, which would delay the other shares and the next request.
+    fn resend_overdue_requests(&mut self, time: Timestamp) {
+        let mut postponed_parties = self.client.environment.get_sending_parties();
+        if !postponed_parties.is_empty() {
+            postponed_parties = (postponed_parties | self.share_senders) - self.retried_parties;
+        }
+        let postponed_time = self.client.compute_deadline(RESEND_POSTPONEMENT);
+        let mut parties = PartySet::default();
+        for (&party, resend_at) in &mut self.resend_times {
+            if *resend_at <= time && postponed_parties.contains(party) {
+                *resend_at = postponed_time;
+            } else if *resend_at <= time {
+                parties.insert(party);
+            }
+        }
+        self.repeated_parties = self.repeated_parties | parties;
+        self.send_request(parties);
     }
 
     /// Returns the first 2t+1 answers for which `accept` returns a value.
@@ -395,6 +418,11 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 return Ok(Some((party, answer)));
             }
             ChannelEvent::Response(party, answer) => {
+                if matches!(answer, ResponseBody::ResultShare(_)) {
+                    self.share_senders.insert(party);
+                    let resend_at = self.client.compute_deadline(RESEND_INTERVAL);
+                    self.resend_times.insert(party, resend_at);
+                }
                 if !matches!(
                     answer,
                     ResponseBody::Unfinished

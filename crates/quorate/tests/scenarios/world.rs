@@ -57,6 +57,8 @@ pub struct World {
     pub packets: VecDeque<Packet>,
     /// The parties to which a client has cancelled uploads. The packets are still delivered.
     pub cancelled_upload_parties: PartySet,
+    /// The parties from which, for every client, a long response is arriving.
+    pub sending_parties: PartySet,
     /// If set, receives the encoded body of each request that a client sends.
     pub request_log: Option<Vec<Vec<u8>>>,
     channels: BTreeMap<u64, UnboundedSender<ChannelEvent>>,
@@ -84,6 +86,7 @@ impl World {
             nodes: configs.map(build_node).collect(),
             packets: VecDeque::new(),
             cancelled_upload_parties: PartySet::default(),
+            sending_parties: PartySet::default(),
             request_log: None,
             channels: BTreeMap::new(),
             channel_count: 0,
@@ -269,6 +272,10 @@ impl Environment for TestEnvironment {
             .iter()
             .filter(|node| node.party.is_some() && !node.ignores_clients);
         connected.map(|node| node.config.party).collect()
+    }
+
+    fn get_sending_parties(&self) -> PartySet {
+        self.world.lock().unwrap().sending_parties
     }
 
     fn reconnect(&self, chain: &Roster) -> Option<(Self, Arc<Identity>)> {

@@ -1,8 +1,8 @@
 //! A request asks again after a passing refusal, and is relayed while it lacks usable answers.
 
 use quorate_api::refusal::Refusal;
-use quorate_api::request::ResponseBody;
-use quorate_types::ids::PartyId;
+use quorate_api::request::{RequestBody, ResponseBody};
+use quorate_types::ids::{PartyId, encode_value};
 
 use super::start_job;
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
@@ -53,4 +53,43 @@ async fn a_party_that_refuses_a_recipient_while_it_lags_is_asked_again() {
     };
     let (total, ()) = tokio::join!(cluster.wait_for_total(&job), replace_answers);
     assert_eq!(total, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_is_not_requested_again_while_its_shares_arrive() {
+    let (cluster, job) = start_job(false).await;
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    cluster.wait_for_total(&job).await;
+    sleep_seconds(1).await;
+    // The share of party 0 arrives at once, and the others take 25 s.
+    let delay_shares = async {
+        let mut shares = Vec::new();
+        for _ in 0..25_000 / LATENCY.as_millis() * 2 {
+            {
+                let mut world = cluster.lock_world();
+                for packet in std::mem::take(&mut world.packets) {
+                    match &packet {
+                        Packet::Response(party @ PartyId(1..), response)
+                            if matches!(response.body, ResponseBody::ResultShare(_)) =>
+                        {
+                            world.sending_parties.insert(*party);
+                            shares.push(packet);
+                        }
+                        _ => world.packets.push_back(packet),
+                    }
+                }
+            }
+            tokio::time::sleep(LATENCY / 2).await;
+        }
+        let mut world = cluster.lock_world();
+        let request = encode_value(&RequestBody::GetResult(job.get_id()));
+        let request_count = (world.request_log.iter().flatten())
+            .filter(|body| **body == request)
+            .count();
+        world.packets.extend(shares);
+        request_count
+    };
+    cluster.lock_world().request_log = Some(Vec::new());
+    let (total, request_count) = tokio::join!(cluster.wait_for_total(&job), delay_shares);
+    assert_eq!((total, request_count), (4, 1));
 }
