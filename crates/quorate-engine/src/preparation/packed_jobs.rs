@@ -1,6 +1,6 @@
 //! Chooses between a packed and an unpacked generation for each job. `docs/packed-preparation.md` has the rules.
 
-use quorate_math::SharingParameters;
+use quorate_math::{MAX_LANE_COUNT, SharingParameters};
 use quorate_types::ids::{JobDigest, PartySet};
 
 use super::claim::{Claim, GenerationId};
@@ -117,9 +117,21 @@ impl Preparations {
         if (parties - leavers).len() < packing.get_quorum_size() {
             return Some(unpacked);
         }
-        let lacks_members = (members | leavers).len()
-            >= self.roster.get_parameters().get_quorum_size()
-            && members.len() < packing.get_quorum_size();
+        // A party with another `packed_lane_count` has done the step too, and never joins.
+        let find_members = |lane_count| {
+            let digest = GenerationId {
+                lane_count,
+                ..unpacked
+            }
+            .compute_digest();
+            self.holdings.find_parties(parties, digest, |_| true)
+        };
+        let lacks_members = members.len() < packing.get_quorum_size()
+            && (2..=MAX_LANE_COUNT)
+                .map(find_members)
+                .fold(leavers, |all, more| all | more)
+                .len()
+                >= self.roster.get_parameters().get_quorum_size();
         let is_lagging = lacks_members
             || generation.is_some_and(|generation| generation.could_claim_unpacked(&self.holdings));
         let times = (context.now, context.peer_view.resumed_at);

@@ -13,10 +13,9 @@ use rand_chacha::ChaCha20Rng;
 use crate::cluster::{Cluster, sleep_seconds};
 use crate::world::World;
 
-const PARTY_COUNT: usize = 7;
-
-async fn start_packed_cluster() -> Cluster {
-    let parameters = SharingParameters::new(PARTY_COUNT, 2).unwrap();
+/// Starts one party for each of the `lane_counts`.
+pub async fn start_packed_cluster(lane_counts: &[usize], threshold: usize) -> Cluster {
+    let parameters = SharingParameters::new(lane_counts.len(), threshold).unwrap();
     let (roster, identities) = Roster::generate_local(
         parameters.with_dealt_randomness().unwrap(),
         &mut ChaCha20Rng::seed_from_u64(0),
@@ -30,7 +29,7 @@ async fn start_packed_cluster() -> Cluster {
         roster: roster.clone(),
         identity: identities[party.to_index()].clone(),
         engine: EngineConfig {
-            packed_lane_count: Some(2),
+            packed_lane_count: Some(lane_counts[party.to_index()]),
             ..EngineConfig::default()
         },
         directory: Default::default(),
@@ -40,7 +39,7 @@ async fn start_packed_cluster() -> Cluster {
     cluster
 }
 
-fn build_set() -> JobParameters {
+pub fn build_set() -> JobParameters {
     let reports = "report = [{ name = 'top', top = 3 }, { name = 'used', top = 3, above = 'limit', rank_by = 'utilization' }]";
     let mut options = JobOptions {
         min_holders: Some(2),
@@ -55,7 +54,7 @@ fn build_set() -> JobParameters {
 
 #[tokio::test(start_paused = true)]
 async fn both_orders_read_the_mask_of_a_packed_preparation() {
-    let cluster = start_packed_cluster().await;
+    let cluster = start_packed_cluster(&[2; 7], 2).await;
     let job = cluster.create_job(&build_set()).await.unwrap();
     sleep_seconds(10).await;
     for (index, bank) in cluster.banks.iter().enumerate() {

@@ -1,6 +1,7 @@
 //! A client's requests, downloads and uploads end while a quorum is there.
 
 mod downloads;
+mod lane_counts;
 mod pages;
 mod requests;
 mod uploads;
