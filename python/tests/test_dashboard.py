@@ -36,7 +36,7 @@ def test_the_risk_desk_sees_the_report_with_names_as_text(page, cluster, tmp_pat
     input_path = create_report(cluster, tmp_path, "dashboard")
     with cluster.start_server(RISK_DESK) as server:
         sign_in(page, server)
-        page.get_by_role("link", name="dashboard").click()
+        page.locator("#jobs").get_by_role("link", name="dashboard").click()
         row = page.locator("#jobs tr.selected")
         expect(row).to_contain_text(re.compile("^dashboardcollecting"))
         for bank in cluster.banks:
@@ -68,7 +68,7 @@ def test_the_risk_desk_sees_the_report_with_names_as_text(page, cluster, tmp_pat
 
     with cluster.start_server("bank-01") as server:
         sign_in(page, server)
-        page.get_by_role("link", name="dashboard").click()
+        page.locator("#jobs").get_by_role("link", name="dashboard").click()
         expect(page.locator("#report")).to_have_text(
             "bank-01 is not a recipient of this job's result."
         )

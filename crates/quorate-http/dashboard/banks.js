@@ -1,17 +1,36 @@
 // Lists of banks: a count if they are many, and a searchable table for the selected job.
 
-import { createBadge, createElement, createTable, formatCount, formatTime, replaceContent, setText } from "./dom.js";
+import { createBadge, createElement, createTable, formatCount, formatDuration, formatTime, replaceContent, setText } from "./dom.js";
 
 /** A longer list is shown as its length first. */
 export const MAX_LISTED_BANK_COUNT = 16;
 const SAMPLE_BANK_COUNT = 5;
 const TABLE_ROW_COUNT = 100;
+const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
 
 /** Returns `names` separated by commas, or the number of many and the first few. */
 export function summarizeBanks(names) {
   if (names.length <= MAX_LISTED_BANK_COUNT) return names.join(", ");
   const [sample, otherCount] = [names.slice(0, SAMPLE_BANK_COUNT), names.length - SAMPLE_BANK_COUNT];
   return `${formatCount(names.length, "bank")} (${sample.join(", ")} and ${otherCount.toLocaleString("en")} more)`;
+}
+
+/** Returns the distinct names of the `lists` in alphabetical order. */
+export function mergeBanks(...lists) {
+  return [...new Set(lists.flat())].sort(NAME_COLLATOR.compare);
+}
+
+/** Like `summarizeBanks` for the carried inputs of `job`, but with their ages if they are few. */
+export function summarizeStaleInputs({ stale_banks: banks, stale_inputs: inputs }) {
+  if (banks.length > MAX_LISTED_BANK_COUNT) return summarizeBanks(banks);
+  const ages = new Map(inputs.map((input) => [input.bank, ` (${formatDuration(input.age_seconds)} old)`]));
+  return summarizeBanks(banks.map((bank) => bank + (ages.get(bank) ?? "")));
+}
+
+/** Returns the banks that have saved an input after `job` closed, which the next occurrence carries. */
+export function listLateBanks(job) {
+  const isLate = (input) => Date.parse(input.saved_at) > Date.parse(job.due_at ?? job.deadline_at);
+  return job.state === "collecting" ? [] : job.expiring_inputs.filter(isLate).map((input) => input.bank);
 }
 
 /** Returns the label, the tone and the banks of each state of an input, the most urgent first. */
@@ -22,6 +41,7 @@ function listInputStates(job) {
     ["refused", "bad", job.refused_banks],
     [job.state === "collecting" ? "awaited" : "absent", "bad", job.absent_banks],
     ["stale", "warning", job.stale_banks],
+    ["late", "warning", listLateBanks(job)],
     ["skipped IDs", "warning", job.skipping_banks],
     ["saved", "good", job.submitted_banks],
   ];

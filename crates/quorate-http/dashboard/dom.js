@@ -28,8 +28,9 @@ export function createBadge(tone, text) {
   return createElement(`span.badge.${tone}`, {}, text);
 }
 
-export function createJobLink(id) {
-  return createElement("a", { href: `#${id}` }, id);
+/** Returns a link to the job `id`, or to its `report` if it is a set. */
+export function createJobLink(id, report) {
+  return createElement("a", { href: report ? `#${id}/${report}` : `#${id}` }, id);
 }
 
 function updateNode(node, template) {
@@ -75,6 +76,13 @@ export function setText(id, text) {
 
 export function formatCount(count, singular, plural = `${singular}s`) {
   return `${count.toLocaleString("en")} ${count === 1 ? singular : plural}`;
+}
+
+/** Formats a duration as in "1day 2h 5s". */
+export function formatDuration(seconds) {
+  const counts = { day: seconds / 86400, h: (seconds / 3600) % 24, m: (seconds / 60) % 60, s: seconds % 60 };
+  const parts = Object.entries(counts).filter(([, count]) => count >= 1);
+  return parts.map(([unit, count]) => `${Math.floor(count)}${unit}`).join(" ") || "0s";
 }
 
 /** Formats an RFC 3339 time in UTC, to the second. */

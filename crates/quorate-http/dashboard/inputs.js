@@ -1,20 +1,26 @@
 // A bank's own inputs: whether each is saved, and its deadline.
 
+import { listLateBanks } from "./banks.js";
 import { createBadge, createElement, createJobLink, createTable, formatTime, replaceContent } from "./dom.js";
 import { isAwaitingOpening } from "./jobs.js";
+import { findCorrectingBank } from "./restatements.js";
 import { getSeriesName } from "./selection.js";
 
+const RECENT_JOB_COUNT = 5;
 /** The single jobs that this page has shown as collecting. */
 const openedIds = new Set();
 
-/** Returns the jobs that collect inputs or have done so since the page was loaded, and the newest occurrence of each series. */
+/** Returns the jobs that collect inputs or have done so since the page was loaded, the newest single jobs,
+ * and the newest occurrence of each series. */
 function listCurrentJobs(jobs) {
   const series = Map.groupBy(jobs, (job) => getSeriesName(job.id));
   const isNewestOccurrence = (job) => job.id.includes("@") && series.get(getSeriesName(job.id))[0] === job;
   for (const job of jobs) {
     if (job.state === "collecting" && !job.id.includes("@")) openedIds.add(job.id);
   }
-  return jobs.filter((job) => job.state === "collecting" || openedIds.has(job.id) || isNewestOccurrence(job));
+  const recentJobs = jobs.filter((job) => !job.id.includes("@")).slice(0, RECENT_JOB_COUNT);
+  const isRecent = (job) => openedIds.has(job.id) || recentJobs.includes(job) || isNewestOccurrence(job);
+  return jobs.filter((job) => job.state === "collecting" || isRecent(job));
 }
 
 function createInputBadge(job, bank) {
@@ -27,6 +33,8 @@ function createInputBadge(job, bank) {
     return job.skipping_banks.includes(bank) ? createBadge("warning", "saved without unlisted IDs") : createBadge("good", "saved");
   }
   if (job.refused_banks.includes(bank)) return createBadge("bad", "refused: its declared ranges are not proven");
+  if (listLateBanks(job).includes(bank)) return createBadge("warning", "missed; a late input is saved for the next occurrence");
+  if (isAwaitingOpening(job) && job.stale_banks.includes(bank)) return createBadge("warning", "not open yet; a late input is saved");
   if (isAwaitingOpening(job)) return createBadge("neutral", "not open yet");
   if (job.has_quorum === false) return createBadge("warning", "unknown: no quorum");
   if (job.state === "collecting" && job.stale_banks.includes(bank)) return createBadge("warning", "not saved yet; a late input stands in");
@@ -39,7 +47,8 @@ export function renderOwnInputs(jobs, { name, is_bank: isBank }) {
   document.getElementById("own-inputs-panel").hidden = !isBank;
   if (!isBank) return;
   const hasOwnInput = (job) => [job.submitted_banks, job.stale_banks, job.absent_banks].flat().includes(name);
-  const rows = listCurrentJobs(jobs ?? []).filter(hasOwnInput).map((job) =>
+  const canSubmit = (job) => !job.restated_job || findCorrectingBank(job.id) === name;
+  const rows = listCurrentJobs(jobs ?? []).filter(hasOwnInput).filter(canSubmit).map((job) =>
     createElement(
       "tr",
       { key: job.id },

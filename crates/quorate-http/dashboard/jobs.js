@@ -1,6 +1,6 @@
 // The table of jobs.
 
-import { MAX_LISTED_BANK_COUNT } from "./banks.js";
+import { MAX_LISTED_BANK_COUNT, mergeBanks } from "./banks.js";
 import { createBadge, createElement, createJobLink, createTable, formatTime, replaceContent } from "./dom.js";
 
 const STATE_TONES = { collecting: "neutral", running: "active", paused: "warning", finished: "good", failed: "bad" };
@@ -24,6 +24,15 @@ function createBankCell(banks, members, staleMembers = []) {
   return createElement("td", {}, count, dots, staleCount);
 }
 
+/** A change of the members leaves the banks of earlier jobs as they are, so each job names its own. */
+function createInputCell(job) {
+  if (job.is_cancelled) return createElement("td.muted", {}, "–");
+  const banks = [job.submitted_banks, job.stale_banks, job.absent_banks].flat();
+  // Many banks get no dots, so their order does not matter.
+  const orderedBanks = banks.length > MAX_LISTED_BANK_COUNT ? banks : mergeBanks(banks);
+  return createBankCell(orderedBanks, job.submitted_banks, job.stale_banks);
+}
+
 function createLayerCell(job, largestLayer) {
   if (job.layer === 0) return createElement("td.muted", {}, "–");
   // The number of layers depends on the run, so an unfinished job is drawn against the longest one.
@@ -40,7 +49,7 @@ function formatJobTime(job) {
 }
 
 /** Shows `jobs`, or nothing if it is null. */
-export function renderJobs(jobs, selectedId, { banks, parties }) {
+export function renderJobs(jobs, selectedId, { parties }) {
   if (!jobs) return replaceContent("jobs");
   if (jobs.length === 0) {
     return replaceContent("jobs", createElement("p.note", {}, "No jobs yet. The risk desk creates them with “quorate job create”."));
@@ -57,9 +66,9 @@ export function renderJobs(jobs, selectedId, { banks, parties }) {
       { key: job.id },
       createElement("td.name", {}, createJobLink(job.id)),
       createElement("td", {}, createStateBadge(job), createRestatementBadge(job)),
-      job.is_cancelled ? createElement("td.muted", {}, "–") : createBankCell(banks, job.submitted_banks, job.stale_banks),
+      createInputCell(job),
       createLayerCell(job, largestLayer),
-      createBankCell(parties, job.committee),
+      createBankCell([...new Set([...parties, ...job.committee])], job.committee),
       createElement("td.number", {}, job.handoff_count),
       createElement("td.number", {}, formatTime(job.due_at ?? job.deadline_at)),
       createElement("td.number", {}, formatJobTime(job)),

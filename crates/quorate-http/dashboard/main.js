@@ -13,6 +13,9 @@ import { JobSelection } from "./selection.js";
 const POLL_INTERVAL_MILLISECONDS = 1000;
 const MAX_STATUS_AGE_MILLISECONDS = 7000;
 
+/** Only the newest attempt to sign in takes effect. */
+let signInCount = 0;
+
 function signOut() {
   deleteToken();
   location.reload();
@@ -107,11 +110,16 @@ function showDashboard(organization) {
   pollJobs(organization);
 }
 
+/** Signs in with the saved token, and tries again until the server accepts or refuses it. */
 async function signIn() {
+  const attempt = ++signInCount;
   try {
-    showDashboard(await fetchJson("organization"));
+    const organization = await fetchJson("organization");
+    if (attempt === signInCount) showDashboard(organization);
   } catch (error) {
-    deleteToken();
+    if (attempt !== signInCount) return;
+    if (error.code === "unauthorized") deleteToken();
+    else setTimeout(() => attempt === signInCount && signIn(), POLL_INTERVAL_MILLISECONDS);
     setText("sign-in-error", `Cannot sign in: ${error.message}.`);
     document.getElementById("sign-in").hidden = false;
   }

@@ -1,10 +1,11 @@
 // The selected job: its details and, for a recipient, its report.
 
 import { buildJobPath, fetchJson, fetchResponse } from "./api.js";
-import { MAX_LISTED_BANK_COUNT, renderBanks, summarizeBanks } from "./banks.js";
+import { MAX_LISTED_BANK_COUNT, listLateBanks, mergeBanks, renderBanks, summarizeBanks, summarizeStaleInputs } from "./banks.js";
 import { createBadge, createElement, createJobLink, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
 import { createStateBadge, isAwaitingOpening } from "./jobs.js";
-import { readFragment, writeFragment } from "./selection.js";
+import { findCorrectingBank } from "./restatements.js";
+import { getSeriesName, readFragment, writeFragment } from "./selection.js";
 
 const CHART_ROW_COUNT = 12;
 const TABLE_ROW_COUNT = 1000;
@@ -30,8 +31,6 @@ const REPORT_NAME_KEY = "quorate-report-name";
 
 /** The selected job's ID, what has been loaded for it, and the `controller` that aborts its requests. */
 let selection = {};
-/** By the ID of a restatement, its bank, or null during the request. */
-const correctingBanks = new Map();
 
 /** Groups the digits of an exact decimal without converting it to floating point. */
 function formatAmount(amount) {
@@ -42,33 +41,37 @@ function createNote(text, className = "note") {
   return createElement(`p.${className}`, {}, text);
 }
 
-function createCorrectionLink(id, bank) {
-  return createElement("p", {}, createJobLink(id), bank ? `, with a correction by ${bank}` : "");
+/** Returns a link to the job `id`, which has the same reports as the selected one. */
+function createRelatedLink(id) {
+  return createJobLink(id, selection.reportName);
 }
 
-/** Returns the bank of the restatement `id` once its specification has arrived. */
-function findCorrectingBank(id) {
-  if (!correctingBanks.has(id)) {
-    correctingBanks.set(id, null);
-    fetchJson(buildJobPath(id, "specification"), DOWNLOAD_TIMEOUT_SECONDS).then(
-      ({ job }) => correctingBanks.set(id, job.correcting_bank),
-      () => correctingBanks.delete(id),
-    );
-  }
-  return correctingBanks.get(id);
+/** Returns a link to the job `id` that names the correcting `bank` of `restatement`. */
+function createCorrectionLink(id, restatement, bank) {
+  const preposition = restatement.state === "finished" ? "with" : "for";
+  return createElement("p", {}, createRelatedLink(id), bank ? `, ${preposition} a correction by ${bank}` : "");
+}
+
+function createRestatementLinks(restatements) {
+  return restatements.length > 0 && restatements.map((job) => createCorrectionLink(job.id, job, findCorrectingBank(job.id)));
 }
 
 function renderDetails({ job, newerJob, lastResult, restatements, specification }) {
   if (!job) return;
   const summary = specification?.job;
+  // An occurrence still waits for a bank whose late input stands in.
+  const isCollectingOccurrence = job.state === "collecting" && job.id.includes("@");
+  const awaitedBanks = isCollectingOccurrence ? mergeBanks(job.absent_banks, job.stale_banks) : job.absent_banks;
+  const isInSeries = (other) => getSeriesName(other.id) === getSeriesName(job.id);
   const bankFields = [
-    ["Carried forward", summarizeBanks(job.stale_banks)],
+    ["Submitted by", summarizeBanks(job.submitted_banks)],
+    ["Carried forward", !isCollectingOccurrence && summarizeStaleInputs(job)],
     ["Skipped unlisted IDs", summarizeBanks(job.skipping_banks)],
     ["May have skipped unlisted IDs", summarizeBanks(job.possibly_skipping_banks)],
     ["Uploads refused for their ranges", summarizeBanks(job.refused_banks)],
     ["Lost inputs", summarizeBanks(job.lost_banks)],
     ["Unavailable inputs", summarizeBanks(job.unavailable_banks.filter((bank) => !job.lost_banks.includes(bank)))],
-    [job.state === "collecting" ? "Waiting for" : "Absent", summarizeBanks(job.absent_banks)],
+    [job.state === "collecting" ? "Waiting for" : "Absent", summarizeBanks(awaitedBanks)],
   ];
   const fields = [
     ["Creator", summary?.creator],
@@ -78,13 +81,17 @@ function renderDetails({ job, newerJob, lastResult, restatements, specification 
     ["Opens (UTC)", isAwaitingOpening(job) && formatTime(job.opened_at)],
     ["Deadline (UTC)", formatTime(job.deadline_at)],
     ...(job.is_cancelled || isAwaitingOpening(job) ? [] : bankFields),
+    isCollectingOccurrence
+      ? ["Late inputs that stand in", summarizeBanks(job.stale_banks)]
+      : ["Late inputs for the next occurrence", summarizeBanks(listLateBanks(job))],
     ["Plan", job.plan_digest?.slice(0, 16)],
     ["Failure", !job.is_cancelled && job.failure],
-    ["Last result", lastResult && createJobLink(lastResult.id)],
-    ["Restates", summary?.restated_job && createCorrectionLink(summary.restated_job, summary.correcting_bank)],
-    ["Restated by", restatements.length > 0 && restatements.map(({ id }) => createCorrectionLink(id, findCorrectingBank(id)))],
+    ["Last result", lastResult && createRelatedLink(lastResult.id)],
+    ["Restates", summary?.restated_job && createCorrectionLink(summary.restated_job, job, summary.correcting_bank)],
+    ["Restated by", createRestatementLinks(restatements.filter(({ state }) => state === "finished"))],
+    ["Pending restatement", createRestatementLinks(restatements.filter(({ state }) => state !== "finished"))],
     ["Status", job.has_quorum === false && "may be outdated: no quorum answered"],
-    ["Newer result", newerJob && createJobLink(newerJob.id)],
+    ["Newer result", newerJob && (isInSeries(newerJob) ? createRelatedLink : createJobLink)(newerJob.id)],
   ];
   const createField = ([label, value]) =>
     createElement("div", { key: label }, createElement("dt", {}, label), createElement("dd", {}, value));
@@ -93,7 +100,7 @@ function renderDetails({ job, newerJob, lastResult, restatements, specification 
   renderBanks(job.is_cancelled || isAwaitingOpening(job) ? null : job);
 }
 
-function createChart(rows) {
+function createChart(rows, caption) {
   const totals = rows.map((row) => Number(row.total_exposure));
   const [lowest, highest] = [Math.min(0, ...totals), Math.max(0, ...totals)];
   const range = highest - lowest || 1;
@@ -106,7 +113,7 @@ function createChart(rows) {
       createElement("span.number", {}, COMPACT_FORMAT.format(total)),
     ];
   });
-  return createElement("div.chart", {}, bars);
+  return createElement("div.chart", {}, caption ? createElement("p.muted", {}, caption) : [], bars);
 }
 
 async function downloadCsv(id, report, signal) {
@@ -193,7 +200,7 @@ function createChangeTable({ previous_job_id: previousId, rows, ...banks }) {
     rows.length > TABLE_ROW_COUNT && `The first ${TABLE_ROW_COUNT} changes are shown.`,
   ];
   return [
-    createElement("h2", {}, "Changes since ", createJobLink(previousId), createElement("small", {}, counts.join(", "))),
+    createElement("h2", {}, "Changes since ", createRelatedLink(previousId), createElement("small", {}, counts.join(", "))),
     ...notes.filter(Boolean).map((text) => createNote(text)),
     createElement("div.scroll", { hidden: rows.length === 0 }, createTable(headings, shownRows.map(createRow))),
   ];
@@ -259,10 +266,12 @@ function createReport(id, result, options, signal) {
   const error = createNote("", "error");
   const showError = ({ message }) => (error.textContent = `The export failed: ${message}.`);
   const onclick = async ({ target: button }) => {
+    // A disabled button would lose the focus.
+    if (button.ariaDisabled === "true") return;
     error.textContent = "";
-    Object.assign(button, { disabled: true, textContent: "Exporting…" });
+    Object.assign(button, { ariaDisabled: "true", textContent: "Exporting…" });
     await downloadCsv(id, result.report, signal).catch(showError);
-    Object.assign(button, { disabled: false, textContent: "Export CSV" });
+    Object.assign(button, { ariaDisabled: null, textContent: "Export CSV" });
   };
   const heading = createElement(
     "h2",
@@ -274,7 +283,7 @@ function createReport(id, result, options, signal) {
   );
   const chart = rows.some((row) => row.total_exposure === null)
     ? createNote("A bank receives the ranks without the totals.")
-    : createChart(rows.slice(0, CHART_ROW_COUNT));
+    : createChart(rows.slice(0, CHART_ROW_COUNT), options.rank_by && "Total exposure, in the order of utilization");
   const qualifiers = listQualifiers(result, options).join(" ");
   const note = createElement("p.note", { id: "qualifiers", hidden: !qualifiers }, qualifiers);
   const omissions = describeSkippedIds("The report", result.skipping_banks, result.possibly_skipping_banks).join(" ");
@@ -302,7 +311,11 @@ function createReportChoice(current, reports, options) {
   let controller;
   const showChoice = async () => {
     const report = reports[menu.selectedIndex];
-    if (current === selection) writeFragment(current.id, report.name);
+    current.reportName = report.name;
+    if (current === selection) {
+      writeFragment(current.id, report.name);
+      renderDetails(current);
+    }
     controller?.abort();
     controller = new AbortController();
     const signal = AbortSignal.any([controller.signal, current.controller.signal]);
@@ -326,10 +339,7 @@ function createReportChoice(current, reports, options) {
   };
   const linkedName = readFragment()[1];
   const chosenName = linkedName ?? sessionStorage.getItem(REPORT_NAME_KEY);
-  if (linkedName && !reports.some(({ name }) => name === linkedName)) {
-    const text = `This organization receives no report named ${linkedName} from `;
-    return [createElement("p.error", {}, text, createJobLink(current.id), ".")];
-  }
+  if (linkedName) sessionStorage.setItem(REPORT_NAME_KEY, linkedName);
   const items = reports.map(({ name }) => createElement("option", { selected: name === chosenName }, name));
   const menu = createElement("select", { id: "report-name", onchange }, items);
   showChoice();
@@ -352,6 +362,11 @@ async function loadReport(current, organization) {
     return [createNote("This job runs a user program. Fetch its outputs with “quorate job result” or the API.")];
   }
   const reports = specification.report.reports?.filter(({ recipients }) => recipients.includes(organization.name));
+  const linkedName = readFragment()[1];
+  if (linkedName && !reports?.some(({ name }) => name === linkedName)) {
+    const text = `This organization receives no report named ${linkedName} from `;
+    return [createElement("p.error", {}, text, createJobLink(id), ".")];
+  }
   if (reports) return createReportChoice(current, reports, specification.report);
   return fetchReport(id, buildJobPath(id, "result"), specification.report, controller.signal);
 }
@@ -363,7 +378,7 @@ function showReport(...content) {
 function selectJob(id, ...initialContent) {
   if (selection.id !== id) {
     selection.controller?.abort();
-    selection = { id, controller: new AbortController() };
+    selection = { id, reportName: readFragment()[1], controller: new AbortController() };
     showReport(...initialContent);
   }
   document.getElementById("job").hidden = false;
@@ -398,9 +413,10 @@ export async function renderSelectedJob(job, relatedJobs, organization) {
       current.specification = await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS, current.controller.signal);
       current.isSpecificationFinal = !job.id.includes("@") || job.state !== "collecting";
     }
+    const hasStartedSet = current.specification.report?.reports && job.state !== "collecting" && !job.is_cancelled;
     if (job.state === "finished" && job.has_quorum === false) {
       content = [createNote("The report cannot be loaded until a quorum is back.", "error")];
-    } else if (job.state === "finished" || (current.specification.report?.reports && job.state !== "collecting")) {
+    } else if (job.state === "finished" || hasStartedSet) {
       content = await loadReport(current, organization);
       current.hasReport = true;
     }

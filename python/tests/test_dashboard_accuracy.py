@@ -1,0 +1,216 @@
+"""The dashboard attributes inputs, corrections and reports to the right banks and jobs."""
+
+import re
+from datetime import UTC, datetime
+
+import pytest
+from dashboard_page import get_detail, get_own_input, open_job, sign_in
+from local_cluster import RISK_DESK, TIMEOUT_SECONDS
+from playwright.sync_api import expect
+from test_dashboard_states import AMOUNTS, REPORTS, create_series, override_status, submit_inputs
+
+import quorate
+
+ORGANIZATION_URL = re.compile(r"/v1/organization")
+
+
+def finish_occurrence(clients, series, **options):
+    desk, *banks = clients
+    create_series(desk, series, **options)
+    submit_inputs(banks, f"{series}@1")
+    desk.get_report(f"{series}@1", report="top-1" if "reports" in options else None)
+
+
+def test_a_late_input_is_shown_before_its_occurrence_opens(page, cluster, clients):
+    desk, *banks = clients
+    options = {"every": "1day", "deadline": "15s", "start_at": datetime.now(UTC), "min_banks": 3}
+    desk.create_report("shown-late", list(AMOUNTS), **options)
+    submit_inputs(banks[:3], "shown-late@1")
+    desk.get_report("shown-late@1")
+    with cluster.start_server("bank-04") as server:
+        open_job(page, server, "shown-late@1")
+        expect(get_own_input(page, "shown-late@1")).to_have_text("missed")
+        banks[3].submit_exposures("shown-late", AMOUNTS, carry_if_late=True)
+        expect(page.locator("#own-inputs")).to_contain_text("a late input is saved")
+        expect(get_detail(page, "Late inputs")).to_have_text("bank-04")
+        page.goto(f"{server.url}#shown-late@2")
+        expect(page.locator("#details h2")).to_contain_text("shown-late@2")
+        expect(get_detail(page, "Late inputs")).to_have_text("bank-04")
+
+
+def test_an_open_occurrence_waits_for_a_bank_with_a_late_input(page, cluster, clients):
+    create_series(clients[0], "shown-awaited")
+    fields = {"stale_banks": ["bank-01"], "absent_banks": ["bank-02", "bank-03", "bank-04"]}
+    override_status(page, "shown-awaited@1", fields)
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, "shown-awaited@1")
+        expect(get_detail(page, "Waiting for")).to_have_text(", ".join(cluster.banks))
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_the_dots_of_a_job_are_its_own_banks(page, cluster, clients):
+    def replace_banks(route):
+        route.fulfill(json=route.fetch().json() | {"banks": ["bank-01", "bank-09"]})
+
+    desk, *banks = clients
+    desk.create_report("shown-dots", list(AMOUNTS))
+    submit_inputs(banks[:2], "shown-dots")
+    page.route(ORGANIZATION_URL, replace_banks)
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, "shown-dots")
+        dots = page.locator("#jobs tr.selected td:nth-child(3) .dot")
+        expect(dots).to_have_count(4)
+        titles = ["bank-01: member", "bank-02: member", "bank-03: absent", "bank-04: absent"]
+        assert [dot.get_attribute("title") for dot in dots.all()] == titles
+
+
+def test_a_restatement_is_pending_until_it_finishes(page, cluster, clients):
+    desk = clients[0]
+    create_series(desk, "shown-pending")
+    for name in cluster.banks:
+        text = cluster.get_config_path(name).read_text()
+        path = cluster.get_config_path(name).with_name("restating.toml")
+        path.write_text(text.replace("window_seconds = 0", "window_seconds = 86400"))
+        with quorate.Client(path, timeout=TIMEOUT_SECONDS) as bank:
+            bank.submit_exposures("shown-pending@1", AMOUNTS)
+    desk.get_report("shown-pending@1")
+    desk.restate_occurrence("shown-pending@1", "pending-fix", bank="bank-01")
+    with cluster.start_server("bank-01") as server:
+        open_job(page, server, "shown-pending@1")
+        expected = "pending-fix, for a correction by bank-01"
+        expect(get_detail(page, "Pending restatement")).to_have_text(expected)
+        expect(get_detail(page, "Restated by")).to_have_count(0)
+        expect(get_own_input(page, "pending-fix")).to_have_text("not saved yet")
+    override_status(page, "pending-fix", {"stale_banks": ["bank-02"]})
+    with cluster.start_server("bank-02") as server:
+        open_job(page, server, "shown-pending@1")
+        expect(get_detail(page, "Pending restatement")).to_have_text(expected)
+        expect(get_own_input(page, "shown-pending@1")).to_have_text("saved")
+        expect(get_own_input(page, "pending-fix")).to_have_count(0)
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_link_keeps_the_report_of_a_set(page, cluster, clients):
+    def add_predecessor(route):
+        route.fulfill(json=route.fetch().json() | {"previous_job_id": "shown-linked@1"})
+
+    finish_occurrence(clients, "shown-linked", reports=REPORTS[:2])
+    page.route(re.compile(r"/changes\?"), add_predecessor)
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, "shown-linked@1/top-2")
+        expect(page.locator("#changes h2 a")).to_have_attribute("href", "#shown-linked@1/top-2")
+        page.locator("#jobs").get_by_role("link", name="shown-linked@1").click()
+        expect(page).to_have_url(f"{server.url}#shown-linked@1/top-2")
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_job_without_a_set_has_no_named_report(page, cluster, ended_series):
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, f"{ended_series[0]}/breaches")
+        expect(page.locator("#report")).to_contain_text("no report named breaches")
+
+
+@pytest.mark.parametrize("width", [390, 700, 820, 960, 1220])
+def test_the_changes_are_readable_below_their_headings(page, cluster, ended_series, width):
+    def lengthen_rows(route):
+        changes = route.fetch().json()
+        amounts = dict.fromkeys(["previous_total_exposure", "difference"], "-3999999999999.00")
+        fields = {"name": "Westminster Mortgage Ltd", "cause": "amended_top", **amounts}
+        route.fulfill(json=changes | {"rows": [row | fields for row in changes["rows"]]})
+
+    page.route(re.compile(r"/changes\?"), lengthen_rows)
+    page.set_viewport_size({"width": width, "height": 900})
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, ended_series[1])
+        cells = page.locator("#changes tbody tr").first.locator("td")
+        expect(cells).to_have_count(8)
+        for heading, cell in zip(page.locator("#changes th").all(), cells.all(), strict=True):
+            right_edges = [
+                box["x"] + box["width"] for box in (heading.bounding_box(), cell.bounding_box())
+            ]
+            assert abs(right_edges[0] - right_edges[1]) <= 1
+            assert right_edges[1] <= width
+            assert cell.evaluate("cell => cell.scrollWidth <= cell.clientWidth")
+
+
+def test_a_carried_input_has_its_age(page, cluster, ended_series):
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, ended_series[1])
+        expect(get_detail(page, "Carried forward")).to_have_text(re.compile(r"bank-04 \(.*\ds old"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_series_that_is_cancelled_between_occurrences_is_shown_as_ended(page, cluster, clients):
+    finish_occurrence(clients, "shown-paused")
+    clients[0].cancel_job("shown-paused")
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        page.get_by_label("Search jobs").fill("shown-paused")
+        page.locator("#jobs").get_by_role("link", name="shown-paused@1").wait_for()
+        assert "ended" in page.locator("#jobs").inner_text()
+
+
+def test_an_input_to_a_closed_job_is_shown_after_a_reload(page, cluster, clients):
+    desk, *banks = clients
+    desk.create_report("shown-closed", list(AMOUNTS))
+    submit_inputs(banks, "shown-closed")
+    desk.get_report("shown-closed")
+    with cluster.start_server("bank-01") as server:
+        open_job(page, server, "shown-closed")
+        expect(get_own_input(page, "shown-closed")).to_have_text("saved")
+        expect(get_detail(page, "Submitted by")).to_have_text(", ".join(cluster.banks))
+
+
+def test_the_chart_of_a_report_by_utilization_names_its_values(page, cluster, clients, tmp_path):
+    desk, *banks = clients
+    path = tmp_path / "limits.csv"
+    path.write_text("counterparty_id,limit\nA,4\nB,1\n")
+    reports = [{"name": "used", "above": "limit", "rank_by": "utilization"}]
+    desk.create_report("shown-charted", path, reports=reports)
+    submit_inputs(banks, "shown-charted")
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, "shown-charted")
+        expect(page.locator(".chart")).to_contain_text("Total exposure")
+
+
+def test_a_cancelled_set_has_no_reports(page, cluster, clients):
+    clients[0].create_report("shown-withdrawn", list(AMOUNTS), reports=REPORTS[:2])
+    clients[0].cancel_job("shown-withdrawn")
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, "shown-withdrawn")
+        expect(get_detail(page, "Creator")).to_have_text(RISK_DESK)
+        expect(page.locator("#report")).to_be_empty()
+
+
+def test_a_brief_failure_keeps_the_token(page, cluster):
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        expect(page.locator("main")).to_be_visible()
+        page.route(ORGANIZATION_URL, lambda route: route.fulfill(status=503, json={}))
+        page.reload()
+        expect(page.locator("#sign-in-error")).to_contain_text("503")
+        page.unroute_all(behavior="wait")
+        expect(page.locator("main")).to_be_visible()
+
+
+def test_a_token_with_other_characters_is_invalid(page, cluster):
+    with cluster.start_server(RISK_DESK) as server:
+        page.goto(server.url)
+        page.fill("#token", "токен")
+        page.get_by_role("button", name="Sign in").click()
+        expect(page.locator("#sign-in-error")).to_contain_text("only ASCII")
+
+
+def test_an_export_keeps_the_focus(page, cluster, ended_series):
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, ended_series[0])
+        routes = []
+        page.route(re.compile("format=csv"), lambda route: routes.append(route))
+        with page.expect_request(re.compile("format=csv")):
+            page.locator("#export").press("Enter")
+        page.evaluate(
+            "new Promise((end) => requestAnimationFrame(() => requestAnimationFrame(end)))"
+        )
+        routes[0].continue_()
+        expect(page.locator("#export")).to_have_text("Export CSV")
+        expect(page.locator("#export")).to_be_focused()
