@@ -19,4 +19,5 @@ mod privacy;
 mod programs;
 mod report;
 mod report_job;
+mod report_limits;
 mod utilization_memory;

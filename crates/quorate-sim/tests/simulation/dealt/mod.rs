@@ -11,6 +11,7 @@ mod job_order;
 mod open_jobs;
 mod overload;
 mod packed_preparation;
+mod restarts_during_job;
 mod slow_bank;
 mod slow_dealers;
 mod slow_recovery;

@@ -136,3 +136,28 @@ fn links_that_become_slow_after_restarts_cost_about_as_much_as_kills() {
         Ok(simulation.get_time() - start_time - DEADLINE)
     });
 }
+
+/// A known issue: two slow dealers and the two restarted parties that wait for them leave fewer than half of the parties
+/// unsuspected. That counts as overload, so nothing replaces the dealers.
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "the job waits for the slow dealers")]
+fn slow_dealers_are_replaced_although_as_many_parties_wait_for_them() {
+    let is_timely = |fault| {
+        let mut simulation = start_cluster(build_config(PARTY_COUNT), 0).unwrap();
+        let mut job = build_job(TopKAlgorithm::FilterFirst);
+        job.shape.counterparty_count = 20_000;
+        simulation.start_job(job);
+        simulation.run_for(DEADLINE - Duration::from_secs(2));
+        simulation.start_fault(fault, select_parties(5..7));
+        let restart = simulation.start_fault(FaultKind::Kill, select_parties(3..5));
+        simulation.end_fault(restart);
+        simulation.run_for(Duration::from_secs(16));
+        find_maximum(&simulation, |statistics| statistics.finished_job_count) > 0
+    };
+    assert!(is_timely(FaultKind::Kill), "the job waits for dead dealers");
+    assert!(
+        is_timely(FaultKind::SlowUplink),
+        "the job waits for the slow dealers"
+    );
+}

@@ -1,0 +1,112 @@
+//! Known issues of rolling restarts while a job runs. A restarted party has lost shares that only their dealers can send.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quorate_circuit::report::TopKAlgorithm;
+use quorate_sim::history::{EventKind, FaultKind};
+use quorate_sim::oracle::ReportShape;
+use quorate_sim::{JobScript, Simulation};
+use quorate_types::ids::{BankSet, PartyId};
+
+use crate::common::{TestResult, select_parties, start_cluster};
+use crate::dealt::{TIMEOUT, build_config};
+
+const MAX_RESTART_COUNT: usize = 24;
+const DOWNTIME: Duration = Duration::from_millis(500);
+
+struct RollingRestart {
+    party_count: usize,
+    algorithm: TopKAlgorithm,
+    /// The number of parties that are down at once.
+    down_count: usize,
+    /// Whether the next party may stop, after the restart of this one.
+    may_continue: fn(&Simulation, PartyId) -> bool,
+    /// The time from then to the next stop.
+    delay: Duration,
+}
+
+impl RollingRestart {
+    /// Returns the time from the first layer of a job to its result, with up to `restart_count` restarts.
+    fn measure_job_time(&self, restart_count: usize) -> TestResult<Duration> {
+        let mut simulation = start_cluster(build_config(self.party_count), 0)?;
+        let shape = ReportShape {
+            counterparty_count: 1000,
+            top_count: 5,
+        };
+        simulation.start_job(JobScript {
+            algorithm: self.algorithm,
+            ..JobScript::new("job", shape, BankSet::with_all(self.party_count).iter())
+        });
+        simulation.run_until("the job starts", TIMEOUT, |simulation| {
+            simulation.count_events(|kind| matches!(kind, EventKind::SegmentConsumed { .. })) > 0
+        })?;
+        let has_result = |simulation: &Simulation| simulation.count_results() > 0;
+        let (start_time, mut outages) = (simulation.get_time(), VecDeque::new());
+        for index in (0..self.party_count as u8).cycle().take(restart_count) {
+            if has_result(&simulation) {
+                break;
+            }
+            outages.push_back((
+                index,
+                simulation.start_fault(FaultKind::Kill, select_parties([index])),
+            ));
+            if outages.len() == self.down_count
+                && let Some((index, outage)) = outages.pop_front()
+            {
+                simulation.run_for(DOWNTIME);
+                simulation.end_fault(outage);
+                simulation.run_until("the party is back", TIMEOUT, |simulation| {
+                    (self.may_continue)(simulation, PartyId(index))
+                })?;
+                simulation.run_for(self.delay);
+            }
+        }
+        for (_, outage) in outages {
+            simulation.end_fault(outage);
+        }
+        simulation.run_until("the result arrives", TIMEOUT, has_result)?;
+        Ok(simulation.get_time() - start_time)
+    }
+
+    fn assert_bounded_delay(&self) {
+        let [no_fault_time, job_time] = [0, MAX_RESTART_COUNT]
+            .map(|count| self.measure_job_time(count).expect("the job finishes"));
+        assert!(
+            job_time <= 3 * no_fault_time,
+            "job_time={job_time:.1?} of a rolling restart exceeds 3 times no_fault_time={no_fault_time:.1?}"
+        );
+    }
+}
+
+fn is_ready(simulation: &Simulation, party: PartyId) -> bool {
+    (simulation.get_statistics(party)).is_some_and(|statistics| statistics.is_ready)
+}
+
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "of a rolling restart exceeds 3 times")]
+fn a_chunked_report_continues_while_one_party_restarts_after_each_repair() {
+    let restart = RollingRestart {
+        party_count: 4,
+        algorithm: TopKAlgorithm::ChunkedFilter,
+        down_count: 1,
+        may_continue: |simulation, party| is_ready(simulation, party) && simulation.is_repaired(),
+        delay: Duration::from_millis(500),
+    };
+    restart.assert_bounded_delay();
+}
+
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "of a rolling restart exceeds 3 times")]
+fn a_job_on_a_bare_quorum_continues_while_restarts_wait_only_for_readiness() {
+    let restart = RollingRestart {
+        party_count: 7,
+        algorithm: TopKAlgorithm::Shuffle,
+        down_count: 2,
+        may_continue: is_ready,
+        delay: Duration::from_millis(300),
+    };
+    restart.assert_bounded_delay();
+}
