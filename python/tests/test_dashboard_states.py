@@ -293,11 +293,11 @@ def test_a_slow_page_without_a_quorum_does_not_enlarge_the_next_one(page, cluste
 
     def answer_late_without_quorum(route):
         match = re.search(r"\?limit=(\d+)&timeout", route.request.url)
-        if not match:
-            return route.continue_()
-        limits.append(int(match[1]))
+        # An open job of another test would enlarge the next page by one, also from an older slice.
         jobs = [job | {"has_quorum": False, "state": "failed"} for job in route.fetch().json()]
-        page.wait_for_timeout(1000)
+        if match:
+            limits.append(int(match[1]))
+            page.wait_for_timeout(1000)
         return route.fulfill(json=jobs)
 
     with cluster.start_server("bank-01") as server:

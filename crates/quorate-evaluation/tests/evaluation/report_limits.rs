@@ -11,7 +11,7 @@ const DEFAULT_BUDGET_BYTES: usize = 1 << 30;
 #[ignore = "second tier"]
 #[should_panic(expected = "of one bundle exceeds DEFAULT_BUDGET_BYTES")]
 fn a_bundle_of_a_report_that_sorts_a_long_list_fits_the_default_budget() {
-    let row_count = 400_000;
+    let row_count = 500_000;
     let mut parameters = ReportParameters {
         rounding_unit_hundredths: 100_000,
         ..ReportParameters::new(row_count, row_count)
