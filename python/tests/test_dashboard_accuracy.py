@@ -4,12 +4,10 @@ import re
 from datetime import UTC, datetime
 
 import pytest
-from dashboard_page import get_detail, get_own_input, open_job, sign_in
-from local_cluster import RISK_DESK, TIMEOUT_SECONDS
+from dashboard_page import get_detail, get_own_input, open_job, sign_in, submit_restatable_inputs
+from local_cluster import RISK_DESK
 from playwright.sync_api import expect
 from test_dashboard_states import AMOUNTS, REPORTS, create_series, override_status, submit_inputs
-
-import quorate
 
 ORGANIZATION_URL = re.compile(r"/v1/organization")
 
@@ -67,12 +65,7 @@ def test_the_dots_of_a_job_are_its_own_banks(page, cluster, clients):
 def test_a_restatement_is_pending_until_it_finishes(page, cluster, clients):
     desk = clients[0]
     create_series(desk, "shown-pending")
-    for name in cluster.banks:
-        text = cluster.get_config_path(name).read_text()
-        path = cluster.get_config_path(name).with_name("restating.toml")
-        path.write_text(text.replace("window_seconds = 0", "window_seconds = 86400"))
-        with quorate.Client(path, timeout=TIMEOUT_SECONDS) as bank:
-            bank.submit_exposures("shown-pending@1", AMOUNTS)
+    submit_restatable_inputs(cluster, "shown-pending@1", AMOUNTS)
     desk.get_report("shown-pending@1")
     desk.restate_occurrence("shown-pending@1", "pending-fix", bank="bank-01")
     with cluster.start_server("bank-01") as server:

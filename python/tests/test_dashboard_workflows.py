@@ -4,8 +4,8 @@ import dataclasses
 import re
 from datetime import UTC, datetime
 
-from dashboard_page import get_detail, get_own_input, open_job, sign_in
-from local_cluster import RISK_DESK, TIMEOUT_SECONDS
+from dashboard_page import get_detail, get_own_input, open_job, sign_in, submit_restatable_inputs
+from local_cluster import RISK_DESK
 from playwright.sync_api import expect
 
 import quorate
@@ -22,12 +22,7 @@ def create_series(desk, series, counterparties, **options):
 def test_a_restatement_and_its_occurrence_link_to_each_other(page, cluster, clients):
     desk, first_bank, *_ = clients
     create_series(desk, "restated-series", NAMES)
-    for name in cluster.banks:
-        text = cluster.get_config_path(name).read_text()
-        path = cluster.get_config_path(name).with_name("restating.toml")
-        path.write_text(text.replace("window_seconds = 0", "window_seconds = 86400"))
-        with quorate.Client(path, timeout=TIMEOUT_SECONDS) as bank:
-            bank.submit_exposures("restated-series", AMOUNTS)
+    submit_restatable_inputs(cluster, "restated-series", AMOUNTS)
     desk.get_report("restated-series@1")
     desk.restate_occurrence("restated-series@1", "fix", bank="bank-01")
     first_bank.submit_exposures(
