@@ -8,7 +8,7 @@ use quorate_transport::{InboundFrame, PartyEvent as TransportEvent};
 use quorate_types::ids::{Digest, PartyId};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::metrics::Snapshot;
+use crate::metrics::ProcessState;
 use crate::storage::StorageEvent;
 
 /// An input of the event loop.
@@ -22,8 +22,7 @@ pub(crate) enum Event {
     StoreTaskEnded,
     /// Whether the peers have confirmed that this party has never run.
     BootstrapChecked(bool),
-    /// The answer is `None` before a party has started.
-    Inspect(oneshot::Sender<Option<Snapshot>>),
+    Inspect(oneshot::Sender<ProcessState>),
     Shutdown,
 }
 

@@ -17,7 +17,7 @@ use crate::clock::{Clock, read_wall_time};
 use crate::epoch::TaskRunner;
 use crate::event::Event;
 use crate::layout::Layout;
-use crate::metrics::Snapshot;
+use crate::metrics::{ProcessState, Snapshot};
 
 /// The event loop yields to the connections on its thread after running for this long.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(2);
@@ -154,7 +154,7 @@ impl EventLoop {
             }
             Event::Chain(update) => self.host.handle_chain_update(update),
             Event::StoreTaskEnded => self.update_layout(),
-            Event::Inspect(reply) => drop(reply.send(self.take_snapshot())),
+            Event::Inspect(reply) => drop(reply.send(self.get_process_state())),
             Event::Shutdown => return ControlFlow::Break(()),
         }
         self.perform_actions();
@@ -183,6 +183,14 @@ impl EventLoop {
                     .start_fetch(self.host.get_chain().get_roster().clone(), party),
                 HostAction::UpdateLayout => self.update_layout(),
             }
+        }
+    }
+
+    fn get_process_state(&self) -> ProcessState {
+        match self.take_snapshot() {
+            Some(snapshot) => ProcessState::Running(Box::new(snapshot)),
+            None if self.host.iter_roles().next().is_none() => ProcessState::WaitingToJoin,
+            None => ProcessState::Starting,
         }
     }
 

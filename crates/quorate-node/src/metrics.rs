@@ -19,6 +19,36 @@ use quorate_types::roster::Roster;
 
 use crate::storage::StorageStatistics;
 
+/// Whether the process runs a party.
+pub(crate) enum ProcessState {
+    /// The roster has no party with the identity key of this process.
+    WaitingToJoin,
+    /// The roster has such a party, which has not started: its store is not open, or its bootstrap is unconfirmed.
+    Starting,
+    Running(Box<Snapshot>),
+}
+
+/// Returns the body of `/metrics` in [`ProcessState::WaitingToJoin`].
+pub(crate) fn encode_waiting_metrics() -> Result<String, fmt::Error> {
+    encode_registry(&create_registry(true))
+}
+
+fn create_registry(is_waiting_to_join: bool) -> Registry {
+    let mut registry = Registry::with_prefix("quorate");
+    registry.register(
+        "is_waiting_to_join",
+        "1 while the roster has no party with this process's identity key",
+        ConstGauge::new(f64::from(is_waiting_to_join)),
+    );
+    registry
+}
+
+fn encode_registry(registry: &Registry) -> Result<String, fmt::Error> {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, registry)?;
+    Ok(text)
+}
+
 /// The state of a party at one moment. It holds no amount or share.
 pub(crate) struct Snapshot {
     pub party: PartyStatistics,
@@ -53,7 +83,7 @@ impl Snapshot {
                 .map(|store| load(get_counter(store)))
                 .sum::<f64>()
         };
-        let mut registry = Registry::with_prefix("quorate");
+        let mut registry = create_registry(false);
         for (name, help, value) in [
             (
                 "sent_bytes",
@@ -196,9 +226,7 @@ impl Snapshot {
         statistics::register_counters(&mut registry, &self.party);
         statistics::register_gauges(&mut registry, &self.party);
         self.register_outcomes(&mut registry);
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)?;
-        Ok(text)
+        encode_registry(&registry)
     }
 
     fn register_outcomes(&self, registry: &mut Registry) {

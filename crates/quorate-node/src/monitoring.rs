@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use crate::event::{Event, EventSender};
-use crate::metrics::Snapshot;
+use crate::metrics::{ProcessState, encode_waiting_metrics};
 
 const MAX_CONNECTION_COUNT: usize = 64;
 const EVENT_LOOP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,27 +54,29 @@ pub(crate) async fn serve_monitoring(mut listener: TcpListener, sender: EventSen
 }
 
 async fn get_metrics(State(sender): State<EventSender>) -> Result<impl IntoResponse, Failure> {
-    let text = request_snapshot(&sender)
-        .await?
-        .encode_metrics()
-        .map_err(|_| {
-            (
-                StatusCode::INTERNAL_SERVER_ERROR,
-                "cannot encode the metrics\n",
-            )
-        })?;
+    let text = match request_state(&sender).await? {
+        ProcessState::Running(snapshot) => snapshot.encode_metrics(),
+        ProcessState::WaitingToJoin => encode_waiting_metrics(),
+        // The cluster counts on this party, so a failed scrape is a true alert.
+        ProcessState::Starting => return Err((StatusCode::SERVICE_UNAVAILABLE, JOINING_REASON)),
+    };
+    let text = text.map_err(|_| {
+        (
+            StatusCode::INTERNAL_SERVER_ERROR,
+            "cannot encode the metrics\n",
+        )
+    })?;
     Ok(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text))
 }
 
 async fn get_health(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
-    match request_snapshot(&sender).await {
-        Ok(_) | Err((_, JOINING_REASON)) => Ok("ok\n"),
-        Err(failure) => Err(failure),
-    }
+    request_state(&sender).await.map(|_| "ok\n")
 }
 
 async fn get_readiness(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
-    let snapshot = request_snapshot(&sender).await?;
+    let ProcessState::Running(snapshot) = request_state(&sender).await? else {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, JOINING_REASON));
+    };
     if snapshot.is_fenced {
         return Err((StatusCode::SERVICE_UNAVAILABLE, FENCE_REASON));
     }
@@ -96,13 +98,12 @@ async fn get_readiness(State(sender): State<EventSender>) -> Result<&'static str
     ))
 }
 
-async fn request_snapshot(sender: &EventSender) -> Result<Snapshot, Failure> {
-    let (reply, snapshot) = oneshot::channel();
+async fn request_state(sender: &EventSender) -> Result<ProcessState, Failure> {
+    let (reply, state) = oneshot::channel();
     sender.send_event(Event::Inspect(reply));
-    let result = tokio::time::timeout(EVENT_LOOP_TIMEOUT, snapshot).await;
-    let snapshot = result.ok().and_then(Result::ok).ok_or((
+    let result = tokio::time::timeout(EVENT_LOOP_TIMEOUT, state).await;
+    result.ok().and_then(Result::ok).ok_or((
         StatusCode::SERVICE_UNAVAILABLE,
         "the event loop does not respond\n",
-    ))?;
-    snapshot.ok_or((StatusCode::SERVICE_UNAVAILABLE, JOINING_REASON))
+    ))
 }

@@ -13,7 +13,8 @@ use quorate_types::time::Timestamp;
 use super::amendments::SkippedQueue;
 use super::archive::PlanSummary;
 
-/// The outcomes of the retained jobs of one series. Cancelled jobs do not count.
+/// The outcomes of the retained jobs of one series. Cancelled jobs do not count, and a cancelled series has
+/// no consecutive failures, and no stale or absent banks.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SeriesOutcomes {
     /// The series, or `None` for all single jobs together.
@@ -51,6 +52,8 @@ pub(crate) struct History {
     jobs: BTreeSet<(Reverse<Timestamp>, Option<JobId>)>,
     /// By series.
     outcomes: BTreeMap<Option<JobId>, OutcomeIndex>,
+    /// By cancelled series, the occurrence that has ended it.
+    final_occurrences: BTreeMap<Option<JobId>, JobId>,
 
     /// The ended jobs that are not archived, with the earliest time at which they can be.
     candidate_times: BTreeMap<JobId, Timestamp>,
@@ -76,6 +79,9 @@ impl History {
         has_failed: bool,
     ) {
         let (series, key) = (get_series(id), (summary.due_at, id.clone()));
+        if series.is_some() && closing.is_end_of_series() {
+            self.final_occurrences.insert(series.clone(), id.clone());
+        }
         if matches!(closing, Closing::Cancelled { .. }) {
             return;
         }
@@ -110,6 +116,9 @@ impl History {
         self.jobs.remove(&(Reverse(opened_at), Some(id.clone())));
 
         self.remove_candidate(id);
+        if self.final_occurrences.get(&get_series(id)) == Some(id) {
+            self.final_occurrences.remove(&get_series(id));
+        }
         let Some(index) = self.outcomes.get_mut(&get_series(id)) else {
             return;
         };
@@ -157,13 +166,17 @@ impl History {
     /// Returns the outcomes of the single jobs and of each series.
     pub(crate) fn summarize_outcomes(&self) -> Vec<SeriesOutcomes> {
         let summarize_index = |(series, index): (&Option<JobId>, &OutcomeIndex)| {
+            let is_active = !self.final_occurrences.contains_key(series);
             let banks = (index.latest.clone()).map(|(_, stale, absent)| (stale, absent));
-            let (stale_banks, absent_banks) = banks.unwrap_or_default();
+            let (stale_banks, absent_banks) = banks.filter(|_| is_active).unwrap_or_default();
             SeriesOutcomes {
                 series: series.clone(),
                 last_success_at: index.last_success.as_ref().map(|(due_at, _)| *due_at),
                 failure_count: index.failure_times.len(),
-                consecutive_failure_count: index.consecutive_failures.len(),
+                consecutive_failure_count: match is_active {
+                    true => index.consecutive_failures.len(),
+                    false => 0,
+                },
                 stale_banks,
                 absent_banks,
                 expiry_times: Vec::new(),

@@ -33,6 +33,7 @@ mod late_inputs;
 mod lifecycle;
 mod list_programs;
 mod members;
+mod monitoring;
 mod network;
 mod options;
 mod overflow;

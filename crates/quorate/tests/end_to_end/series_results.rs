@@ -17,6 +17,11 @@ struct EndedSeries {
 
 impl EndedSeries {
     fn run_series() -> Self {
+        Self::run_series_with_check(|_| {})
+    }
+
+    /// Calls `check_active_series` before the cancellation.
+    fn run_series_with_check(check_active_series: impl FnOnce(&TestCluster)) -> Self {
         let cluster = TestCluster::start_cluster("--parties 4");
         let server = TestServer::start_server(&cluster, RISK_DESK);
         cluster.write_file(
@@ -34,6 +39,7 @@ impl EndedSeries {
             run_occurrence(&cluster, 1..=4, "A,3\nB,2\nC,1\n"),
             run_occurrence(&cluster, 1..=3, "B,5\nC,2\n"),
         ];
+        check_active_series(&cluster);
         wait_until("the series has ended", || {
             cluster.run_as(RISK_DESK, "job cancel hourly").exit_status == Some(0)
         });
@@ -240,7 +246,12 @@ fn followed_rows_match_their_header_after_a_report_becomes_a_set() {
 #[test]
 #[ignore = "second tier"]
 fn pages_and_metrics_describe_the_series() {
-    let series = EndedSeries::run_series();
+    const STALE_BANK: &str = "quorate_stale_bank{series=\"hourly\",bank=\"bank-04\"}";
+    let series = EndedSeries::run_series_with_check(|cluster| {
+        wait_until("the metrics name the stale bank", || {
+            (cluster.fetch_metrics(to_party(1)).unwrap()).contains_key(STALE_BANK)
+        });
+    });
     let [first_id, id] = &series.ids;
     let list_ids = |text: String| {
         let jobs: Vec<Value> = serde_json::from_str(&text).unwrap();
@@ -273,9 +284,9 @@ fn pages_and_metrics_describe_the_series() {
         .run_as(RISK_DESK, "job list --limit 0")
         .expect_error(2, "1 to 1000");
 
-    wait_until("the metrics name the stale bank", || {
+    wait_until("the cancelled series has no stale bank", || {
         let metrics = series.cluster.fetch_metrics(to_party(1)).unwrap();
-        metrics.contains_key("quorate_stale_bank{series=\"hourly\",bank=\"bank-04\"}")
+        !metrics.contains_key(STALE_BANK)
             && metrics["quorate_last_success_timestamp_seconds{series=\"hourly\"}"] > 1e9
             && metrics["quorate_finished_jobs_total"] == 4.0
     });

@@ -1,5 +1,6 @@
 //! Ended jobs lose their inputs and registers, and keep their results, receipts and status.
 
+mod cancelled_series;
 mod hot_backups;
 mod input_deletion;
 

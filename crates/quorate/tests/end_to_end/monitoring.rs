@@ -1,0 +1,63 @@
+//! The monitoring endpoints of a process whose party has not started.
+
+use std::net::SocketAddr;
+
+use quorate::cluster::allocate_addresses;
+
+use crate::command::wait_until;
+use crate::consortium::{BANKS, Consortium};
+
+/// Returns the status code and the body.
+fn fetch_page(address: SocketAddr, path: &str) -> Option<(u16, String)> {
+    let config = ureq::Agent::config_builder()
+        .http_status_as_error(false)
+        .proxy(None);
+    let request = (config.build().new_agent()).get(format!("http://{address}/{path}"));
+    let mut response = request.call().ok()?;
+    let body = response.body_mut().read_to_string().ok()?;
+    Some((response.status().as_u16(), body))
+}
+
+/// Starts the party `name` with `metrics_address`, and waits until `/healthz` succeeds.
+fn start_monitored_party(consortium: &mut Consortium, name: &str, metrics_address: SocketAddr) {
+    let path = format!("{name}/party.toml");
+    let config = consortium.read_file(&path);
+    consortium.write_file(
+        &path,
+        format!("metrics_address = \"{metrics_address}\"\n{config}"),
+    );
+    consortium.start_party(name);
+    wait_until("/healthz answers 200", || {
+        fetch_page(metrics_address, "healthz").is_some_and(|(status, _)| status == 200)
+    });
+}
+
+#[test]
+fn a_party_that_waits_to_join_serves_metrics_that_raise_no_alert() {
+    let consortium = &mut Consortium::create_members();
+    let addresses = allocate_addresses(2).unwrap();
+    let command = format!(
+        "key generate elm --address {} --directory elm",
+        addresses[0]
+    );
+    consortium.run_quorate(&command).expect_success();
+    consortium.write_file("elm/roster.toml", consortium.read_file("roster.toml"));
+    let options = format!("--join --listen-address {}", addresses[0]);
+    (consortium.create_config("elm", &consortium.fingerprint, &options)).expect_success();
+    start_monitored_party(consortium, "elm", addresses[1]);
+
+    let (status, body) = fetch_page(addresses[1], "metrics").unwrap();
+    assert_eq!(status, 200, "{body}");
+    let samples = Vec::from_iter(body.lines().filter(|line| !line.starts_with('#')));
+    assert_eq!(samples, ["quorate_is_waiting_to_join 1.0"]);
+    assert_eq!(fetch_page(addresses[1], "readyz").unwrap().0, 503);
+}
+
+#[test]
+fn a_first_start_without_peers_raises_an_alert() {
+    let consortium = &mut Consortium::create_members();
+    let address = allocate_addresses(1).unwrap()[0];
+    start_monitored_party(consortium, BANKS[0], address);
+    let (status, body) = fetch_page(address, "metrics").unwrap();
+    assert_eq!(status, 503, "{body}");
+}
