@@ -200,12 +200,55 @@ impl JobViews {
             let progress = progress.or_insert(StoredProgress::Unknown);
             *progress = view.stored_progress.min(*progress);
         }
-        let views = views.into_iter().map(|view| (view.id.clone(), view));
+        let earlier_views = self.answers.remove(&party).unwrap_or_default();
+        let views = views.into_iter().map(|mut view| {
+            if let Some(earlier) = earlier_views.get(&view.id) {
+                keep_known_layers(&mut view, earlier);
+            }
+            (view.id.clone(), view)
+        });
         self.answers.insert(party, views.collect());
+    }
+}
+
+/// Copies the layers of a party's `earlier` answer to `view`, if the party has restarted and no longer knows them.
+fn keep_known_layers(view: &mut JobView, earlier: &JobView) {
+    if view.stored_progress == StoredProgress::Unknown && view.plan == earlier.plan {
+        view.layer = view.layer.max(earlier.layer);
+        view.committed_layer = view.committed_layer.max(earlier.committed_layer);
     }
 }
 
 /// Returns whether the party is in contact with a quorum, or is reading what it has stored.
 fn is_advancing(view: &JobView) -> bool {
     view.state == JobState::Running || view.stored_progress == StoredProgress::Unknown
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::status::tests::build_view;
+
+    #[test]
+    fn an_answer_with_unknown_progress_keeps_the_layers_of_the_earlier_answer() {
+        let mut views = JobViews {
+            quorum_size: 3,
+            party_count: 4,
+            threshold: 1,
+            max_answer_bytes: 0,
+            answers: BTreeMap::new(),
+            provisional_parties: BTreeSet::new(),
+            first_progress: BTreeMap::new(),
+        };
+        let (mut known, mut unknown) = (build_view(6, 3), build_view(0, 0));
+        (known.committed_layer, unknown.stored_progress) = (5, StoredProgress::Unknown);
+        let id = known.id.clone();
+        views.insert_answer((PartyId(0), ResponseBody::Status(Box::new(known))));
+        for _ in 0..2 {
+            let answer = ResponseBody::ProvisionalJobs(vec![unknown.clone()]);
+            views.insert_answer((PartyId(0), answer));
+            let view = views.list_views(&id)[0];
+            assert_eq!((view.layer, view.committed_layer), (6, 5));
+        }
+    }
 }

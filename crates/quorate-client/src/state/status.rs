@@ -529,13 +529,13 @@ fn select_committee<'a>(views: impl Iterator<Item = &'a JobView>, quorum_size: u
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use quorate_api::request::StoredProgress;
     use quorate_types::ids::PartyId;
 
     use super::*;
 
-    fn build_view(layer: u32, member_count: u8) -> JobView {
+    pub(crate) fn build_view(layer: u32, member_count: u8) -> JobView {
         JobView {
             lost_banks: BankSet::default(),
             unavailable_banks: BankSet::default(),

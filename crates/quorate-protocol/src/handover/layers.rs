@@ -38,6 +38,7 @@ pub(super) fn send_queries(now: Timestamp, runs: &mut Runs, predecessor: &mut Pr
                 .is_none_or(|(sent_at, _)| now - sent_at >= BACKLOG_QUERY_TIMEOUT)
         {
             progress.query = Some((now, PartySet::default()));
+            progress.restoring_parties = PartySet::default();
             predecessor.send_query(
                 predecessor.roster.get_parties().iter(),
                 Query::Layers(id.clone(), now),
@@ -60,7 +61,16 @@ pub(super) fn record_answer(
         .as_mut()
         .filter(|(time, _)| *time == sent_at)?;
     parties.insert(party);
-    (parties.len() >= predecessor.roster.get_parameters().get_quorum_size()).then(|| {
+    if !run.is_known() {
+        progress.restoring_parties.insert(party);
+    }
+    let answer_count = parties.len();
+    let known_count = answer_count - progress.restoring_parties.len();
+    let quorum_size = predecessor.roster.get_parameters().get_quorum_size();
+    (answer_count >= quorum_size).then(|| {
+        // The holders of a committed layer are a quorum, which may include none of the known answers.
+        progress.is_inconclusive = !progress.restoring_parties.is_empty()
+            && known_count + quorum_size <= predecessor.roster.get_parties().len();
         (progress.query, progress.confirmed_at) = (None, sent_at);
         id
     })

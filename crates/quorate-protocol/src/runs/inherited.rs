@@ -40,6 +40,11 @@ impl RunProgress {
         }
     }
 
+    /// Returns whether the old party knows what it has stored.
+    pub(crate) fn is_known(self) -> bool {
+        self.stored_progress.is_some()
+    }
+
     pub(crate) fn merge_progress(&mut self, other: Self) {
         self.layer = self.layer.max(other.layer);
         self.committed_layer = self.committed_layer.max(other.committed_layer);
@@ -75,6 +80,10 @@ pub(crate) struct InheritedProgress {
     pub query: Option<(Timestamp, PartySet)>,
     /// The time of the last query that a quorum has answered.
     pub confirmed_at: Timestamp,
+    /// The parties that have answered `query` without knowing what they have stored.
+    pub restoring_parties: PartySet,
+    /// Whether the query of `confirmed_at` had so many such answers that `run` may lack a committed layer.
+    pub is_inconclusive: bool,
 }
 
 impl Runs {
@@ -100,6 +109,9 @@ impl Runs {
         let progress = self.inherited_progress.entry(view.id.clone()).or_default();
         progress.requested_at = progress.requested_at.max(requested_at);
         progress.run.update_view(view);
+        if progress.is_inconclusive && view.state != JobState::Finished {
+            view.stored_progress = StoredProgress::Unknown;
+        }
         if view.state == JobState::Finished && view.id.get_report().is_none() {
             view.finished_at =
                 (directory.find_decided_end_time(&view.id, false)).or(view.finished_at);
