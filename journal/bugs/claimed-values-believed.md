@@ -29,3 +29,4 @@ but plausible decision for a party that lacks the true one, which takes signed v
 
 **Cost.** No further hop without faults. Each party verifies the signatures of the definitions and roster values that it learns from peers. A party that cannot verify a value reads
 further peers' logs. A change of the parties needs t+1 old parties that see the new ones ready, not one. An unsigned cancellation needs t+1 holders.
+Three of these checks [deadlocked a bare quorum](verification-needed-a-synced-quorum.md), and were changed.

@@ -209,6 +209,14 @@ impl Registers {
         values
     }
 
+    /// Returns whether a peer has accepted or decided the unproven `value` in the register `key`. Unlike an
+    /// endorsement, that can block a sync, so its proof must not depend on a synced quorum.
+    pub fn has_deferred_acceptance(&self, key: &RegisterKey, value: &[u8]) -> bool {
+        self.unproven.iter_statements(key).any(|(_, statement)| {
+            !statement.is_endorsement() && statement.get_value().is_some_and(|other| other == value)
+        })
+    }
+
     /// Counts the peers' statements of `value` in the register `key`, which the owner has verified.
     pub fn admit_value(&mut self, key: &RegisterKey, value: &Bytes) {
         for (peer, statement) in self.unproven.take_statements(key, |other| other == value) {

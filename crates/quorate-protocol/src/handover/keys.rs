@@ -29,8 +29,8 @@ pub(crate) fn select_proof_requirement(key: &RegisterKey, value: &[u8]) -> Proof
     }
 }
 
-/// Admits a peer's seal if `is_successor_ready`, and its nonces if `admits_nonces`. Otherwise a nonce is proven
-/// by this party's own proposal. The successor must be certified.
+/// Admits a peer's accepted or decided seal, its endorsed seal if `is_successor_ready`, and its nonces if
+/// `admits_nonces`. Otherwise a nonce is proven by this party's own proposal. The successor must be decided.
 pub(super) fn admit_values(
     registers: &mut Registers,
     is_successor_ready: bool,
@@ -38,7 +38,11 @@ pub(super) fn admit_values(
 ) {
     for (key, value) in registers.list_unproven_values(GROUP) {
         let is_admitted = match key.index.kind {
-            SEAL => is_successor_ready || registers.is_sealed(),
+            SEAL => {
+                is_successor_ready
+                    || registers.is_sealed()
+                    || registers.has_deferred_acceptance(&key, &value)
+            }
             _ => admits_nonces,
         };
         if is_admitted {

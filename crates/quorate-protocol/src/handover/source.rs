@@ -202,6 +202,13 @@ impl HandoverSource {
         if successors.is_empty() {
             self.log = LogCopy::default();
         }
+        let members = directory.get_members();
+        // The sync can depend on these values, and the readiness of the new parties depends on the sync.
+        if members.has_decided_successor()
+            && !(directory.is_synced() && members.get_certified_successor().is_some())
+        {
+            self.review_values(now, directory.get_registers_mut(), false);
+        }
         if successors.is_empty() || !directory.is_synced() {
             return;
         }
@@ -295,14 +302,24 @@ impl HandoverSource {
         })
     }
 
+    /// Admits the seal and the nonces that peers claim. The successor must be decided.
+    fn review_values(
+        &mut self,
+        now: Timestamp,
+        registers: &mut Registers,
+        is_successor_ready: bool,
+    ) {
+        // An invented nonce must not precede the announced one, but that of a lost store may be accepted already.
+        self.sealed_at = self.sealed_at.or(registers.is_sealed().then_some(now));
+        let admits_nonces = (self.sealed_at).is_some_and(|time| now - time > ANNOUNCEMENT_LIFETIME);
+        admit_values(registers, is_successor_ready, admits_nonces);
+    }
+
     /// Proposes the seal once a quorum of `successor` waits for nothing else, and then the nonces. A store that
     /// is lost before the seal thus leaves its party's nonce register to the next one.
     fn propose_values(&mut self, now: Timestamp, registers: &mut Registers, successor: &Roster) {
         let is_imminent = self.has_quorum(successor, |progress| progress.is_ready);
-        // An invented nonce must not precede the announced one, but that of a lost store may be accepted already.
-        self.sealed_at = self.sealed_at.or(registers.is_sealed().then_some(now));
-        let admits_nonces = (self.sealed_at).is_some_and(|time| now - time > ANNOUNCEMENT_LIFETIME);
-        admit_values(registers, is_imminent, admits_nonces);
+        self.review_values(now, registers, is_imminent);
         registers.set_removals_paused(is_imminent || registers.is_sealed());
         for (party, progress) in self.iter_progress(successor) {
             if progress.nonce.is_some() && registers.is_sealed() {

@@ -2,6 +2,7 @@
 
 mod claimed_values;
 mod roster_changes;
+mod single_witness;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

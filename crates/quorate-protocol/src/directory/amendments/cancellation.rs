@@ -3,12 +3,14 @@
 //! The closing register decides it. The chain stays open until those before it have ended, so earlier
 //! occurrences remain amendable. An amendment in it passes to the successor like any other.
 
+use itertools::Itertools;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::Closing;
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::JobCancelled;
 use quorate_types::identity::Signature;
 use quorate_types::ids::{MemberId, encode_value};
+use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +37,15 @@ impl Cancellation {
     }
 }
 
+fn is_removed(roster: &Roster, member: MemberId) -> bool {
+    roster.get_member(member).is_none() && roster.get_name(member).is_some()
+}
+
+/// Returns whether `member` of `roster` may cancel the jobs of `creator` in that version.
+fn is_successor_in(roster: &Roster, creator: MemberId, member: MemberId) -> bool {
+    is_removed(roster, creator) && roster.get_bank(member).is_none()
+}
+
 impl Directory {
     /// Returns whether the decided closing of `job` is a cancellation with a valid signature.
     pub(in crate::directory) fn has_signed_cancellation(&self, job: &Job) -> bool {
@@ -45,7 +56,7 @@ impl Directory {
     }
 
     /// Returns whether `value` is a cancellation of the job `id` that a member who may cancel it has signed.
-    /// The value names no signer, so each such member is tried.
+    /// The value names no signer, so each such member is tried, also one that has been removed since.
     pub(in crate::directory) fn verify_cancellation(&self, id: &JobId, value: &[u8]) -> bool {
         let (Some(definition), Ok(cancellation)) = (
             self.get_definition(id),
@@ -60,9 +71,16 @@ impl Directory {
             definition.signer,
             id.with_occurrence(id.get_occurrence().filter(|_| !ends_series)),
         );
-        let successors = (self.roster.iter_members())
-            .map(|(member, _)| member)
-            .filter(|&member| self.is_successor(creator, member));
+        let successors =
+            std::iter::successors(Some(Roster::clone(&self.roster)), Roster::get_parent)
+                .take_while(|roster| is_removed(roster, creator))
+                .flat_map(|roster| {
+                    let members = roster.iter_members().map(|(member, _)| member);
+                    Vec::from_iter(
+                        members.filter(|&member| is_successor_in(&roster, creator, member)),
+                    )
+                })
+                .unique();
         cancellation.has_chain
             && (std::iter::once(creator).chain(successors))
                 .any(|signer| self.has_signed_request(signer, &id, cancellation.signature))
@@ -70,9 +88,7 @@ impl Directory {
 
     /// Returns whether `member` may cancel the jobs of `creator`, which continue after its removal.
     pub(crate) fn is_successor(&self, creator: MemberId, member: MemberId) -> bool {
-        self.roster.get_member(creator).is_none()
-            && self.roster.get_name(creator).is_some()
-            && self.roster.get_bank(member).is_none()
+        is_successor_in(&self.roster, creator, member)
     }
 
     /// Returns whether `signature` is that of `signer` on the cancellation of the job or series `job`.

@@ -103,6 +103,12 @@ impl Members {
         (self.get_next_version().is_none() && self.get_chain() == self.chain).then_some(&self.chain)
     }
 
+    /// Returns whether the registers or the certified chain have a later epoch. It needs no sync.
+    pub(crate) fn has_decided_successor(&self) -> bool {
+        self.get_next_version().is_none()
+            || self.adopted_chain.get_epoch_version() > self.roster.get_epoch_version()
+    }
+
     /// Lets this party propose the successor with `epoch`, and no other.
     pub(super) fn permit_epoch(&mut self, registers: &mut Registers, epoch: Option<Digest>) {
         if std::mem::replace(&mut self.permitted_epoch, epoch) != epoch {

@@ -32,8 +32,10 @@ impl Members {
             // No party reads the proposals of a decided version again.
             known.is_some() || self.verify_proposal(registers, (version, name), value)
         } else if *key == build_decision_key(version) {
-            postcard::from_bytes(value)
-                .is_ok_and(|decision| self.verify_claimed_decision(version, known, &decision))
+            let is_accepted = registers.has_deferred_acceptance(key, value);
+            postcard::from_bytes(value).is_ok_and(|decision| {
+                self.verify_claimed_decision(version, known, &decision, is_accepted)
+            })
         } else {
             let verify_signature = |(roster, signature): (Roster, LinkSignature)| {
                 *key == build_signature_key(version, signature.party)
@@ -45,12 +47,14 @@ impl Members {
         }
     }
 
-    /// A change of the parties also needs this party's own permission, which follows the previous retirement.
+    /// A change of the parties also needs the previous retirement. Unless it `is_accepted` by a peer, it needs this
+    /// party's own permission too, which requires a synced quorum.
     fn verify_claimed_decision(
         &self,
         version: u32,
         known: Option<Roster>,
         decision: &Decision,
+        is_accepted: bool,
     ) -> bool {
         let decided = (self.get_next_version() == Some(version))
             .then(|| self.verify_decision(decision))
@@ -61,7 +65,9 @@ impl Members {
                 version <= self.chain.get_version()
                     && known.get_change() == decision.proposal.value.change.as_ref()
             }
-            (None, decided) => decided.is_some_and(|roster| self.is_permitted(&roster)),
+            (None, decided) => decided.is_some_and(|roster| {
+                self.is_permitted(&roster) || (is_accepted && self.is_predecessor_retired)
+            }),
         }
     }
 

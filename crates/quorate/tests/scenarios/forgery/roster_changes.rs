@@ -15,7 +15,7 @@ const SIGNATURE_KIND: u8 = 1;
 const PROPOSAL_KIND: u8 = 2;
 const FINAL_MARKER: u8 = 0;
 
-fn build_party_removal(name: &str) -> RosterChange {
+pub(super) fn build_party_removal(name: &str) -> RosterChange {
     RosterChange {
         removed_parties: [name.to_owned()].into(),
         ..RosterChange::default()
@@ -23,7 +23,7 @@ fn build_party_removal(name: &str) -> RosterChange {
 }
 
 /// Proposes `change`, and approves it with the three members whose parties are unaltered.
-async fn approve_change(cluster: &Cluster, change: &RosterChange) -> Roster {
+pub(super) async fn approve_change(cluster: &Cluster, change: &RosterChange) -> Roster {
     let deadline = cluster.get_deadline();
     let roster = cluster.banks[0].propose_roster_change(change, deadline);
     let roster = roster.await.unwrap();
@@ -34,7 +34,7 @@ async fn approve_change(cluster: &Cluster, change: &RosterChange) -> Roster {
     roster
 }
 
-fn count_decisions(cluster: &Cluster, party: usize, group: &str, kind: u8) -> usize {
+pub(super) fn count_decisions(cluster: &Cluster, party: usize, group: &str, kind: u8) -> usize {
     let prefix = encode_value(&(REGISTER_PREFIX, DECISION_PREFIX, group, kind));
     (cluster.lock_world().nodes[party].stored.records.iter())
         .filter(|(key, record)| key.starts_with(&prefix) && record[0] == ENTRY_RECORD)
@@ -108,6 +108,14 @@ async fn start_second_epoch() -> (Cluster, impl Serialize) {
     let roster = roster.with_signatures(signatures).unwrap();
     identities.swap_remove(FORGER);
 
+    let cluster = Cluster::start_roster(roster, identities, DirectoryConfig::default()).await;
+    let decision = build_removal_decision(&cluster);
+    (cluster, decision)
+}
+
+/// Returns the decision of an approved change that removes the party of bank-04.
+pub(super) fn build_removal_decision(cluster: &Cluster) -> impl Serialize + use<> {
+    let (roster, identities) = (&cluster.roster, &cluster.identities);
     let change = build_party_removal("bank-04");
     let approval = RosterApproval {
         fingerprint: (roster.apply_change(change.clone()).unwrap()).get_fingerprint(),
@@ -115,7 +123,7 @@ async fn start_second_epoch() -> (Cluster, impl Serialize) {
     };
     let approvals = Vec::from_iter((0..3).map(|member| {
         Signed::new(
-            &roster,
+            roster,
             &identities[usize::from(member)],
             MemberId(member),
             approval,
@@ -126,9 +134,8 @@ async fn start_second_epoch() -> (Cluster, impl Serialize) {
         position: 0,
         change: Some(change),
     };
-    let proposal = Signed::new(&roster, &identities[0], MemberId(0), proposal);
-    let cluster = Cluster::start_roster(roster, identities, DirectoryConfig::default()).await;
-    (cluster, (proposal, approvals))
+    let proposal = Signed::new(roster, &identities[0], MemberId(0), proposal);
+    (proposal, approvals)
 }
 
 #[tokio::test(start_paused = true)]
