@@ -153,6 +153,8 @@ pub enum RequestBody {
     GetNewestInputs(JobId),
     /// Asks the parties whose own end time of each job is near the given one to propose that. Answered with `EndTimes`.
     DecideEndTimes(Vec<(JobId, Timestamp)>),
+    /// Asks for the latest known start of a party, also in an epoch that has moved.
+    GetIncarnation(PartyId),
 }
 
 impl RequestBody {
@@ -250,6 +252,13 @@ pub enum ResponseBody {
     ProvisionalJobs(Vec<JobView>),
     /// The final end times of those of the requested jobs that have one.
     EndTimes(Vec<(JobId, Timestamp)>),
+    /// The answer to [`RequestBody::GetIncarnation`].
+    Incarnation {
+        /// The counter of the latest recorded incarnation, or 0.
+        counter: u64,
+        /// Whether the responder's records are intact or recovered.
+        is_intact: bool,
+    },
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].

@@ -55,6 +55,10 @@ pub const FORCED_SEAL_KEY: [u8; 2] = [b'u', 3];
 /// The key of the only record of a store from `party bootstrap`, until its peers have confirmed that the party never ran.
 pub const BOOTSTRAP_KEY: [u8; 2] = [b'u', 4];
 
+/// The key of the record of a store that was copied with a separate state file of release 0.4.0, until its peers have
+/// confirmed that it is no backup. The value is the incarnation in that file, as a little-endian `u64`.
+pub const COPIED_STATE_KEY: [u8; 2] = [b'u', 5];
+
 impl StoredState {
     /// Returns whether a file may be incomplete, or older than the records that describe it.
     pub fn has_unchecked_files(&self) -> bool {

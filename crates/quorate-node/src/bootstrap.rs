@@ -18,6 +18,9 @@ use crate::{NodeConfig, NodeError};
 /// Replaces the extension of `party.toml` in the name of the file that records a bootstrap.
 const MARKER_EXTENSION: &str = "bootstrapped";
 
+/// The answer of a peer changes when it starts its epoch or recovers its records.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A party whose process does not run.
 struct StoppedParty {
     storage: StorageConfig,
@@ -95,33 +98,59 @@ pub(crate) async fn check_peers(
     transport: TransportConfig,
     peer_count: usize,
 ) -> Result<(), NodeError> {
-    let (endpoint, mut events) = ClientEndpoint::start_dialing(transport, Dialing::AllParties)?;
-    let body = RequestBody::GetPartyStatus;
-    let frame = Request { id: 0, body }.to_frame();
     let mut confirming_peers = PartySet::default();
-    while confirming_peers.without_party(party).len() < peer_count {
-        let (peer, response) = match events.recv().await {
-            Some(ClientEvent::Connected(peer)) => {
-                endpoint.send_request(peer, frame.clone());
-                continue;
-            }
-            Some(ClientEvent::Response { party, frame }) => (party, frame.into_bytes()),
-            Some(_) => continue,
-            None => return Err(io::Error::from(io::ErrorKind::BrokenPipe).into()),
-        };
-        let evidence = match Response::from_frame(response).map(|response| response.body) {
-            Ok(ResponseBody::PartyStatus(status)) if status.started_parties.contains(party) => {
+    query_peers(transport, RequestBody::GetPartyStatus, |peer, response| {
+        let evidence = match response {
+            ResponseBody::PartyStatus(status) if status.started_parties.contains(party) => {
                 "has seen this party run"
             }
-            Ok(ResponseBody::Moved) => "reports that the parties have changed",
-            Ok(ResponseBody::PartyStatus(_) | ResponseBody::Busy) => {
+            ResponseBody::Moved => "reports that the parties have changed",
+            ResponseBody::PartyStatus(_) | ResponseBody::Busy => {
                 confirming_peers.insert(peer);
-                continue;
+                return Ok(confirming_peers.without_party(party).len() >= peer_count);
             }
-            _ => continue,
+            _ => return Ok(false),
         };
         let name = get_party_name(roster, peer);
-        return Err(NodeError::LostVolume(format!("{name} {evidence}")));
+        Err(NodeError::LostVolume(format!("{name} {evidence}")))
+    })
+    .await
+}
+
+/// Sends `body` to every connected party once per [`QUERY_INTERVAL`], until `handle_response` fails or returns true.
+pub(crate) async fn query_peers(
+    transport: TransportConfig,
+    body: RequestBody,
+    mut handle_response: impl FnMut(PartyId, ResponseBody) -> Result<bool, NodeError>,
+) -> Result<(), NodeError> {
+    let (endpoint, mut events) = ClientEndpoint::start_dialing(transport, Dialing::AllParties)?;
+    let frame = Request { id: 0, body }.to_frame();
+    let mut connected_peers = PartySet::default();
+    let mut repetitions = tokio::time::interval(QUERY_INTERVAL);
+    loop {
+        let event = tokio::select! {
+            event = events.recv() => event,
+            _ = repetitions.tick() => {
+                for peer in connected_peers.iter() {
+                    endpoint.send_request(peer, frame.clone());
+                }
+                continue;
+            }
+        };
+        match event {
+            Some(ClientEvent::Connected(peer)) => {
+                connected_peers.insert(peer);
+                endpoint.send_request(peer, frame.clone());
+            }
+            Some(ClientEvent::Response { party, frame }) => {
+                if let Ok(response) = Response::from_frame(frame.into_bytes())
+                    && handle_response(party, response.body)?
+                {
+                    return Ok(());
+                }
+            }
+            Some(_) => {}
+            None => return Err(io::Error::from(io::ErrorKind::BrokenPipe).into()),
+        }
     }
-    Ok(())
 }

@@ -20,8 +20,8 @@ pub(crate) enum Event {
     Chain(ChainUpdate),
     /// The outcome of a [`crate::store_task::StoreTask`] is available.
     StoreTaskEnded,
-    /// Whether the peers have confirmed that this party has never run.
-    BootstrapChecked(bool),
+    /// Whether the peers have confirmed the [`crate::first_start::FirstStart`] of the epoch.
+    BootstrapChecked(Digest, bool),
     Inspect(oneshot::Sender<ProcessState>),
     Shutdown,
 }

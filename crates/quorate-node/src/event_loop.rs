@@ -136,16 +136,18 @@ impl EventLoop {
         let started_at = Instant::now();
         let now = self.clock.read_time();
         match event {
-            Event::BootstrapChecked(is_confirmed) => self.layout.record_bootstrap(is_confirmed),
+            Event::BootstrapChecked(epoch, is_confirmed) => {
+                self.layout.record_bootstrap(epoch, is_confirmed)
+            }
             Event::Party(epoch, PartyEvent::Written(_, outcome), _)
-                if let Some(start) = self
-                    .layout
-                    .first_start
-                    .take_if(|start| start.epoch == epoch) =>
+                if let Some(start) = self.layout.first_starts.remove(&epoch) =>
             {
                 match outcome {
                     Ok(()) => self.host.handle_opened_store(now, epoch, start.stored),
-                    Err(_) => self.layout.first_start.insert(start).schedule_retry(),
+                    Err(_) => {
+                        start.schedule_retry();
+                        self.layout.first_starts.insert(epoch, start);
+                    }
                 }
             }
             Event::Party(epoch, event, _frame) => self.host.handle_event(now, epoch, event),

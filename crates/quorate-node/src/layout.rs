@@ -43,7 +43,7 @@ pub(crate) struct Layout {
     pub epochs: BTreeMap<Digest, EpochIo>,
     /// The statistics of the stores of retired epochs.
     pub closed_stores: Vec<Arc<StorageStatistics>>,
-    pub first_start: Option<FirstStart>,
+    pub first_starts: BTreeMap<Digest, FirstStart>,
     files: MemberFiles,
     stores: PartyStores,
     listen_address: SocketAddr,
@@ -71,7 +71,7 @@ impl Layout {
         Self {
             epochs: BTreeMap::new(),
             closed_stores: Vec::new(),
-            first_start: None,
+            first_starts: BTreeMap::new(),
             files,
             stores,
             listen_address,
@@ -134,9 +134,9 @@ impl Layout {
         self.disk_state.erased_count < chain.iter_retired_epochs().count()
     }
 
-    /// Writes the outcome of the check of [`Self::first_start`], unless its epoch has retired meanwhile.
-    pub(crate) fn record_bootstrap(&mut self, is_confirmed: bool) {
-        if let Some(start) = &mut self.first_start
+    /// Writes the outcome of the check of the [`FirstStart`] of `epoch`, unless that has retired meanwhile.
+    pub(crate) fn record_bootstrap(&mut self, epoch: Digest, is_confirmed: bool) {
+        if let Some(start) = self.first_starts.get_mut(&epoch)
             && let Some(io) = self.epochs.get(&start.epoch)
         {
             start.write_outcome(&io.storage, is_confirmed);
@@ -315,6 +315,7 @@ impl Layout {
         let closed = (chain.iter_retired_epochs())
             .filter_map(|roster| self.epochs.remove(&roster.get_epoch()));
         let closed_stores = Vec::from_iter(closed.map(|io| io.storage));
+        (self.first_starts).retain(|epoch, _| self.epochs.contains_key(epoch));
         (self.closed_stores).extend(closed_stores.iter().map(Storage::get_statistics));
         let (open_roles, opened_roles): (Vec<_>, Vec<_>) = (host.iter_roles().cloned())
             .partition(|role| self.epochs.contains_key(&role.roster.get_epoch()));
@@ -375,7 +376,7 @@ impl Layout {
             if FirstStart::is_needed(&stored) {
                 let transport = self.files.build_transport(&role.roster, &role.identity);
                 let start = FirstStart::start_check((role, transport), stored, self.sender.clone());
-                self.first_start = Some(start);
+                self.first_starts.insert(start.epoch, start);
                 continue;
             }
             host.handle_opened_store(clock.read_time(), role.roster.get_epoch(), stored);

@@ -6,6 +6,7 @@
 mod bootstrap;
 mod clock;
 mod config;
+mod copied_state;
 mod data_loss;
 mod epoch;
 mod error;

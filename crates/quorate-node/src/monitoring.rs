@@ -24,7 +24,7 @@ const MAX_CONNECTION_COUNT: usize = 64;
 const EVENT_LOOP_TIMEOUT: Duration = Duration::from_secs(5);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-const JOINING_REASON: &str = "the party waits for a change of the roster that adds it, or for the peers that confirm its bootstrap\n";
+const JOINING_REASON: &str = "the party waits for a change of the roster that adds it, or for the peers that confirm its bootstrap or its copied state file\n";
 
 type Failure = (StatusCode, &'static str);
 

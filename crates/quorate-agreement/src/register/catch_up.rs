@@ -113,6 +113,11 @@ impl Registers {
         self.incarnations.get_digest()
     }
 
+    /// Returns the counter of the latest recorded incarnation of `party`, or 0.
+    pub fn get_incarnation_counter(&self, party: PartyId) -> u64 {
+        (self.incarnations.get_vector().get(&party)).map_or(0, |incarnation| incarnation.counter)
+    }
+
     /// Returns the parties of which this party has recorded an incarnation.
     pub fn get_started_parties(&self) -> PartySet {
         self.incarnations.get_vector().keys().copied().collect()

@@ -85,7 +85,7 @@ impl BlobFiles {
             }
             watch.detect_loss().with_path(&directory)?;
         }
-        let directory = get_directory(BlobName::Checkpoint(PlanDigest(Digest::default())));
+        let directory = get_snapshot_directory(config);
         let listing = SnapshotListing {
             directory: DirectoryId::new(&fs::metadata(&directory).with_path(&directory)?),
             change_times,
@@ -415,6 +415,11 @@ fn split_name(name: BlobName) -> (&'static str, Digest) {
         BlobName::Checkpoint(digest) => ("checkpoints", digest.0),
         BlobName::Result(digest) => ("results", digest.0),
     }
+}
+
+pub(super) fn get_snapshot_directory(config: &StorageConfig) -> PathBuf {
+    let name = BlobName::Checkpoint(PlanDigest(Digest::default()));
+    config.data_directory.join(split_name(name).0)
 }
 
 /// Returns the names of the directories of a store that hold blobs.

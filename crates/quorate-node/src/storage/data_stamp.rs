@@ -6,6 +6,7 @@
 
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use quorate_component::storage::StoredState;
@@ -47,6 +48,11 @@ pub(super) struct DataStamp {
 }
 
 impl DataStamp {
+    /// Returns whether `path` is the stamped directory, and not a copy.
+    pub(super) fn matches_directory(&self, path: &Path) -> bool {
+        (path.metadata()).is_ok_and(|metadata| DirectoryId::new(&metadata) == self.directory)
+    }
+
     /// Returns whether another program may have written a file of `listing` that `stored` takes for a result.
     /// The party itself writes a result before the commit of its summary.
     pub(super) fn detect_restore(&self, listing: &SnapshotListing, stored: &StoredState) -> bool {

@@ -39,8 +39,8 @@ pub use health::DiskHealth;
 pub(crate) use health::OPERATION_TIMEOUT;
 pub use owner::StoreOwner;
 use quorate_component::storage::{
-    ACCEPTED_LOSS_KEY, BOOTSTRAP_KEY, BlobName, DiskCondition, FORCED_SEAL_KEY, ReadResult,
-    RecordKey, StoredState, UNCHECKED_FILES_KEY, WriteError, WriteId,
+    ACCEPTED_LOSS_KEY, BOOTSTRAP_KEY, BlobName, COPIED_STATE_KEY, DiskCondition, FORCED_SEAL_KEY,
+    ReadResult, RecordKey, StoredState, UNCHECKED_FILES_KEY, WriteError, WriteId,
 };
 pub use record_log::read_records;
 use record_store::RecordStore;
@@ -223,8 +223,11 @@ impl Storage {
             },
         };
         let markers = keys.iter().map(|key| (key.into(), Some(Bytes::new())));
+        let deletion = (stored.records.contains_key(&COPIED_STATE_KEY[..]))
+            .then(|| (COPIED_STATE_KEY.into(), None));
         let is_marked_intact = reason != IntactReason::UnconfirmedBootstrap;
-        (store.commit_changes(markers.collect(), is_marked_intact)).with_path(directory)
+        (store.commit_changes(markers.chain(deletion).collect(), is_marked_intact))
+            .with_path(directory)
     }
 
     /// Atomically applies `changes` after all earlier ones; `None` deletes a record.

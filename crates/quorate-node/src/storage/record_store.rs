@@ -16,8 +16,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_component::storage::{BOOTSTRAP_KEY, DiskCondition, StoredState, UNCHECKED_FILES_KEY};
+use quorate_component::storage::{
+    BOOTSTRAP_KEY, COPIED_STATE_KEY, DiskCondition, StoredState, UNCHECKED_FILES_KEY,
+};
 
+use super::blob_files::get_snapshot_directory;
 use super::data_stamp::{DataStamp, DirectoryId, SnapshotListing};
 use super::error::{StorageError, WithPath};
 use super::record_log::{AppendedCommit, LogPosition, RecordLog};
@@ -94,6 +97,14 @@ impl RecordStore {
                 tracing::warn!(%error, "cannot append the last commit to the record log");
             }
             state.position = log.get_position();
+            // With `is_latest`, the state comes from a separate file, which the backups of release 0.4.0 include.
+            let is_copied =
+                |stamp: DataStamp| !stamp.matches_directory(&get_snapshot_directory(config));
+            if is_latest && !state.is_damaged && state_file.stamp.is_some_and(is_copied) {
+                append_copies(&mut log, &mut unlogged_copies)
+                    .and_then(|()| mark_copied_state(&mut log, state))
+                    .with_path(directory)?;
+            }
         }
         let state = derive_start_state(loaded, log.get_position());
         state_file.write_all_slots(state).with_path(state_path)?;
@@ -293,6 +304,19 @@ fn append_copies(log: &mut RecordLog, copies: &mut VecDeque<AppendedCommit>) -> 
         log.commit_changes(copy.position, copy.changes.clone())?;
         copies.pop_front();
     }
+    Ok(())
+}
+
+/// Commits the record of [`COPIED_STATE_KEY`], and marks `state` as damaged. The commit belongs to the incarnation of
+/// `state`, so that the log is still complete if the process ends before it has written the state.
+fn mark_copied_state(log: &mut RecordLog, state: &mut PartyState) -> io::Result<()> {
+    let position = LogPosition {
+        incarnation: state.incarnation,
+        sequence: log.get_position().sequence + 1,
+    };
+    let value = Bytes::copy_from_slice(&state.incarnation.to_le_bytes());
+    log.commit_changes(position, vec![(COPIED_STATE_KEY.into(), Some(value))])?;
+    (state.position, state.is_damaged) = (position, true);
     Ok(())
 }
 

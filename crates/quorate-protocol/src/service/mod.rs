@@ -191,6 +191,14 @@ impl Service {
         let member = requester.origin.client.member;
         let job = match &body {
             RequestBody::Withdraw => return,
+            RequestBody::GetIncarnation(party) => {
+                let registers = resources.directory.get_registers();
+                let response = ResponseBody::Incarnation {
+                    counter: registers.get_incarnation_counter(*party),
+                    is_intact: registers.has_intact_state(),
+                };
+                return requester.send_response(context, response);
+            }
             _ if runs.has_moved => return requester.send_response(context, ResponseBody::Moved),
             _ if resources
                 .directory

@@ -8,7 +8,7 @@ use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file
 use serde_json::{Value, json};
 
 use crate::command::{get_executable, wait_until};
-use crate::harness::{RISK_DESK, TestCluster};
+use crate::harness::{RISK_DESK, TestCluster, to_party};
 
 /// Unpacks a snapshot as `cluster`, on free ports and with a retention that has not expired.
 fn unpack_cluster(name: &str, snapshot_name: &str, working_directory: &Path) {
@@ -232,4 +232,47 @@ fn a_second_upgrade_ignores_the_retirement_that_followed_the_first() {
         second.start_banks(1..=paths.len());
         check_cluster(&second, name < "0.4.0");
     }
+}
+
+/// The fixture has no `party.state`, so it equals a backup that follows the manual of 0.4.0.
+#[test]
+#[ignore = "second tier"]
+fn a_backup_of_0_4_0_from_a_later_epoch_is_damaged_on_a_new_volume() {
+    let unpack = |directory: &Path| unpack_cluster("0.4.0-prss-change", "retired", directory);
+    let cluster = TestCluster::start_after_setup("", unpack);
+    (1..=4).for_each(|bank| cluster.wait_until_recovered(bank));
+    // The only quorum includes bank 4, which so records the starts of the others.
+    cluster.kill_banks([3]);
+    let job = cluster.create_generated_job("new", 10, "");
+    job.submit_all_inputs().verify_complete_result();
+    cluster.kill_banks([1, 2, 4]);
+
+    let backup = tempfile::tempdir().unwrap();
+    unpack(backup.path());
+    for party in ["bank-01", "bank-02"] {
+        let directory = cluster.get_directory().join(party);
+        std::fs::remove_dir_all(directory.join("data")).unwrap();
+        std::fs::remove_file(directory.join("party.state")).unwrap();
+        for name in ["data", "party.state.1"] {
+            let source = backup.path().join("cluster").join(party).join(name);
+            std::fs::rename(source, directory.join(name)).unwrap();
+        }
+    }
+    // The record of the copy survives a restart.
+    cluster.start_banks([1]);
+    cluster.kill_banks([1]);
+    cluster.start_banks([1, 2, 4]);
+    let mut damage_flags = Vec::new();
+    for bank in [1, 2] {
+        // A party that waits for its peers has no metrics.
+        wait_until("the restored party has started", || {
+            cluster.fetch_metrics(to_party(bank)).is_ok()
+        });
+        damage_flags.push(cluster.get_metric(bank, "is_disk_damaged"));
+    }
+    assert_eq!(damage_flags, [1.0; 2]);
+
+    cluster.start_banks([3]);
+    (1..=4).for_each(|bank| cluster.wait_until_recovered(bank));
+    job.verify_complete_result();
 }
