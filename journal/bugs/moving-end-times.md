@@ -14,6 +14,9 @@ handed over, and the archive entry takes its value. A party records its own time
 from that time, so a party that gets the result after an outage proposes last. `due_at` is raised to the (2t+1)-th approval of the removal
 that the closing names.
 
+With a short `archive_delay`, the simulator then showed an entry that was signed before the register was decided. Archiving now waits for
+that decision; `archiving_is_supported_only_if_all_conditions_are_met` covers it.
+
 **Rejected.** The minimum of all known times can only be stable if every party learns every other's. Proposing at every party at once would
 contest a ballot for each job.
 

@@ -90,6 +90,8 @@ impl Archiver {
             None => plan.value.get_due_time(),
         });
         (job.get_end_time()).is_some_and(|time| context.now >= time + self.delay)
+            // The register could otherwise decide, and a client show, another time than the entry has.
+            && directory.is_end_time_decided(id)
             // An archived job expires by the wall time alone. Only its creator ends it before it is due.
             && needed_until.is_some_and(|time| time <= wall_time || directory.has_signed_cancellation(job))
             // The plain ID of a series names an occurrence until the next one opens.
@@ -101,7 +103,6 @@ impl Archiver {
 
 #[cfg(test)]
 mod tests {
-    use quorate_agreement::register::testing::Cluster;
     use quorate_api::plan::Closing;
     use quorate_types::ids::{MemberId, encode_value};
     use quorate_types::signed::Signed;
@@ -109,6 +110,7 @@ mod tests {
     use super::*;
     use crate::action::{Action, Outbox};
     use crate::directory::fixture::*;
+    use crate::directory::{JobRegister, JobRegisters};
     use crate::message::Message;
 
     const DELAY: Duration = Duration::from_secs(60);
@@ -121,6 +123,7 @@ mod tests {
         ResultStored,
         RecordStored,
         DefinitionSigned,
+        EndTimeDecided,
     }
 
     /// Returns whether two scans support archiving an ended job that meets all conditions but `unmet`.
@@ -137,10 +140,12 @@ mod tests {
         let resources = &mut create_resources(context);
         decide_plan(context, resources, closing);
         let (directory, content) = (&mut resources.directory, &mut resources.content);
-        directory.registers = Cluster::start_cluster(3, 1).nodes[0]
-            .registers
-            .take()
-            .unwrap();
+        // The job ends after any restatement window.
+        let ended_at = context.now + Duration::from_secs(365 * 24 * 3600);
+        let key = id.to_register_key(JobRegister::EndTime);
+        let end =
+            is_met(Condition::EndTimeDecided).then(|| (key, encode_value(&(ended_at, false))));
+        decide_with_peers(directory, end.as_slice());
         if is_met(Condition::SuccessorEnded) {
             let (group, tombstone) = (
                 id.get_successor().unwrap().to_group(),
@@ -149,8 +154,6 @@ mod tests {
             delete_group(&mut directory.registers, group.into(), tombstone.into());
         }
         install_report_program(directory);
-        // The job ends after any restatement window.
-        let ended_at = context.now + Duration::from_secs(365 * 24 * 3600);
         directory.record_outcome(ended_at, &id, None);
         context.now = ended_at + DELAY * u32::from(is_met(Condition::DelayPassed));
 
@@ -199,6 +202,7 @@ mod tests {
             ResultStored,
             RecordStored,
             DefinitionSigned,
+            EndTimeDecided,
         ] {
             assert!(!is_archiving_supported(Some(condition)), "{condition:?}");
         }
