@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_client::{JobId, JobStatus, Policy};
+use quorate_client::{ClusterStatus, JobId, JobStatus, Policy};
 use quorate_component::storage::BlobName;
 use quorate_protocol::host::Chain;
 use quorate_protocol::message::Message;
@@ -181,6 +181,11 @@ impl Simulation {
         self.clients.record_event(EventKind::CompilerUpgraded);
     }
 
+    /// Sets the `retention` of every process that starts later.
+    pub fn set_retention(&mut self, retention: Duration) {
+        self.config.directory.retention = retention;
+    }
+
     /// Starts the clients of a job.
     pub fn start_job(&mut self, script: JobScript) {
         self.oracle.0.insert(script.id.clone(), script.clone());
@@ -229,12 +234,32 @@ impl Simulation {
 
     /// Runs until the risk desk has the status of the job `id`, or fails after `timeout`.
     pub fn fetch_status(&mut self, id: JobId, timeout: Duration) -> Result<JobStatus, RunError> {
-        let (workload, status) = (self.get_workload(), Arc::new(Mutex::new(None)));
+        let workload = self.get_workload();
+        self.run_status_request(timeout, async move {
+            let client = workload.start_risk_desk();
+            (client.get_status(&id, client.compute_deadline(timeout)).await).ok()
+        })
+    }
+
+    /// Runs until the risk desk has the status of the cluster, or fails after `timeout`.
+    pub fn fetch_cluster_status(&mut self, timeout: Duration) -> Result<ClusterStatus, RunError> {
+        let workload = self.get_workload();
+        self.run_status_request(timeout, async move {
+            let client = workload.start_risk_desk();
+            (client.get_cluster_status(client.compute_deadline(timeout)).await).ok()
+        })
+    }
+
+    fn run_status_request<T: Send + 'static>(
+        &mut self,
+        timeout: Duration,
+        request: impl Future<Output = Option<T>> + Send + 'static,
+    ) -> Result<T, RunError> {
+        let status = Arc::new(Mutex::new(None));
         let output = Arc::clone(&status);
         self.clients.spawn_task(async move {
-            let client = workload.start_risk_desk();
-            let status = (client.get_status(&id, client.compute_deadline(timeout))).await;
-            *output.lock() = status.ok();
+            let status = request.await;
+            *output.lock() = status;
         });
         let activity = "the status arrives";
         self.run_until(activity, timeout, |_| status.lock().is_some())?;

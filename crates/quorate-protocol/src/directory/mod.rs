@@ -90,7 +90,7 @@ use self::programs::{ProgramLoads, ProgramNeed, SharedPrograms};
 pub(crate) use self::removal_rules::REMOVAL_RULES;
 use self::retained_blobs::RetainedBlobs;
 pub(crate) use self::retention::Retention;
-pub(crate) use self::retention_period::RetentionPeriod;
+pub(crate) use self::retention_period::{RetentionPeriod, RetentionSetting};
 use crate::context::Context;
 use crate::key_setup;
 

@@ -2,6 +2,7 @@
 //!
 //! A party that joins, or whose configuration is written again, has the default setting. It must not shorten the
 //! period that the cluster had, so every other setting is recorded in the registers, which pass to later epochs.
+//! A sealed epoch decides nothing, so its parties send their unrecorded settings to the successor.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,8 +22,8 @@ use super::{Directory, DirectoryConfig};
 const GROUP: &[u8] = b"p";
 
 /// The setting of one party. The one at the last position applies.
-#[derive(Serialize, Deserialize)]
-struct RetentionSetting {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetentionSetting {
     position: u32,
     period: Duration,
 }
@@ -45,6 +46,8 @@ pub(crate) struct RetentionPeriod {
     settings: BTreeMap<MemberId, MemberSettings>,
     /// It stays set, so that two processes of one party do not alternate.
     is_recorded: bool,
+    /// This party's setting, until a register has decided it.
+    pub unrecorded_setting: Option<Signed<RetentionSetting>>,
     next_update_at: Timestamp,
 }
 
@@ -55,6 +58,36 @@ pub(super) fn is_retention_key(key: &RegisterKey) -> bool {
 fn build_key(member: MemberId, position: u32) -> RegisterKey {
     let (kind, fields) = (0, [member.0.into(), position, 0]);
     RegisterKey::new(GROUP, RegisterIndex { kind, fields })
+}
+
+fn propose_setting(registers: &mut Registers, setting: &Signed<RetentionSetting>) {
+    let key = build_key(setting.signer, setting.value.position);
+    if !registers.is_pending(&key)
+        && let Err(error) = registers.propose_value(key, encode_value(setting).into())
+    {
+        tracing::debug!(%error, "the proposal of the retention setting was refused");
+    }
+}
+
+impl Directory {
+    /// Proposes the `setting` that `sender`, a party of the sealed predecessor, could not record.
+    /// Returns whether its register is decided. The caller repeats the call until then.
+    pub(crate) fn record_inherited_retention(
+        &mut self,
+        sender: MemberId,
+        setting: &Signed<RetentionSetting>,
+    ) -> bool {
+        let key = build_key(sender, setting.value.position);
+        let is_decided = self.registers.get_decision(&key).is_some();
+        if !is_decided
+            && self.is_synced()
+            && setting.signer == sender
+            && setting.verify_stored_signature(&self.roster).is_ok()
+        {
+            propose_setting(&mut self.registers, setting);
+        }
+        is_decided
+    }
 }
 
 impl RetentionPeriod {
@@ -69,6 +102,7 @@ impl RetentionPeriod {
             identity,
             settings: BTreeMap::new(),
             is_recorded: false,
+            unrecorded_setting: None,
             next_update_at: Timestamp::default(),
         }
     }
@@ -97,16 +131,15 @@ impl RetentionPeriod {
             .map_or(self.configured_period < default_period, |period| {
                 period == self.configured_period
             });
-        let key = build_key(self.member, own.next_position);
-        if !self.is_recorded && !registers.is_pending(&key) {
+        self.unrecorded_setting = (!self.is_recorded).then(|| {
             let setting = RetentionSetting {
                 position: own.next_position,
                 period: self.configured_period,
             };
-            let signed = Signed::new(roster, &self.identity, self.member, setting);
-            if let Err(error) = registers.propose_value(key, encode_value(&signed).into()) {
-                tracing::debug!(%error, "the proposal of the retention setting was refused");
-            }
+            Signed::new(roster, &self.identity, self.member, setting)
+        });
+        if let Some(setting) = &self.unrecorded_setting {
+            propose_setting(registers, setting);
         }
         Some(self.configured_period)
     }

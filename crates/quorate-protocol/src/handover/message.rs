@@ -6,11 +6,12 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_types::identity::Signature;
 use quorate_types::ids::{Digest, PartyId, PartySet};
-use quorate_types::signed::Signable;
+use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::inputs::Approvals;
+use crate::directory::RetentionSetting;
 use crate::resharing::{DealerAnswer, DealerQuery};
 use crate::runs::RunProgress;
 
@@ -65,6 +66,8 @@ pub enum Answer {
     Layers(JobId, Timestamp, RunProgress),
     Dealer(DealerAnswer),
     Removals(HeldRemovals),
+    /// Replaces `Status` if the seal has kept the sender from recording its `retention`.
+    StatusWithRetention(Box<Status>, Box<Signed<RetentionSetting>>),
 }
 
 /// One old party's support for the [`crate::directory::InheritedOutcome`] of the same name.

@@ -11,6 +11,7 @@ use quorate_types::entropy::Entropy;
 use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::roster::Roster;
+use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use super::blobs::BlobServer;
@@ -20,7 +21,7 @@ use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Repo
 use super::outcomes::list_outcomes;
 use super::{layers, results};
 use crate::context::Context;
-use crate::directory::{Directory, REMOVAL_RULES};
+use crate::directory::{Directory, REMOVAL_RULES, RetentionSetting};
 use crate::resharing::{Dealer, DealerAnswer, Item, Piece};
 use crate::runs::{Resources, Runs};
 
@@ -39,6 +40,8 @@ pub(crate) struct HandoverSource {
     pub is_seal_forced: bool,
     /// The size of the blobs in this party's store.
     pub blob_bytes: u64,
+    /// This party's `retention`, if no register of its epoch has decided it.
+    pub unrecorded_retention: Option<Signed<RetentionSetting>>,
     identity: Arc<Identity>,
     /// By proposed or decided successor.
     new_parties: BTreeMap<(Digest, PartyId), NewParty>,
@@ -61,6 +64,7 @@ impl HandoverSource {
             inputs: InputSupply::default(),
             is_seal_forced: false,
             blob_bytes: 0,
+            unrecorded_retention: None,
             startable_since: None,
             sealed_at: None,
             identity,
@@ -391,8 +395,13 @@ impl HandoverSource {
             }
             if new_party.sent_status.as_ref() != Some(&status) {
                 new_party.sent_status = Some(status.clone());
-                self.outbox
-                    .send_answer(successor, party, Answer::Status(status.into()));
+                let answer = match (&self.unrecorded_retention, &self.report) {
+                    (Some(setting), Some(_)) => {
+                        Answer::StatusWithRetention(status.into(), setting.clone().into())
+                    }
+                    _ => Answer::Status(status.into()),
+                };
+                self.outbox.send_answer(successor, party, answer);
             }
         }
     }

@@ -61,6 +61,14 @@ impl HandoverTarget {
         let (content, predecessor) = (&mut resources.content, &mut self.predecessor);
         match answer {
             Answer::Status(status) => predecessor.record_status(context.now, party, *status),
+            Answer::StatusWithRetention(mut status, setting) => {
+                let sender = predecessor.roster.expect_party_member(party);
+                // The retirement stops the sender, so its signature counts only after its setting is decided.
+                if !(resources.directory).record_inherited_retention(sender, &setting) {
+                    status.retirement = None;
+                }
+                predecessor.record_status(context.now, party, *status)
+            }
             Answer::Log(_) => {}
             Answer::Removals(removals) => {
                 let threshold = predecessor.roster.get_parameters().threshold;

@@ -185,7 +185,7 @@ impl Activation {
     pub(super) fn handle_answer(&mut self, now: Timestamp, party: PartyId, answer: Answer) {
         let reader = Some(&mut self.reader).filter(|reader| reader.source == Some(party));
         match (answer, reader) {
-            (Answer::Status(status), reader) => {
+            (Answer::Status(status) | Answer::StatusWithRetention(status, _), reader) => {
                 if let Some(reader) = reader
                     && reader.is_at_end
                     && reader.log.get_position() != status.log_end

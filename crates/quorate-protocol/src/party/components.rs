@@ -571,6 +571,7 @@ impl Components {
         let directory = &mut resources.directory;
         if let Some(period) = self.retention_period.poll_period(context.now, directory) {
             retention.period = period;
+            self.source.unrecorded_retention = self.retention_period.unrecorded_setting.clone();
         }
         let Some(cutoff) = retention.poll_scan(context, directory) else {
             return;

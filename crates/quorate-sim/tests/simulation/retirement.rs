@@ -1,5 +1,7 @@
 //! The old stores stay until a new quorum holds everything that is needed, however late it learns of that.
 
+mod retention;
+
 use std::time::Duration;
 
 use quorate_client::JobState;
