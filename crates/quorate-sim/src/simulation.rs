@@ -237,7 +237,10 @@ impl Simulation {
         let workload = self.get_workload();
         self.run_status_request(timeout, async move {
             let client = workload.start_risk_desk();
-            (client.get_status(&id, client.compute_deadline(timeout)).await).ok()
+            (client
+                .get_status(&id, client.compute_deadline(timeout))
+                .await)
+                .ok()
         })
     }
 
@@ -246,7 +249,10 @@ impl Simulation {
         let workload = self.get_workload();
         self.run_status_request(timeout, async move {
             let client = workload.start_risk_desk();
-            (client.get_cluster_status(client.compute_deadline(timeout)).await).ok()
+            (client
+                .get_cluster_status(client.compute_deadline(timeout))
+                .await)
+                .ok()
         })
     }
 

@@ -179,15 +179,20 @@ pub(crate) async fn get_cluster_status<E: Environment>(
             recovering_job_count: status.map(|status| status.recovering_job_count),
         }
     };
+    // A party that has just started reports 0, so the largest count that t+1 ready parties report applies.
+    let mut missing_counts =
+        Vec::from_iter((ready.clone()).map(|(_, (status, _))| status.missing_old_party_count));
+    missing_counts.sort_unstable();
+    let missing_count_index =
+        (missing_counts.len()).saturating_sub(client.roster.get_parameters().threshold + 1);
     Ok(ClusterStatus {
         quorum_size,
         ready_count: ready_parties.len(),
         slack: available_count as isize - quorum_size as isize,
-        missing_old_party_count: (ready
-            .clone()
-            .map(|(_, (status, _))| status.missing_old_party_count))
-        .min()
-        .unwrap_or(0),
+        missing_old_party_count: missing_counts
+            .get(missing_count_index)
+            .copied()
+            .unwrap_or(0),
         parties: parties.iter().map(build_health).collect(),
         roster,
     })

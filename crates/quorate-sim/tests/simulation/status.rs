@@ -6,10 +6,13 @@ use quorate_client::JobState;
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::party_changes::PartyChange;
 use quorate_sim::{JobScript, Simulation};
-use quorate_types::ids::{BankSet, PartyId};
+use quorate_types::ids::{BankSet, PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties};
-use crate::party_changes::{SECOND, SHAPE, TIMEOUT, rekey_parties, start_job, start_parties};
+use crate::lost_content::wait_for_results;
+use crate::party_changes::{
+    SECOND, SHAPE, TIMEOUT, rekey_parties, start_job, start_parties, wait_for_retirement,
+};
 
 fn has_shown_end(simulation: &Simulation, id: &str) -> bool {
     simulation.count_events(|kind| {
@@ -85,4 +88,56 @@ fn a_job_is_paused_while_its_inputs_wait_for_a_quorum_of_the_old_parties() -> Te
     assert_eq!(status.state, JobState::Paused, "{status:?}");
     assert_eq!(status.unavailable_banks.len(), 6, "{status:?}");
     Ok(())
+}
+
+#[test]
+fn the_restart_of_a_new_party_does_not_hide_the_missing_quorum_of_the_old_parties() -> TestResult {
+    let (simulation, removed) = (&mut start_parties(7, 1)?, select_parties(4..7));
+    simulation.start_party_changes(&[PartyChange {
+        removed,
+        threshold: Some(1),
+        ..PartyChange::default()
+    }]);
+    simulation.run_until("the new parties start", TIMEOUT, |simulation| {
+        (0..4).all(|party| {
+            (simulation.get_statistics(PartyId(party))).is_some_and(|party| party.has_predecessor)
+        })
+    })?;
+    simulation.start_fault(FaultKind::Kill, removed);
+    simulation.run_for(15 * SECOND);
+    let fault = simulation.start_fault(FaultKind::Kill, select_parties([0]));
+    simulation.end_fault(fault);
+    let started_at = simulation.get_time();
+    while simulation.get_time() < started_at + 8 * SECOND {
+        let status = simulation.fetch_cluster_status(TIMEOUT)?;
+        assert!(status.missing_old_party_count > 0, "{status:?}");
+        simulation.run_for(SECOND / 2);
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the committee has other names")]
+fn the_committee_of_a_finished_job_keeps_its_names_after_a_change_of_the_parties() {
+    let simulation = &mut start_parties(5, 1).unwrap();
+    let fetch_committee = |simulation: &mut Simulation| {
+        let status = simulation.fetch_status("job".parse().unwrap(), TIMEOUT);
+        status.unwrap().committee
+    };
+    start_job(simulation, "job", Duration::ZERO);
+    wait_for_results(simulation, 1).unwrap();
+    let expected_committee = fetch_committee(simulation);
+    // The removal of party 0 changes the index of every other party.
+    let removed = select_parties([0]);
+    simulation.start_party_changes(&[PartyChange {
+        removed,
+        threshold: Some(1),
+        ..PartyChange::default()
+    }]);
+    wait_for_retirement(simulation, 1, PartySet::default()).unwrap();
+    assert_eq!(
+        fetch_committee(simulation),
+        expected_committee,
+        "the committee has other names"
+    );
 }

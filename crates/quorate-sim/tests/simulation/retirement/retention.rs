@@ -26,7 +26,11 @@ fn restart_with_retention(simulation: &mut Simulation, machines: PartySet, reten
 /// Returns a cluster with results and no recorded setting, and its old and spare machines.
 fn start_with_results() -> TestResult<(Simulation, [PartySet; 2])> {
     let (mut simulation, [old, spare]) = start_with_spares(SECOND)?;
-    restart_with_retention(&mut simulation, old | spare, DirectoryConfig::default().retention);
+    restart_with_retention(
+        &mut simulation,
+        old | spare,
+        DirectoryConfig::default().retention,
+    );
     simulation.start_job(build_set(super::BANK_COUNT));
     wait_for_results(&mut simulation, 1)?;
     simulation.run_for(5 * SECOND);
@@ -49,9 +53,15 @@ fn configure_after_seal(configured_count: u8) -> TestResult<bool> {
     let (mut simulation, [old, new]) = start_with_results()?;
     replace_parties(&mut simulation, [old, new]);
     simulation.run_until("a new party starts", TIMEOUT, |simulation| {
-        (new.iter().filter_map(|party| simulation.get_statistics(party))).any(|party| party.has_predecessor)
+        (new.iter()
+            .filter_map(|party| simulation.get_statistics(party)))
+        .any(|party| party.has_predecessor)
     })?;
-    restart_with_retention(&mut simulation, select_parties(0..configured_count), LONG_RETENTION);
+    restart_with_retention(
+        &mut simulation,
+        select_parties(0..configured_count),
+        LONG_RETENTION,
+    );
     wait_for_retirement(&mut simulation, 1, PartySet::default())?;
     Ok(are_results_kept(&mut simulation, new))
 }
@@ -77,5 +87,8 @@ fn the_retention_outlasts_a_change_that_left_t_old_parties_before_the_upgrade() 
     wait_for_retirement(&mut simulation, 1, PartySet::default()).unwrap();
     restart_with_retention(&mut simulation, remaining, LONG_RETENTION);
     simulation.run_for(5 * SECOND);
-    assert!(are_results_kept(&mut simulation, remaining | added), "the results were deleted");
+    assert!(
+        are_results_kept(&mut simulation, remaining | added),
+        "the results were deleted"
+    );
 }
