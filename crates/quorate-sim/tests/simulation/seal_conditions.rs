@@ -5,12 +5,12 @@ use std::time::Duration;
 use quorate_protocol::message::Message;
 use quorate_protocol::results::ResultMessage;
 use quorate_sim::history::FaultKind;
-use quorate_sim::{Scenario, Simulation};
-use quorate_types::ids::{PartyId, PartySet, encode_value};
+use quorate_sim::{JobScript, Scenario, Simulation};
+use quorate_types::ids::{BankSet, PartyId, PartySet, encode_value};
 
 use crate::common::{TestResult, select_parties};
 use crate::party_changes::{
-    SECOND, TIMEOUT, finish_run, rekey_parties, replace_parties, start_job, start_parties,
+    SECOND, SHAPE, TIMEOUT, finish_run, rekey_parties, replace_parties, start_job, start_parties,
     start_with_spares, wait_for_retirement,
 };
 
@@ -163,4 +163,32 @@ fn parties_that_were_stopped_during_changes_restore_a_quorum() -> TestResult {
 #[ignore = "second tier"]
 fn parties_that_were_stopped_after_opening_their_new_stores_restore_a_quorum() -> TestResult {
     replace_crashed_parties(1, true)
+}
+
+/// Returns whether a job with inputs from before a change ends, after the three of 8 parties that have missed the
+/// change have replaced `crashed_count` others.
+fn finish_with_moved_inputs(crashed_count: u8) -> TestResult<bool> {
+    let (simulation, absent) = (&mut start_parties(8, 4)?, select_parties(5..8));
+    let mut job = JobScript::new("open", SHAPE, BankSet::with_all(8).iter());
+    (job.deadline, job.submissions[0].delay) = (2 * TIMEOUT, TIMEOUT);
+    simulation.start_job(job);
+    simulation.run_for(5 * SECOND);
+    let outage = simulation.start_fault(FaultKind::Kill, absent);
+    simulation.start_party_changes(&[rekey_parties([1])]);
+    wait_for_retirement(simulation, 1, absent)?;
+    simulation.start_fault(FaultKind::Kill, select_parties(5 - crashed_count..5));
+    simulation.end_fault(outage);
+    simulation.run_for(2 * TIMEOUT);
+    Ok(simulation.count_results() == 1)
+}
+
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "the quorum has only t holders of the moved inputs")]
+fn a_bare_quorum_with_the_parties_that_missed_a_change_runs_a_job_with_moved_inputs() {
+    assert!(finish_with_moved_inputs(2).unwrap());
+    assert!(
+        finish_with_moved_inputs(3).unwrap(),
+        "the quorum has only t holders of the moved inputs"
+    );
 }
