@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use quorate_transport::TransportError;
 use quorate_transport::membership::ConfigError;
@@ -19,13 +19,24 @@ pub enum NodeError {
     LostVolume(String),
     /// Accepting a loss of data would replace a restored backup by an empty store.
     #[error(
-        "{} has a backup from before the change of the parties at roster version {successor_version}, whose previous epoch has retired. Run the command at banks with a later backup, or delete data_directory to give this one up. To continue from the earlier backups, all parties of that epoch and of the next one stop, delete {} and data_directory, restore their backups and their keys of both epochs, and start again with a roster.toml that has version {successor_version} and no later change of the parties",
-        path.display(), chain_path.display()
+        "{} has a backup from before the end of the change of the parties at roster version {successor_version}, whose previous epoch has retired. Run the command at banks with a later backup, or delete data_directory to give this one up. {}",
+        path.display(), format_recovery_steps(*successor_version, chain_path)
     )]
     RetiredBackup {
         /// The directory of the restored store.
         path: PathBuf,
         /// The roster version that has ended its epoch.
+        successor_version: u32,
+        /// The file with the certificate of the retirement.
+        chain_path: PathBuf,
+    },
+    /// Accepting a loss of data would discard what other banks may have restored of a retired epoch.
+    #[error(
+        "this party has no data from after the end of the change of the parties at roster version {successor_version}, and other banks may have backups of the retired epoch. If a bank has a later backup, run the command there. {}. If no bank has a backup to continue from, pass --discard-retired-epochs",
+        format_recovery_steps(*successor_version, chain_path)
+    )]
+    MissingRetirement {
+        /// The roster version that has ended the retired epoch.
         successor_version: u32,
         /// The file with the certificate of the retirement.
         chain_path: PathBuf,
@@ -50,4 +61,12 @@ pub enum NodeError {
     /// The operating system refused a thread, a signal handler or a limit.
     #[error("cannot set up the process: {0}")]
     Process(#[from] io::Error),
+}
+
+/// Returns the steps that repeat the change of the parties at `successor_version` from backups.
+fn format_recovery_steps(successor_version: u32, chain_path: &Path) -> String {
+    format!(
+        "To continue from the earlier backups, all parties of that epoch and of the next one stop, delete {} and data_directory, restore their backups and their keys of both epochs, and start again with a roster.toml that has version {successor_version} and no later change of the parties",
+        chain_path.display()
+    )
 }

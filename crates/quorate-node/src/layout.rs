@@ -328,11 +328,11 @@ impl Layout {
             chain_files: (encode_chain(chain), versions.clone()),
             erased_count: chain.iter_retired_epochs().count(),
         };
-        let has_recovered = host.iter_roles().next().is_none() || host.is_in_contact();
-        let erasure = match has_recovered {
+        let has_role = host.iter_roles().next().is_some();
+        let erasure = match host.has_recovered_retirement() {
             true => Some(Erasure::AllStores),
             false if self.has_kept_restored_store => None,
-            false if self.closed_stores.is_empty() => Some(Erasure::OnlyIfReplaced),
+            false if has_role && self.closed_stores.is_empty() => Some(Erasure::OnlyIfReplaced),
             false => Some(Erasure::ExceptRestoredStores),
         };
         let task = StoreTask {

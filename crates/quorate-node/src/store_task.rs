@@ -144,7 +144,7 @@ impl StoreTask {
                     && self.stores.has_unreplaced_blobs(owner)?)
             {
                 tracing::warn!(
-                    "the restored store of a retired epoch is erased once this party has recovered the current one"
+                    "the restored store of a retired epoch is kept until this party has recovered an epoch that took it over; a removed party keeps it until data_directory is deleted"
                 );
                 return Ok(false);
             }

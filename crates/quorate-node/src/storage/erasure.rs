@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::host::is_store_active;
+use quorate_protocol::host::{has_stored_retirement, is_store_active};
 
 use super::blob_files::{is_blob_file, list_directory_names};
 use super::epochs::CHAIN_FILE_NAME;
@@ -24,8 +24,8 @@ impl PartyStores {
         Ok(latest.is_none_or(|slot| slot.state.is_damaged) && self.has_blobs(owner)?)
     }
 
-    /// Returns whether the store of `owner` has blobs although no later store is intact and active, as after its restore
-    /// with the state file.
+    /// Returns whether the store of `owner` has blobs although no later store is intact, active and from after the
+    /// retirement, as after its restore with the state file.
     pub(crate) fn has_unreplaced_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
         let slots = state_slots::read_slots(&self.config.state_file, owner.member)?;
         let latest = (slots.iter())
@@ -35,7 +35,9 @@ impl PartyStores {
         let is_replaced = latest.is_some_and(|slot| {
             let log_path = self.config.get_log_path(slot.store.epoch_version);
             !slot.state.is_damaged
-                && read_records(&log_path).is_ok_and(|records| is_store_active(&records))
+                && read_records(&log_path).is_ok_and(|records| {
+                    is_store_active(&records) && has_stored_retirement(records)
+                })
         });
         Ok(!is_replaced && self.has_blobs(owner)?)
     }

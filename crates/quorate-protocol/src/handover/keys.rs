@@ -58,7 +58,7 @@ pub(super) fn build_nonce_key(party: PartyId) -> RegisterKey {
 }
 
 /// Returns the register that decides the certificate of the predecessor's retirement.
-pub(super) fn build_retirement_key() -> RegisterKey {
+pub(crate) fn build_retirement_key() -> RegisterKey {
     RegisterKey::new(GROUP, RegisterIndex::from_kind(RETIREMENT))
 }
 

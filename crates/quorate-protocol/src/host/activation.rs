@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::action::Action;
 use crate::directory::{JobRegister, JobRegisters, REMOVAL_RULES, list_input_markers};
-use crate::handover::keys::build_seal_rules;
+use crate::handover::keys::{build_retirement_key, build_seal_rules};
 use crate::handover::message::{Answer, Progress, Query, Report};
 use crate::handover::predecessor::Predecessor;
 
@@ -65,6 +65,16 @@ impl StoreState {
 /// Returns whether `records` are those of a store that has voted in an epoch after the first, or may.
 pub fn is_store_active(records: &BTreeMap<RecordKey, Bytes>) -> bool {
     records.get(&STATE_KEY[..]) == Some(&StoreState::Active.encode_record().1)
+}
+
+/// Returns whether `records` are from after the old parties signed the retirement of the previous epoch.
+/// An earlier store may lack the inputs and results of that epoch, even if it is active.
+pub fn has_stored_retirement(records: BTreeMap<RecordKey, Bytes>) -> bool {
+    let stored = StoredState {
+        records,
+        ..StoredState::default()
+    };
+    has_stored_register(&stored, build_retirement_key())
 }
 
 /// Returns whether `stored` proves that its party has run in no later epoch on another disk. A store that

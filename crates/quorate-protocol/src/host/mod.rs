@@ -24,8 +24,8 @@ use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use rand::Rng;
 
-pub use self::activation::is_store_active;
 use self::activation::{Activation, WRITE_ID, build_recovery_end, precedes_later_epochs};
+pub use self::activation::{has_stored_retirement, is_store_active};
 pub use self::chain::{Chain, ChainUpdate};
 pub use self::links::HandoverLink;
 use self::mesh::Mesh;
@@ -131,12 +131,10 @@ impl Host {
         self.has_run_party && self.epochs.is_empty()
     }
 
-    /// Returns whether the party of the last role has synced, and hears a quorum.
-    pub fn is_in_contact(&self) -> bool {
-        let index =
-            (self.iter_roles().last()).and_then(|role| self.find_epoch(role.roster.get_epoch()));
-        (index.and_then(|index| self.epochs[index].party.as_ref()))
-            .is_some_and(Party::is_in_contact)
+    /// Returns whether a party has synced, hears a quorum, and has the retirement of its predecessor in its log.
+    /// An epoch that continues from an accepted loss of that decision has not taken over the retired stores.
+    pub fn has_recovered_retirement(&self) -> bool {
+        (self.iter_parties()).any(|party| party.is_in_contact() && party.has_decided_retirement())
     }
 
     /// Returns whether the store of an epoch after the first would start as damaged.

@@ -9,6 +9,7 @@ use super::Party;
 use super::components::Components;
 use crate::context::Context;
 use crate::directory::{Command, Members};
+use crate::handover::keys::build_retirement_key;
 use crate::handover::{Envelope, HandoverMessage, HandoverTarget};
 use crate::resharing::ResharingOutput;
 
@@ -148,6 +149,12 @@ impl Party {
         self.components.resources.directory.is_synced()
             && self.router.get_responsive_peers().len() + 1
                 >= self.get_roster().get_parameters().get_quorum_size()
+    }
+
+    /// Returns whether the party's log has the decision that retires the previous epoch.
+    pub(crate) fn has_decided_retirement(&self) -> bool {
+        let registers = self.components.resources.directory.get_registers();
+        registers.get_decision(&build_retirement_key()).is_some()
     }
 
     /// Returns this party's own part of the memory budget.

@@ -33,6 +33,9 @@ pub enum PartyCommand {
     },
     /// Let the peers recover from this stopped party's damaged data, if too few disks are intact
     AcceptDataLoss {
+        /// Continue although no backup is from after the last change of the parties, without the earlier jobs
+        #[arg(long)]
+        discard_retired_epochs: bool,
         /// The party's party.toml
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
@@ -53,8 +56,11 @@ impl PartyCommand {
                     "Created the storage of a party of a new cluster"
                 ));
             }
-            Self::AcceptDataLoss { config } => {
-                accept_data_loss(&config)?;
+            Self::AcceptDataLoss {
+                config,
+                discard_retired_epochs,
+            } => {
+                accept_data_loss(&config, discard_retired_epochs)?;
                 print_progress(format_args!("The party's data now counts as complete"));
             }
         }

@@ -181,6 +181,108 @@ fn backups_of_a_retired_epoch_are_refused_and_recovered_by_the_named_steps() {
 
 #[test]
 #[ignore = "second tier"]
+fn backups_from_between_the_seal_and_the_retirement_are_refused_and_recovered() {
+    let consortium = &mut start_with_report();
+    start_unretired_change(consortium);
+    restart_after(consortium, "rm -r backup; cp -a data backup", &BANKS[..3]);
+    (consortium.run_as(DESK, "job cancel open")).expect_success();
+    wait_until("the first stores are erased", || {
+        let has_log = |bank: &&str| consortium.get_path(bank).join("data/records.log").exists();
+        !BANKS[..3].iter().any(has_log)
+    });
+    restart_after(consortium, "rm -r data; cp -a backup data", &BANKS[..3]);
+    assert_no_quorum(consortium, "other");
+    consortium.kill_party("alder");
+    (consortium.run_quorate("party accept-data-loss --config alder/party.toml"))
+        .expect_error(1, "delete alder/party.state.chain");
+
+    let script = "rm -rf party.state.chain data; cp -a backup data";
+    restart_after(consortium, script, &BANKS[..3]);
+    accept_data_loss(consortium, &BANKS[..2]);
+    verify_result(consortium, "report", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_without_a_backup_is_refused_and_its_empty_epoch_erases_no_restored_store() {
+    let consortium = &mut start_with_report();
+    back_up_data(consortium, &BANKS);
+    remove_last_party(consortium);
+    run_script(consortium, ".", "rm -r alder/backup; mkdir alder/backup");
+    run_at_banks(consortium, &format!("cp ../{DESK}/roster.toml ."));
+    restart_after(consortium, "rm -rf data; cp -a backup data", &BANKS);
+    assert_no_quorum(consortium, "other");
+    consortium.kill_party("alder");
+    let command = "party accept-data-loss --config alder/party.toml";
+    (consortium.run_quorate(command)).expect_error(1, "delete alder/party.state.chain");
+
+    (consortium.run_quorate(&format!("{command} --discard-retired-epochs"))).expect_success();
+    consortium.start_party("alder");
+    create_job(consortium, "later");
+    finish_job(consortium, "later", 2);
+    for directory in &STATE_DIRECTORIES[1..] {
+        let path = consortium.get_path(directory).join("data/records.log");
+        assert!(path.exists(), "{directory} has erased its restored store");
+    }
+
+    let script = "rm -r party.state.chain data; cp -a backup data";
+    restart_after(consortium, script, &BANKS);
+    accept_data_loss(consortium, &BANKS[1..3]);
+    verify_result(consortium, "report", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "the restored stores with enough shares are erased")]
+fn one_backup_from_after_the_retirement_erases_no_earlier_one() {
+    let consortium = &mut start_with_report();
+    back_up_data(consortium, &BANKS);
+    remove_last_party(consortium);
+    restart_after(consortium, "", &[]);
+    run_script(consortium, "alder", "rm -r backup; cp -a data backup");
+    restart_after(consortium, "rm -r data; cp -a backup data", &BANKS[..3]);
+    accept_data_loss(consortium, &BANKS[..1]);
+    create_job(consortium, "later");
+    finish_job(consortium, "later", 2);
+    let has_log = |bank: &&str| consortium.get_path(bank).join("data/records.log").exists();
+    let is_erased = || !BANKS[1..3].iter().all(has_log);
+    let is_result_available =
+        || consortium.run_as(DESK, "job result report").exit_status == Some(0);
+    wait_until("the result is recovered, or a store is erased", || {
+        is_erased() || is_result_available()
+    });
+    assert!(
+        is_result_available(),
+        "the restored stores with enough shares are erased"
+    );
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_cluster_with_missed_bootstraps_becomes_ready_by_the_named_steps() {
+    let consortium = &mut Consortium::create_members();
+    for directory in &STATE_DIRECTORIES[1..] {
+        run_script(consortium, directory, "rm -r data party.state");
+    }
+    BANKS.iter().for_each(|bank| consortium.start_party(bank));
+    consortium.write_file("list.csv", "counterparty_id,name\nA,Ash\n");
+    assert_no_quorum(consortium, "other");
+    restart_after(consortium, "", &[]);
+    let steps = "at every party, also the bootstrapped ones, delete data_directory, state_file and party.bootstrapped";
+    (consortium.run_quorate("party bootstrap --timeout 0s --config birch/party.toml"))
+        .expect_error(1, steps);
+
+    restart_after(consortium, "rm -r data party.state", &[]);
+    run_at_banks(consortium, "rm party.bootstrapped");
+    for bank in BANKS {
+        let command = format!("party bootstrap --timeout 0s --config {bank}/party.toml");
+        consortium.run_quorate(&command).expect_success();
+    }
+    consortium.start_parties();
+}
+
+#[test]
+#[ignore = "second tier"]
 fn a_retired_store_that_is_restored_with_its_state_file_is_kept() {
     let consortium = &mut start_with_report();
     restart_after(
