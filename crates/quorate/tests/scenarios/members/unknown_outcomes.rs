@@ -1,9 +1,11 @@
-//! A command whose key ends after its proposal does not claim that nothing has happened.
+//! A bank is removed between the proposal of its input and its receipt.
+
+use std::time::Duration;
 
 use quorate_api::request::ResponseBody;
 
 use super::*;
-use crate::cluster::{build_parameters, sleep_seconds};
+use crate::cluster::{build_parameters, build_values, sleep_seconds};
 use crate::world::Packet;
 
 #[tokio::test(start_paused = true)]
@@ -30,4 +32,28 @@ async fn a_submission_whose_bank_is_removed_before_its_receipt_has_an_unknown_ou
     let error = (cluster.run_with_edits(drop_receipts, steps).await).unwrap_err();
     assert_eq!(error.get_exit_status(), 3, "{error}");
     assert!(error.to_string().contains("identity key"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(
+    expected = r#"TooFewBanks { count: 4, required_count: 5, missing_banks: ["bank-05"] }"#
+)]
+async fn a_job_runs_without_a_bank_that_is_removed_while_its_input_is_proposed() {
+    let cluster = &start_cluster(false, DirectoryConfig::default()).await;
+    let mut parameters = build_parameters("daily");
+    (parameters.min_bank_count, parameters.deadline) = (Some(5), Duration::from_secs(600));
+    let job = cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    for node in &mut cluster.lock_world().nodes[2..] {
+        node.is_disk_full = true;
+    }
+    let deadline = cluster.banks[4].compute_deadline(Duration::from_secs(3));
+    let outcome = cluster.banks[4].submit_input(&job, build_values(100), false, deadline);
+    assert_eq!(outcome.await.unwrap_err().get_exit_status(), 3);
+    change_roster(cluster, build_removal("bank-05")).await;
+    sleep_seconds(5).await;
+    for node in &mut cluster.lock_world().nodes {
+        node.is_disk_full = false;
+    }
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
 }
