@@ -209,8 +209,8 @@ fn the_input_of_a_late_bank_follows_its_ids_across_an_amendment() {
         .expect_error(1, "restate");
     for route in ["result", "results"] {
         (desk.call_api(&format!("GET /v1/jobs/{id}/{route}"), "")).expect_error(
-            422,
-            "invalid_input",
+            409,
+            "conflict",
             "runs a user's program",
         );
     }
