@@ -145,3 +145,4 @@ One file per design decision: the problem, the options, their measurements and w
 - [Fault tests that had been loosened](strict-tests.md)
 - [The manual's exceptions to the promises](exceptions.md)
 - [Limits that remain, and whether they must](open-limits.md)
+- [What the fixes after 0.4.0 cost](cost-of-fixes.md)

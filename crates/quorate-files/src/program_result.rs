@@ -263,6 +263,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the JSON form has no stale_inputs")]
+    fn the_json_form_has_the_ages_of_the_carried_inputs() {
+        let result = ProgramResult {
+            stale_banks: vec!["a".to_owned()],
+            ..ProgramResult::default()
+        };
+        assert!(
+            (result.render_text(OutputFormat::Json)).contains("stale_inputs"),
+            "the JSON form has no stale_inputs"
+        );
+    }
+
+    #[test]
     fn a_table_holds_a_value_of_any_width() {
         let output = OutputArray {
             name: "wide".to_owned(),

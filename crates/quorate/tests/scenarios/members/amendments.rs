@@ -108,3 +108,32 @@ async fn an_amendment_keeps_a_minimum_of_banks_that_removals_have_reached() {
     cluster.banks[0] = Client::new(environment, roster, identity, policy).unwrap();
     cluster.submit_input(&job, 0, 1).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the check ignores min_holder_count")]
+async fn a_check_names_the_banks_whose_policies_demand_the_minimum_of_holders() {
+    let mut cluster = Cluster::start_default().await;
+    let options = JobOptions {
+        min_holders: Some(2),
+        ..JobOptions::default()
+    };
+    let series = create_series(&cluster, "hourly", options).await;
+    let policy = Policy {
+        min_holder_count: 2,
+        ..Policy::default()
+    };
+    cluster.set_policy(0, policy);
+    let deadline = cluster.get_deadline();
+    let submission = cluster.banks[0].submit_input(&series, vec![1, 2], false, deadline);
+    submission.await.unwrap();
+    let options = AmendmentOptions {
+        min_holders: Some(0),
+        ..AmendmentOptions::default()
+    };
+    let id = "hourly".parse().unwrap();
+    let check = (cluster.desk.check_amendment(&id, options, None, deadline)).await;
+    assert!(
+        (check.unwrap().refusals.iter()).any(|refusal| refusal.refuses_new_inputs),
+        "the check ignores min_holder_count"
+    );
+}

@@ -1,0 +1,16 @@
+# What the fixes after 0.4.0 cost
+
+Release 0.4.0 (`7d83431b`) and `3e644517` ran alternately, three times each, on an otherwise idle sandbox with 32 threads of a shared host:
+
+    quorate-bench SCENARIO --seed 4127 --rounds 1 --skip-reference
+
+The table has the longest wait from the start of the submissions, in seconds, in the order of the runs. Every result was right.
+
+| scenario | 0.4.0 | with the fixes | ratio of the medians |
+| --- | --- | --- | --- |
+| `hourly --jobs 1` | 1.97, 1.95, 1.91 | 1.99, 1.99, 1.92 | 1.02 |
+| `hourly` | 6.57, 6.50, 5.17 | 5.90, 6.62, 6.00 | 0.92 |
+| `hourly-faults` | 12.68, 11.30, 11.50 | 11.90, 12.06, 12.92 | 1.05 |
+
+The ranges overlap, and three runs cannot resolve less than about a tenth with 30 jobs. One job was 6 to 35 ms slower in each pair.
+The parties received 1 to 2% more bytes. Each file in [bugs/](bugs/) has the cost of its own fix in availability.
