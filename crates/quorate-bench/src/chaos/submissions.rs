@@ -60,6 +60,13 @@ impl Submitter {
                         | ClientError::Refused(Refusal::JoinedLater(_) | Refusal::NotMember)
                 )
             )
+            // After its proposal, the same refusal of the key or the connection is an unknown outcome.
+            && !matches!(
+                error.downcast_ref(),
+                Some(ClientError::UnconfirmedChange(cause))
+                    if *cause == Refusal::NotMember.to_string()
+                        || cause.starts_with(&ClientError::ConnectionRefused(String::new()).to_string())
+            )
         {
             self.report_error(&error);
         }
