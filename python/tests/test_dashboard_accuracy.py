@@ -132,7 +132,6 @@ def test_a_carried_input_has_its_age(page, cluster, ended_series):
         expect(get_detail(page, "Carried forward")).to_have_text(re.compile(r"bank-04 \(.*\ds old"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_series_that_is_cancelled_between_occurrences_is_shown_as_ended(page, cluster, clients):
     finish_occurrence(clients, "shown-paused")
     clients[0].cancel_job("shown-paused")

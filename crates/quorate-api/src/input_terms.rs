@@ -41,6 +41,8 @@ pub struct InputTerms {
     /// The rule that the input is encoded for. It holds in every job that uses the input, and so replaces
     /// [`Policy::min_holder_count`].
     pub holder_rule: Option<HolderRule>,
+    /// The [`Policy::min_holder_count`] that a new input would have to meet. Releases up to 0.4.0 did not record it.
+    pub min_holder_count: usize,
     /// What the bank's client has checked the amounts of a report against. Releases up to 0.3.0 did not record it.
     pub bounds: Option<AmountBounds>,
     /// The bank's policy at that time.
@@ -79,6 +81,7 @@ impl InputTerms {
             rows: InputRows::from_job(specification, program),
             max_rank: policy.find_max_rank(program),
             holder_rule: program.get_holder_rule(),
+            min_holder_count: policy.min_holder_count,
             bounds: None,
             approvals: Some(RecipientApprovals::default()),
             late: None,
@@ -162,8 +165,12 @@ impl InputRecord {
         program: &Program,
         has_groups: bool,
     ) -> Result<(), PolicyViolation> {
-        let Some(mut policy) = self.get_terms().map(|terms| terms.policy.clone()) else {
+        let Some(terms) = self.get_terms() else {
             return Ok(());
+        };
+        let mut policy = Policy {
+            min_holder_count: terms.min_holder_count,
+            ..terms.policy.clone()
         };
         let approved = self.approved_recipients.iter();
         (policy.recipients).extend(approved.map(|&member| get_member_name(roster, member)));
@@ -548,6 +555,7 @@ mod tests {
             rows: None,
             max_rank: None,
             holder_rule: None,
+            min_holder_count: 0,
             bounds: None,
             approvals: None,
             late: None,

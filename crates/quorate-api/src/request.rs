@@ -464,6 +464,8 @@ pub struct JobView {
     pub submitters: BankSet,
     /// The parties that hold the live state.
     pub committee: PartySet,
+    /// The roster version whose party indices `committee` has.
+    pub committee_version: u32,
     /// Per party, how often it took over the state from a checkpoint.
     pub handoff_counts: Vec<u32>,
     /// Per bank, its decided input so far.

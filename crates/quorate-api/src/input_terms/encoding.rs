@@ -21,6 +21,14 @@ enum VersionedRows {
         ExtendedTerms,
         ApprovalTerms,
     ),
+    /// The last field is [`InputTerms::min_holder_count`].
+    MinHolders(
+        Option<InputRows>,
+        Option<usize>,
+        ExtendedTerms,
+        ApprovalTerms,
+        usize,
+    ),
 }
 
 /// The fields that releases up to 0.4.0 lack.
@@ -88,6 +96,9 @@ impl From<InputTerms> for EncodedTerms {
             late: terms.late,
         };
         let rows = match (terms.rows, terms.max_rank) {
+            (rows, max_rank) if terms.min_holder_count > 0 => {
+                VersionedRows::MinHolders(rows, max_rank, extended, latest, terms.min_holder_count)
+            }
             (rows, max_rank) if latest != ApprovalTerms::default() => {
                 VersionedRows::Approvals(rows, max_rank, extended, latest)
             }
@@ -109,7 +120,7 @@ impl From<InputTerms> for EncodedTerms {
 
 impl From<EncodedTerms> for InputTerms {
     fn from(terms: EncodedTerms) -> Self {
-        let mut latest = ApprovalTerms::default();
+        let (mut latest, mut min_holder_count) = (ApprovalTerms::default(), 0);
         let (rows, max_rank, extended) = match terms.rows {
             VersionedRows::None => Default::default(),
             VersionedRows::Rows(rows) => (Some(rows), None, Default::default()),
@@ -119,6 +130,10 @@ impl From<EncodedTerms> for InputTerms {
                 latest = fields;
                 (rows, max_rank, extended)
             }
+            VersionedRows::MinHolders(rows, max_rank, extended, fields, count) => {
+                (latest, min_holder_count) = (fields, count);
+                (rows, max_rank, extended)
+            }
         };
         Self {
             header: terms.header,
@@ -126,6 +141,7 @@ impl From<EncodedTerms> for InputTerms {
             rows,
             max_rank,
             holder_rule: extended.holder_rule,
+            min_holder_count,
             bounds: extended.bounds,
             approvals: latest.approvals,
             late: latest.late,

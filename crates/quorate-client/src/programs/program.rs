@@ -118,6 +118,7 @@ impl JobResult {
             included_banks: self.included_banks.clone(),
             absent_banks: self.absent_banks.clone(),
             stale_banks: self.stale_banks.clone(),
+            stale_inputs: self.stale_inputs.clone(),
             ..result
         })
     }

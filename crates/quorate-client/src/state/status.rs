@@ -12,6 +12,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
 use quorate_files::StaleInput;
 use quorate_types::ids::{BankId, BankSet, PartySet};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde::{Serialize, Serializer};
 
@@ -418,14 +419,20 @@ fn merge_views<E: Environment>(
         JobState::Running | JobState::Paused if !answers.has_quorum() => JobState::Paused,
         state => state,
     };
-    let committee = select_committee(trusted.clone(), client.get_quorum_size());
+    let committee_roster = (trusted.clone().map(|view| view.committee_version).min())
+        .and_then(|version| client.roster.get_ancestor(version))
+        .unwrap_or_else(|| Roster::clone(&client.roster));
+    let quorum_size = committee_roster.get_parameters().get_quorum_size();
+    let committee = select_committee(trusted.clone(), quorum_size) & committee_roster.get_parties();
     let banks = 0..client.roster.get_bank_count();
-    // A party that lags can still have an input that the bank has replaced.
+    // A party that lags can still have an input that the bank has replaced, or that the plan omits.
+    let has_plan = views.iter().any(|view| view.plan.is_some());
+    let input_views = (views.iter()).filter(|view| view.plan.is_some() == has_plan);
     let find_input_view = |bank: usize| {
         let has_input = |view: &&&JobView| matches!(view.input_times.get(bank), Some(Some(_)));
-        (views.iter().filter(has_input)).max_by_key(|view| {
+        (input_views.clone().filter(has_input)).max_by_key(|view| {
             let is_fresh = view.participation.get(bank) == Some(&Participation::Fresh);
-            (view.plan.is_some(), is_fresh, view.input_times[bank])
+            (is_fresh, view.input_times[bank])
         })
     };
     let find_banks = |kind: Participation| {
@@ -480,7 +487,7 @@ fn merge_views<E: Environment>(
         let has_input = |view: &&JobView| {
             (view.participation.get(bank)).is_some_and(|&kind| kind != Participation::Absent)
         };
-        latest.submitters.contains(BankId::from_index(bank)) && !views.iter().any(has_input)
+        latest.submitters.contains(BankId::from_index(bank)) && !input_views.clone().any(has_input)
     };
     let end_times = trusted.filter_map(|view| Some((!view.is_end_time_final, view.finished_at?)));
     let finished_at = end_times.min().map(|(_, time)| time);
@@ -493,8 +500,8 @@ fn merge_views<E: Environment>(
         restated_job: latest.restated_job.clone(),
         layer: views.iter().map(|view| view.layer).max()?,
         committed_layer: views.iter().map(|view| view.committed_layer).max()?,
-        committee: get_party_names(&client.roster, committee.iter()),
-        handoff_count: (0..client.roster.get_parties().len())
+        committee: get_party_names(&committee_roster, committee.iter()),
+        handoff_count: (0..committee_roster.get_parties().len())
             .filter_map(count_handoffs)
             .sum(),
         submitted_banks: find_banks(Participation::Fresh),
@@ -553,6 +560,7 @@ pub(super) mod tests {
             is_due_by_clock: false,
             submitters: BankSet::default(),
             committee: (0..member_count).map(PartyId).collect(),
+            committee_version: 0,
             handoff_counts: Vec::new(),
             participation: Vec::new(),
             input_times: Vec::new(),

@@ -83,9 +83,11 @@ fn list_collecting_jobs(
     views
 }
 
-/// The first occurrence of a series is listed before it opens.
+/// The first occurrence of a series, and the one whose cancellation has ended it, are listed before they open.
 fn has_opened(context: &Context, job: &Job) -> bool {
-    job.instance.occurrence <= Some(1) || job.instance.get_opening_time() <= context.get_wall_time()
+    job.instance.occurrence <= Some(1)
+        || (job.get_decided_closing()).is_some_and(|closing| closing.is_end_of_series())
+        || job.instance.get_opening_time() <= context.get_wall_time()
 }
 
 fn list_jobs(

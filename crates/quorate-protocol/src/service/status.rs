@@ -12,7 +12,7 @@ use quorate_api::specification::JobInstance;
 use quorate_component::storage::WriteError;
 use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{RunState, RunStatus};
-use quorate_types::ids::{BankSet, PartySet, PlanDigest};
+use quorate_types::ids::{BankId, BankSet, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
@@ -136,6 +136,7 @@ pub(super) fn build_queued_view(
         is_due_by_clock: false,
         submitters: &job.get_specification().suppliers & &directory.get_roster().get_banks(),
         committee: PartySet::default(),
+        committee_version: find_committee_version(directory, None),
         handoff_counts: Vec::new(),
         participation: vec![Participation::Absent; bank_count],
         input_times: vec![None; bank_count],
@@ -275,6 +276,7 @@ pub(super) fn build_archived_view(
         is_due_by_clock: false,
         submitters: summary.absent_banks.clone(),
         committee: run.as_ref().map(|run| run.committee).unwrap_or_default(),
+        committee_version: find_committee_version(&resources.directory, Some(entry.closing)),
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
         participation: summary.list_participation(),
         input_times: summary.input_times,
@@ -290,6 +292,16 @@ pub(super) fn build_archived_view(
         finished_at: stored_time.into_iter().chain([entry.ended_at]).min(),
         is_end_time_final: true,
     }
+}
+
+/// Returns a roster version of the epoch that computes a job with the decided `closing`, also after a change of the parties.
+fn find_committee_version(directory: &Directory, closing: Option<Closing>) -> u32 {
+    let roster = directory.get_roster();
+    (closing.filter(|closing| directory.is_inherited_run(closing)))
+        .and_then(|closing| closing.find_roster(roster))
+        .map_or(roster.get_epoch_version(), |roster| {
+            roster.get_epoch_version()
+        })
 }
 
 /// Returns `due_at`, unless it only stands for a deadline that has not passed.
@@ -370,8 +382,13 @@ pub(super) fn build_view(
     let due_at = known_plan.map_or(deadline_at, |plan| {
         directory.add_removal_time(plan.value.closing, plan.value.get_due_time(), deadline_at)
     });
-    let inputs = (directory.get_input_owner(job).get_slots().iter())
-        .map(|slot| slot.find_end(Certainty::Decided).record);
+    // The slot of a removed bank can have an input that the plan omits.
+    let input_owner = directory.get_input_owner(job);
+    let suppliers = input_owner.get_suppliers();
+    let inputs = (input_owner.get_slots().iter().enumerate()).map(|(bank, slot)| {
+        (slot.find_end(Certainty::Decided).record)
+            .filter(|_| suppliers.contains(BankId::from_index(bank)))
+    });
     JobView {
         id: job.get_id(),
         state,
@@ -390,6 +407,7 @@ pub(super) fn build_view(
         committee: run
             .as_ref()
             .map_or(PartySet::default(), |run| run.committee),
+        committee_version: find_committee_version(directory, job.get_decided_closing()),
         participation: inputs
             .clone()
             .map(|input| Participation::from_input(&job.instance, input))

@@ -117,7 +117,6 @@ fn the_restart_of_a_new_party_does_not_hide_the_missing_quorum_of_the_old_partie
 }
 
 #[test]
-#[should_panic(expected = "the committee has other names")]
 fn the_committee_of_a_finished_job_keeps_its_names_after_a_change_of_the_parties() {
     let simulation = &mut start_parties(5, 1).unwrap();
     let fetch_committee = |simulation: &mut Simulation| {

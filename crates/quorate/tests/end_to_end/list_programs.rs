@@ -197,6 +197,8 @@ fn the_input_of_a_late_bank_follows_its_ids_across_an_amendment() {
     assert_eq!(read_output(&result, "largest"), largest);
     assert_eq!(result["outputs"][3]["values"], json!(["1000"]));
     assert_eq!(result["stale_banks"], json!(["bank-04"]));
+    assert_eq!(result["stale_inputs"][0]["bank"], "bank-04");
+    assert!(result["stale_inputs"][0]["age_seconds"].as_u64() > Some(0));
     assert_eq!(result["missing_ids"], json!({"bank-04": ["C151", "C150"]}));
 
     let table = desk.call_api(&format!("GET /v1/jobs/{id}/outputs?format=csv"), "");

@@ -37,3 +37,20 @@ async fn a_cancellation_ends_the_alerts_of_a_series_also_after_a_restart() {
     sleep_seconds(5).await;
     assert_counts(cluster, [1, 0, 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_is_cancelled_between_occurrences_is_listed_as_ended() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, None).await;
+    submit_inputs(cluster, &series, 1, 0..4).await;
+    cluster.wait_for_result(&series).await.unwrap();
+    let id = series.get_id().with_occurrence(None);
+    (cluster.desk.cancel_job(&id, cluster.get_deadline()).await).unwrap();
+    let jobs = (cluster.desk.list_jobs(cluster.get_deadline()).await).unwrap();
+    let ends = Vec::from_iter(
+        jobs.iter()
+            .map(|job| (job.id.to_string(), job.is_end_of_series)),
+    );
+    let expected = [2, 1].map(|number| (format!("{id}@{number}"), number == 2));
+    assert_eq!(ends, expected);
+}

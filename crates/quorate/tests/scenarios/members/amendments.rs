@@ -110,7 +110,6 @@ async fn an_amendment_keeps_a_minimum_of_banks_that_removals_have_reached() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the check ignores min_holder_count")]
 async fn a_check_names_the_banks_whose_policies_demand_the_minimum_of_holders() {
     let mut cluster = Cluster::start_default().await;
     let options = JobOptions {

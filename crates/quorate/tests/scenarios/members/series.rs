@@ -392,3 +392,29 @@ async fn parties_that_are_cut_off_from_a_change_serve_no_replaced_key() {
         "the replaced key has received a share"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_status_omits_the_input_of_a_removed_bank_as_the_result_does() {
+    for has_fresh_input in [false, true] {
+        let cluster = &start_cluster(false, DirectoryConfig::default()).await;
+        let series = start_series(cluster, 10 * PERIOD).await;
+        let job = wait_for_occurrence(cluster, &series, 2).await;
+        (cluster.submit_inputs(&job, has_fresh_input.then_some(4), 1000)).await;
+        change_roster(cluster, build_removal("bank-05")).await;
+        cluster.submit_inputs(&job, 0..4, 1).await;
+        let result = cluster.wait_for_result(&job).await.unwrap();
+        assert_eq!(get_total(&result), 4);
+        let id = job.get_id();
+        let status = cluster.desk.get_status(&id, cluster.get_deadline());
+        let status = status.await.unwrap();
+        assert_eq!(status.submitted_banks, result.included_banks);
+        assert_eq!(
+            (
+                status.stale_banks,
+                status.stale_inputs,
+                status.expiring_inputs
+            ),
+            (vec![], vec![], vec![])
+        );
+    }
+}
