@@ -231,6 +231,11 @@ pub enum FileErrorKind {
     /// A cell of the column of scales is none.
     #[error("scale {0:?} is not a unit such as thousands, EUR m or 1000")]
     UnknownScale(String),
+    /// The column of scales has numbers like `1` or `100`, and also numbers like `0` or `3`.
+    #[error(
+        "with {0:?}, the column of scales has both a factor and an exponent; use only powers of ten, or only the exponents 0, 3, 6 and 9"
+    )]
+    MixedScales(String),
     /// A column that is not read states signs that the amounts lack.
     #[error(
         "the column {heading:?} states a sign; pass --column {} --negative {} to negate the rows with that value, or --column sign= if it does not describe the exposures",

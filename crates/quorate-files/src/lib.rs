@@ -9,6 +9,7 @@ mod categories;
 mod changes;
 mod counterparties;
 mod csv_columns;
+mod dated_titles;
 mod error;
 mod exposures;
 mod file_source;

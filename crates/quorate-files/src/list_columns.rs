@@ -181,6 +181,17 @@ impl<'a> ListColumns<'a> {
         })
     }
 
+    /// Returns whether `first` and `second` select one column, by its standard or its assigned heading.
+    pub(crate) fn is_same_column(&self, first: &str, second: &str) -> bool {
+        match [first, second].map(|name| self.find_headings(name)) {
+            [
+                Ok(([_, Some(first)], false)),
+                Ok(([_, Some(second)], false)),
+            ] => matches_column(&first, &second),
+            _ => matches_column(first, second),
+        }
+    }
+
     /// Returns the headings of the IDs and of the column `name`, and whether that is the column of the IDs.
     fn find_headings(&self, name: &str) -> Result<([Option<String>; 2], bool), FileErrorKind> {
         let headings = self.options.parse_headings(&COLUMNS)?;

@@ -15,6 +15,7 @@ use crate::file_source::FileSource;
 use crate::options::{InputOptions, split_assignments};
 use crate::program_input::parse_scalar_column;
 use crate::program_list::convert_hundredths;
+use crate::table::cell::{iter_words, normalize_heading};
 use crate::table::{TableLayout, TableSource, matches_column, read_table_with_headings};
 
 /// Each column takes one pass over the file.
@@ -202,6 +203,7 @@ impl<'a> InputTarget<'a> {
             let error = LineError::from(FileErrorKind::PartialScale);
             return Err(error.attach_file(&format!("{file_name}, column {heading}")));
         }
+        check_sign_heading(&columns, options, &result.layout).map_err(attach_file)?;
         (result.layout.ignored_columns).retain(|heading| {
             !(columns.iter()).any(|column| matches_column(heading, column.get_heading()))
         });
@@ -285,6 +287,40 @@ impl<'a> InputTarget<'a> {
         }
         Ok((columns, shared_headings))
     }
+}
+
+/// Refuses an assigned column of signs such as `loan_sign`, unless each other input by ID has one that is named
+/// after it too. The reader has checked that those agree.
+fn check_sign_heading(
+    columns: &[InputColumn],
+    options: &InputOptions,
+    layout: &TableLayout,
+) -> Result<(), FileErrorKind> {
+    let heading = options.find_heading("sign").unwrap_or_default();
+    let split_words =
+        |text: &str| Vec::from_iter(iter_words(&normalize_heading(text)).map(str::to_owned));
+    let remove_subject = |heading: &str, column: &InputColumn| {
+        let (words, subject) = (split_words(heading), split_words(column.get_heading()));
+        (subject.iter().all(|word| words.contains(word)))
+            .then(|| Vec::from_iter(words.into_iter().filter(|word| !subject.contains(word))))
+    };
+    let columns = columns.iter().filter(|column| column.index.is_some());
+    let Some((owner, rest)) = columns
+        .clone()
+        .find_map(|column| Some((column, remove_subject(&heading, column)?)))
+    else {
+        return Ok(());
+    };
+    let has_signs = |column: &&InputColumn| {
+        remove_subject(&heading, column).is_some()
+            || (layout.ignored_columns.iter())
+                .any(|other| remove_subject(other, column).as_ref() == Some(&rest))
+    };
+    columns.clone().find(|column| !has_signs(column)).map_or(Ok(()), |column| {
+        let (owner, other) = (owner.get_heading(), column.get_heading());
+        let cause = format!("{heading:?} has the signs of {owner:?}, and would also negate {other:?}; write the amounts with their signs");
+        Err(FileErrorKind::InvalidOption("column", cause))
+    })
 }
 
 fn check_distinct_headings(columns: &[InputColumn]) -> Result<(), FileErrorKind> {

@@ -7,6 +7,7 @@ use jiff::civil::{DateTime, Time};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
+use crate::dated_titles::split_title;
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::FormatCurrencies;
 use crate::options::InputOptions;
@@ -49,9 +50,25 @@ pub(crate) const AS_OF_COLUMN: Column = Column {
 };
 
 /// `01/02/2027` has two readings. It contradicts a job only if both do.
-const DATE_FORMATS: [&str; 13] = [
-    "%Y-%m-%d", "%Y/%m/%d", "%d.%m.%Y", "%d.%m.%y", "%d/%m/%Y", "%m/%d/%Y", "%d/%m/%y", "%m/%d/%y",
-    "%d-%m-%Y", "%d-%b-%Y", "%d-%b-%y", "%d %b %Y", "%d%b%Y",
+const DATE_FORMATS: [&str; 18] = [
+    "%Y-%m-%d",
+    "%Y/%m/%d",
+    "%d.%m.%Y",
+    "%d.%m.%y",
+    "%d/%m/%Y",
+    "%m/%d/%Y",
+    "%d/%m/%y",
+    "%m/%d/%y",
+    "%d-%m-%Y",
+    "%d-%b-%Y",
+    "%d-%b-%y",
+    "%d %b %Y",
+    "%d%b%Y",
+    "%d %B %Y",
+    "%B %d, %Y",
+    "%b %d, %Y",
+    "%B %d %Y",
+    "%b %d %Y",
 ];
 const TIME_FORMATS: [&str; 5] = ["", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"];
 
@@ -72,8 +89,8 @@ struct Qualifier {
     has_date_heading: bool,
     /// Whether the heading of the amounts names this currency, as `exposure_eur` does.
     is_in_amount_heading: bool,
-    /// Whether the value is from a row above the header, of which only the date counts.
-    is_title: bool,
+    /// The offset of the time zone, if the value is from a row above the header. Only its date counts.
+    title_offset: Option<Offset>,
     /// The first line that has a value, and its text.
     first_value: Option<(usize, String)>,
 }
@@ -159,15 +176,16 @@ impl Qualifiers {
         {
             text = format!("{text} {date}");
         }
-        let (label, date) =
-            text.split_at(text.find(|first: char| first.is_ascii_digit()).unwrap_or(0));
-        let name = find_qualifier_name(label.trim_end().trim_end_matches(':'));
-        if let Some(name) = name.filter(|name| name.starts_with("as_"))
-            && !parse_dated_times(date, false).is_empty()
-        {
+        let find_name = |label: &str| {
+            find_qualifier_name(label)
+                .filter(|name| !is_currency_name(name) && *name != "report_date")
+        };
+        if let Some((name, date, offset)) = split_title(&text, find_name, |date| {
+            !parse_dated_times(date, false).is_empty()
+        }) {
             self.columns.push(Qualifier {
-                first_value: Some((row.line, date.to_owned())),
-                is_title: true,
+                first_value: Some((row.line, date)),
+                title_offset: Some(offset),
                 ..Qualifier::new(name)
             });
         }
@@ -256,9 +274,9 @@ impl Qualifiers {
                 (currency.filter(|currency| is_other_unit || !text.eq_ignore_ascii_case(currency)))
                     .map(str::to_owned)
             } else {
-                let times = match qualifier.is_title {
-                    true => parse_days(text),
-                    false => parse_times(text, qualifier.has_date_heading),
+                let times = match qualifier.title_offset {
+                    Some(offset) => parse_days(text, offset),
+                    None => parse_times(text, qualifier.has_date_heading),
                 };
                 (as_of.filter(|&as_of| !times.iter().any(|time| time.contains_time(as_of))))
                     .map(|as_of| format!("{as_of:.0} or its date without a time"))
@@ -286,7 +304,7 @@ impl Qualifier {
             is_currency: is_currency_name(name),
             has_date_heading: is_date_heading(name),
             is_in_amount_heading: false,
-            is_title: false,
+            title_offset: None,
             first_value: None,
         }
     }
@@ -419,16 +437,20 @@ pub(crate) fn is_timestamp(text: &str) -> bool {
         )
 }
 
-/// Returns each day that `text` may be in: in UTC, and as it is written.
-fn parse_days(text: &str) -> Vec<StatedTime> {
+/// Returns each day that `text` may be in: in UTC, and as it is written, also at `offset`.
+fn parse_days(text: &str, offset: Offset) -> Vec<StatedTime> {
     let date = text.split([' ', 'T']).next().unwrap_or_default();
     let times = [(text, false), (text, true), (date, false)]
         .into_iter()
         .flat_map(|(text, is_midnight_a_day)| parse_dated_times(text, is_midnight_a_day));
-    Vec::from_iter(times.map(|time| match time {
-        StatedTime::Second(second) => StatedTime::Day(second - second.rem_euclid(SECONDS_PER_DAY)),
-        time => time,
-    }))
+    let starts = times.map(|time| match time {
+        StatedTime::Second(second) | StatedTime::SecondOfDay(second) => {
+            second - second.rem_euclid(SECONDS_PER_DAY)
+        }
+        StatedTime::Day(start) => start,
+    });
+    let starts = starts.flat_map(|start| [start, start - i64::from(offset.seconds())]);
+    Vec::from_iter(starts.map(StatedTime::Day))
 }
 
 /// Returns every reading of `text`. A time without an offset is in UTC.

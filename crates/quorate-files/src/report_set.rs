@@ -14,7 +14,7 @@ use crate::list_columns::{ListCell, ListColumns, ListCurrencies};
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
 use crate::output::escape_terminal_text;
-use crate::table::{ColumnType, TableSource, matches_column};
+use crate::table::{ColumnType, TableSource};
 
 const MAX_DEFINITION_BYTES: usize = 64 << 10;
 
@@ -167,7 +167,7 @@ impl ReportDefinition {
             let categories = CategoryColumn::new(column, &cells);
             let filter = categories.parse_filter(value);
             let has_groups = (self.group_by.iter().map(String::as_str).chain(["group_id"]))
-                .any(|name| matches_column(column, name));
+                .any(|name| columns.is_same_column(column, name));
             for source in std::mem::take(&mut sources) {
                 // A parent without a group belongs to the group of its own ID.
                 let is_parent = has_groups

@@ -41,6 +41,9 @@ const ABBREVIATIONS: [(&str, i8); 5] = [
     ("mds", 9),
 ];
 
+/// Words that multiply the following scale, as in `in tens of thousands`.
+const MULTIPLES: [(&str, i8); 2] = [("ten tens", 1), ("hundred hundreds", 2)];
+
 /// Letters that must be joined to a currency, as in `TEUR` and `$B`.
 const AFFIXES: [(&str, i8); 2] = [("t", 3), ("b md", 9)];
 
@@ -105,6 +108,11 @@ impl ScaleCell {
                 .max_by_key(|scale| scale.0)
                 .map_or(Self::OtherNumber, Self::Ambiguous),
         }
+    }
+
+    /// Returns whether the `cell` of a [`Self::Unit`] is an exponent and no factor, if it is a number.
+    pub(crate) fn is_exponent(cell: Cell<'_>, parser: &DecimalParser) -> Option<bool> {
+        Some(Scale::from_magnitude(list_numbers(cell, parser).first()?).is_none())
     }
 
     /// Returns the scale that the cell may state.
@@ -240,7 +248,21 @@ impl Scale {
                         scale.0 >= 3 && (is_introduced || is_unit || is_after_currency)
                     })
                 })
-                .filter(|_| !token.follows_quantity && !is_code)
+                .filter(|_| !is_code)
+                .and_then(|scale| {
+                    let is_introduced = (tokens[..index.saturating_sub(1)].iter())
+                        .rfind(|token| !is_currency(token.text))
+                        .is_some_and(|token| token.text == "in");
+                    let multiple = (parse_factor(neighbors[0])
+                        .or_else(|| find_word(&MULTIPLES, neighbors[0])))
+                    .filter(|_| is_introduced && (token.ends_phrase || is_currency(neighbors[1])));
+                    match multiple {
+                        Some(multiple) => {
+                            Some(Self(scale.0 + multiple.0)).filter(|scale| scale.0 <= 9)
+                        }
+                        None => (!token.follows_quantity).then_some(scale),
+                    }
+                })
         });
         let minor_unit = iter_words(text).any(is_minor_unit).then_some(Self(-2));
         scales.chain(minor_unit).collect()

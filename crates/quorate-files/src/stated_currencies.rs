@@ -4,6 +4,7 @@ use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::{find_currency_code, matches_label};
 use crate::scale::{AMOUNT_WORDS, Scale, Token, split_compound, split_tokens};
 use crate::table::cell::{MAX_EXAMINED_BYTES, contains_word, iter_words, normalize_heading};
+use crate::table::matches_column;
 
 /// The names and symbols of currencies, each with its label for [`matches_label`].
 const NAMES: [(&str, &str); 8] = [
@@ -20,7 +21,7 @@ const NAMES: [(&str, &str); 8] = [
 const CURRENCY_HEADINGS: &str = "currency ccy währung devise";
 
 /// Further words after which `in USD` or `currency USD` is about the amounts.
-const SUBJECTS: &str = "report beträge werte angaben montants";
+const SUBJECTS: &str = "report base counterparty beträge werte angaben montants";
 
 /// The words between a subject and `in USD`.
 const PREDICATES: &str = "are stated expressed shown denominated";
@@ -60,7 +61,8 @@ pub(crate) struct StatedCurrency {
 impl StatedCurrency {
     /// Returns the currency in the cell `text` of a column of units.
     pub(crate) fn from_unit(line: usize, text: &str) -> Option<Self> {
-        let labels = list_heading_currencies(text);
+        let mut labels = list_heading_currencies(text);
+        labels.extend(find_other_code(text).map(str::to_owned));
         (!labels.is_empty()).then(|| Self {
             line: Some(line),
             text: text.to_owned(),
@@ -85,8 +87,10 @@ impl StatedCurrency {
 
 /// Refuses the cells of a column of units if they have different currency codes.
 pub(crate) fn check_unit_currencies(currencies: &[StatedCurrency]) -> Result<(), LineError> {
-    let mut cells = (currencies.iter())
-        .filter(|cell| cell.is_unit && find_currency_code(&cell.labels[0]).is_some());
+    let mut cells = (currencies.iter()).filter(|cell| {
+        cell.is_unit
+            && (find_currency_code(&cell.labels[0]).or(find_other_code(&cell.labels[0]))).is_some()
+    });
     let first = cells.next();
     let other = first.and_then(|first| cells.find(|cell| cell.labels[0] != first.labels[0]));
     first.zip(other).map_or(Ok(()), |(first, other)| {
@@ -107,7 +111,25 @@ pub(crate) fn list_heading_currencies(heading: &str) -> Vec<String> {
     // Only the first form keeps `kUSD` whole, and only the second splits `ExposureUSD`.
     let texts = [heading.to_lowercase(), normalize_heading(heading)];
     let tokens = texts.iter().flat_map(|text| split_tokens(text));
-    tokens.filter_map(|token| find_label(token.text)).collect()
+    let bracketed_words = heading.split(['(', '[']).skip(1).flat_map(iter_words);
+    (tokens.filter_map(|token| find_label(token.text)))
+        .chain(
+            bracketed_words
+                .filter_map(find_other_code)
+                .map(str::to_owned),
+        )
+        .collect()
+}
+
+/// Returns the one of [`OTHER_CODES`] that `word` is.
+pub(crate) fn find_other_code(word: &str) -> Option<&'static str> {
+    OTHER_CODES.split(' ').find(|code| *code == word)
+}
+
+/// Returns whether `heading` is like `limit_currency` for the `amount_heading` `limit`.
+pub(crate) fn is_own_currency_heading(heading: &str, amount_heading: &str) -> bool {
+    (["currency", "ccy"].iter())
+        .any(|name| matches_column(heading, &format!("{amount_heading} {name}")))
 }
 
 /// Returns the labels of the currencies in a title, if it states one of them for the amounts, as
@@ -116,13 +138,19 @@ pub(crate) fn list_stated_currencies(text: &str) -> (Vec<String>, bool) {
     if text.len() > MAX_EXAMINED_BYTES {
         return (Vec::new(), false);
     }
+    // An exchange rate in brackets names other currencies too.
+    if let Some((statement, rate)) = text.rsplit_once('(')
+        && rate.contains('=')
+        && let (labels, is_partial) = list_stated_currencies(statement)
+        && !labels.is_empty()
+    {
+        return (labels, is_partial);
+    }
     let lower_case = text.to_lowercase();
     let tokens = split_tokens(&lower_case);
     let is_unit = Scale::parse_text(text).is_some();
     let has_scale = Scale::find_statement(text).is_some();
-    let other_codes = Vec::from_iter(
-        iter_words(text).filter(|word| OTHER_CODES.split(' ').any(|code| code == *word)),
-    );
+    let other_codes = Vec::from_iter(iter_words(text).filter_map(find_other_code));
     let find_token_label = |token: &Token| {
         let code = (other_codes.iter()).find(|code| code.eq_ignore_ascii_case(token.text));
         find_label(token.text).or_else(|| code.map(|&code| code.to_owned()))
@@ -148,7 +176,11 @@ pub(crate) fn list_stated_currencies(text: &str) -> (Vec<String>, bool) {
                 (!words.any(|word| contains_word(PARTICIPLES, word))).then_some(true)
             }
             Some(word) if !contains_word(CLAUSE_WORDS, word) => Some(true),
-            _ => Some(before.iter().any(|token| token.text == "denominated")),
+            _ => Some(
+                before
+                    .iter()
+                    .any(|token| contains_word("denominated base", token.text)),
+            ),
         }
     });
     match statements.min() {
@@ -170,8 +202,9 @@ pub(crate) fn is_currency_heading(heading: &str) -> bool {
 
 /// Returns whether the tokens `before` a currency end like `amounts in thousands of` or `currency:`.
 fn is_introduced(before: &[Token]) -> bool {
-    let mut tokens = (before.iter().rev())
-        .skip_while(|token| is_scale(token.text) || contains_word(NAME_PREFIXES, token.text));
+    let mut tokens = (before.iter().rev()).skip_while(|token| {
+        is_scale(token.text) || contains_word(NAME_PREFIXES, token.text) || token.text == "code"
+    });
     let is_introduction = |token: &Token| {
         contains_word("in en", token.text) || contains_word(CURRENCY_HEADINGS, token.text)
     };
@@ -201,7 +234,7 @@ fn is_table_name(before: &[Token]) -> bool {
     })
 }
 
-fn is_subject(word: &str) -> bool {
+pub(crate) fn is_subject(word: &str) -> bool {
     contains_word(AMOUNT_WORDS, word) || contains_word(SUBJECTS, word)
 }
 

@@ -23,6 +23,8 @@ pub(super) enum Scope {
     Format,
     /// It is a cell of some rows, or a note above them.
     Rows,
+    /// It names the column of the amounts, as `Loans in EUR m` does, or stands above it.
+    Column,
     /// It is about all amounts, as `Amounts in EUR m` is.
     Table,
     /// It may be about something else, as `Limits in EUR m` is.
@@ -79,13 +81,33 @@ impl Statement {
 
     /// Like [`Self::from_title`], but `Limits in EUR` states the currency under the `heading` `limit`.
     fn from_table_title(line: Option<usize>, text: &str, heading: &str) -> Self {
+        let is_heading = |subject: &str| {
+            matches_column(subject, heading) || matches_column(subject, &format!("{heading}s"))
+        };
         let mut statement = Self::from_title(line, text);
         if let Some((subject, rest)) = text.split_once(' ')
             && statement.currencies.is_empty()
-            && (matches_column(subject, heading) || matches_column(subject, &format!("{heading}s")))
+            && is_heading(subject)
         {
             (statement.currencies, statement.is_partial) =
                 list_stated_currencies(&format!("amounts {rest}"));
+        }
+        let own_clause = text.split([',', ';']).map(str::trim).find(|clause| {
+            let subjects = [" in ", "(", ":"]
+                .into_iter()
+                .find_map(|separator| clause.split_once(separator));
+            subjects.is_some_and(|(subjects, _)| {
+                subjects
+                    .split(" and ")
+                    .flat_map(|text| text.split(['&', '/']))
+                    .any(|subject| is_heading(subject.trim()))
+            })
+        });
+        if let Some(scales) = own_clause.map(Scale::list_statements)
+            && !scales.is_empty()
+            && statement.scope == Scope::AnySubject
+        {
+            (statement.scope, statement.scales) = (Scope::Column, scales);
         }
         statement
     }
@@ -187,12 +209,23 @@ fn list_row_statements(
         Some(row.line),
         Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str())),
     );
+    // A row such as `,EUR m,USD` has the unit of each column.
+    let has_only_units = matches!(row.location, RowLocation::AboveHeader)
+        && row
+            .cells
+            .iter()
+            .any(|(index, _)| Some(*index) == amount_index)
+        && texts.iter().all(|text| {
+            Scale::parse_text(text).is_some() && !list_heading_currencies(text).is_empty()
+        });
     match (&row.location, &texts[..]) {
         (RowLocation::InHeader, _) => return Vec::new(),
         (_, [name, _]) if is_scale_heading(name, "") || is_currency_heading(name) => {
             return vec![Statement::from_title(line, &texts.join(": "))];
         }
-        (_, [text]) => return vec![Statement::from_table_title(line, text, heading)],
+        (_, [text]) if !has_only_units => {
+            return vec![Statement::from_table_title(line, text, heading)];
+        }
         // A longer row of another sheet belongs to another table.
         (RowLocation::OtherSheet(_), _) => return Vec::new(),
         _ => {}
@@ -200,17 +233,27 @@ fn list_row_statements(
     // A comma splits `40,000` in a title into two cells.
     let cells = (row.cells.iter()).filter(|(_, text)| !text.starts_with("000"));
     let mut statements = Vec::from_iter(cells.map(|(index, text)| {
-        let mut statement = Statement::from_title(line, text);
+        let mut statement = Statement::from_table_title(line, text, heading);
         // The cells of such a row may each be about their own column.
         if Some(*index) != amount_index {
             statement.currencies.clear();
             if Scale::parse_text(text).is_some() {
                 statement.scope = Scope::AnySubject;
             }
+        } else if has_only_units {
+            if texts.len() > 1 {
+                statement.scope = Scope::Column;
+            }
+            if statement.currencies.is_empty() {
+                (statement.currencies, statement.is_partial) =
+                    (list_heading_currencies(text), true);
+            }
         }
         statement
     }));
     let text = texts.join(",");
-    statements.extend((!text.starts_with("000")).then(|| Statement::from_title(line, &text)));
+    if !text.starts_with("000") && !has_only_units {
+        statements.push(Statement::from_title(line, &text));
+    }
     statements
 }

@@ -5,15 +5,16 @@ use super::other_columns::{OtherColumn, OtherColumns};
 use super::signs::{check_sign_column, refuse_format_sign};
 use super::statements::{Notes, Scope, Statement, list_statements};
 use super::units::{
-    UnitReader, UnitSource, check_scale_column, has_instrument_currencies, list_unit_currencies,
+    UnitReader, UnitSource, check_scale_column, has_instrument_currencies, list_own_currencies,
+    list_unit_currencies,
 };
 use crate::amount::{DecimalParser, Rounding, get_text_sign};
 use crate::error::{FileErrorKind, LineError};
 use crate::options::InputOptions;
 use crate::qualifiers::Qualifiers;
 use crate::scale::Scale;
-use crate::stated_currencies::list_heading_currencies;
-use crate::table::{Column, TableSource, TableSummary, matches_column, read_table_with_headings};
+use crate::stated_currencies::{is_own_currency_heading, list_heading_currencies};
+use crate::table::{Column, TableSource, TableSummary, read_table_with_headings};
 
 /// What the rows of a table say about its amounts.
 pub(super) struct TermChecks<'a> {
@@ -55,7 +56,9 @@ impl<'a> TermChecks<'a> {
             (qualifiers.iter_currencies())
                 .map(|(line, text)| Statement::new(Some(*line), text, Scope::Rows)),
         );
-        let unit_source = (self.units).check_statements(&statements, &summary.formats)?;
+        let has_own_column = self.units.has_own_column(columns, heading, parser);
+        let unit_source =
+            (self.units).check_statements(&statements, &summary.formats, has_own_column)?;
         qualifiers.accept_minor_unit();
         // The amounts have the signs of an assigned column by now, so a column that agrees with it passes.
         if !self.options.is_dismissed("sign") {
@@ -75,6 +78,12 @@ impl<'a> TermChecks<'a> {
                 .filter(|statement| !has_heading || statement.scope.is_specific())
                 .filter_map(Statement::into_currency);
             qualifiers.add_stated_currencies(currencies.chain(self.units.currencies));
+            if !has_heading && self.options.find_heading("currency").is_none() {
+                let currencies = columns
+                    .iter()
+                    .flat_map(|column| list_own_currencies(column, heading));
+                qualifiers.add_stated_currencies(currencies);
+            }
             let has_currency = qualifiers.has_general_currency();
             let unit_currencies = (columns.iter())
                 .filter(|_| checks_unit_columns && !has_heading)
@@ -129,9 +138,8 @@ pub(crate) fn check_value_column(
             Ok(())
         })?;
     // A column such as `limit_currency` describes these numbers, and `currency` then describes the row.
-    let names = ["currency", "ccy"].map(|name| format!("{} {name}", summary.headings[1]));
     let is_own_currency =
-        |heading: &&String| names.iter().any(|name| matches_column(heading, name));
+        |heading: &&String| is_own_currency_heading(heading, &summary.headings[1]);
     let currency_heading = summary.layout.ignored_columns.iter().find(is_own_currency);
     if currency_heading.is_some()
         && options.find_heading("currency").is_none()

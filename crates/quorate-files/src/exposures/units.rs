@@ -9,7 +9,9 @@ use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::group_ids::is_placeholder;
 use crate::options::InputOptions;
 use crate::scale::{AMOUNT_WORDS, Scale, ScaleCell};
-use crate::stated_currencies::{StatedCurrency, is_minor_unit};
+use crate::stated_currencies::{
+    StatedCurrency, find_other_code, is_minor_unit, is_own_currency_heading,
+};
 use crate::table::cell::{contains_word, iter_words, normalize_heading, trim_decimal_zeros};
 use crate::table::{AmountFormats, Cell, matches_column};
 
@@ -23,8 +25,9 @@ const QUANTITY_HEADINGS: [&str; 3] = ["unit", "units", "denomination"];
 /// Where a file states the scale that the option `scale` applies.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum UnitSource {
+    /// Nowhere, or only where it may be about another column.
     Nowhere,
-    /// In the heading or the cell formats, which say nothing about another column.
+    /// In the heading, the cell formats, or a title or a column that names the amounts. These say nothing about another column.
     Column,
     Table,
 }
@@ -40,6 +43,8 @@ pub(super) struct UnitReader {
     /// The scales that the rows with an amount state, and whether one states none.
     row_scales: Vec<Scale>,
     has_unstated_row: bool,
+    /// Whether the numbers in that column are exponents, once it has had a number.
+    has_exponents: Option<bool>,
     /// The first cell of that column with each currency.
     pub(super) currencies: Vec<StatedCurrency>,
 }
@@ -52,6 +57,7 @@ impl UnitReader {
             parser: DecimalParser::new(Rounding::Exact),
             row_scales: Vec::new(),
             has_unstated_row: false,
+            has_exponents: None,
             currencies: Vec::new(),
         };
         if reader.scale.is_some() && reader.reads_column() {
@@ -93,8 +99,14 @@ impl UnitReader {
             self.currencies.push(currency);
         }
         let parser = final_parser.filter(|_| !self.parser.has_proven_mark());
-        match ScaleCell::classify_cell(cell, parser.unwrap_or(&self.parser)) {
+        let parser = parser.unwrap_or(&self.parser);
+        match ScaleCell::classify_cell(cell, parser) {
             ScaleCell::Unit(scale) => {
+                if let Some(is_exponent) = ScaleCell::is_exponent(cell, parser)
+                    && *self.has_exponents.get_or_insert(is_exponent) != is_exponent
+                {
+                    return Err(FileErrorKind::MixedScales(truncate_cell(cell.text)));
+                }
                 if !self.row_scales.contains(&scale) {
                     self.row_scales.push(scale);
                 }
@@ -119,10 +131,12 @@ impl UnitReader {
     }
 
     /// Refuses the first of `statements` whose scale the options neither apply nor dismiss.
+    /// `has_own_column` tells whether a column such as `loan_unit` states the scale of these amounts.
     pub(super) fn check_statements(
         &self,
         statements: &[Statement],
         formats: &AmountFormats,
+        has_own_column: bool,
     ) -> Result<UnitSource, LineError> {
         let has_no_amounts = self.row_scales.is_empty() && !self.has_unstated_row;
         if self.scale == Some(Scale::ONE) || self.reads_column() && has_no_amounts {
@@ -141,7 +155,7 @@ impl UnitReader {
         let is_confirmed = applied_scopes.clone().next().is_some()
             || self.row_scales.iter().any(|&scale| scale != Scale::ONE);
         let is_overridden = |statement: &Statement| match statement.scope {
-            Scope::Table => has_heading,
+            Scope::Table | Scope::Column => has_heading,
             Scope::AnySubject => is_confirmed,
             Scope::Heading | Scope::Format | Scope::Rows => false,
         };
@@ -159,17 +173,43 @@ impl UnitReader {
             };
             return Err(LineError { line: *line, kind });
         }
-        let mut scopes = applied_scopes.clone();
-        if self.scale.is_none()
-            || scopes.any(|scope| !matches!(scope, Scope::Heading | Scope::Format))
+        let has_named_column = self.heading.as_deref().is_some_and(has_other_subject)
+            && self.row_scales.iter().any(|&scale| scale != Scale::ONE);
+        let has_own_statement = has_heading || is_applied_in(Scope::Format);
+        if self.scale.is_none() && !has_named_column
+            || is_applied_in(Scope::Table)
+            || is_applied_in(Scope::Rows)
         {
             return Ok(UnitSource::Table);
         }
         match formats.plain_line {
-            _ if !is_confirmed => Ok(UnitSource::Nowhere),
-            Some(line) if !has_heading => Err(FileErrorKind::PartialScale.attach_line(line)),
+            _ if has_own_column || is_applied_in(Scope::Column) => Ok(UnitSource::Column),
+            _ if !has_own_statement => Ok(UnitSource::Nowhere),
+            _ if is_applied_in(Scope::AnySubject) => Ok(UnitSource::Table),
+            Some(line) if !has_heading && self.scale.is_some() => {
+                Err(FileErrorKind::PartialScale.attach_line(line))
+            }
             _ => Ok(UnitSource::Column),
         }
+    }
+
+    /// Returns whether the assigned column or one of `columns` is named after the amounts under
+    /// `amount_heading`, as `loan_unit` is, and states a scale. `parser` has read the amounts.
+    pub(super) fn has_own_column(
+        &self,
+        columns: &[OtherColumn],
+        amount_heading: &str,
+        parser: &DecimalParser,
+    ) -> bool {
+        let is_own =
+            |heading: &str| has_other_subject(heading) && is_scale_heading(heading, amount_heading);
+        let has_scale = |value: &ColumnValue| {
+            let cell = ScaleCell::classify_cell(Cell::new(&value.text, false), parser);
+            cell.get_scale().is_some_and(|scale| scale != Scale::ONE)
+        };
+        self.heading.as_deref().is_some_and(is_own)
+            || (columns.iter())
+                .any(|column| is_own(&column.heading) && column.values.iter().any(has_scale))
     }
 }
 
@@ -215,7 +255,9 @@ pub(super) fn check_scale_column(
         // `M` or `10` may name a desk, `millions` under `limit_unit` describes another column, and
         // `GBp` may be the currency of a price.
         let is_stated = match Scale::find_statement(&value.text).filter(|_| is_word) {
-            Some(_) if is_minor_unit(&value.text) => has_scale_heading,
+            Some(_) if is_minor_unit(&value.text) => {
+                has_scale_heading || is_own_currency_heading(&column.heading, amount_heading)
+            }
             Some(_) => {
                 has_scale_heading || has_mostly_scales && !has_other_subject(&column.heading)
             }
@@ -244,12 +286,28 @@ pub(super) fn list_unit_currencies(
     let has_scale = |value: &ColumnValue| {
         !is_minor_unit(&value.text) && Scale::find_statement(&value.text).is_some()
     };
+    // A rarer code alone may name a business unit.
+    let is_unit = |value: &ColumnValue| Scale::parse_text(&value.text).is_some();
     let has_units = (is_scale_heading(&column.heading, amount_heading)
         || !has_other_subject(&column.heading) && values.clone().any(has_scale))
+        && values.clone().any(is_unit)
         && values
             .clone()
-            .all(|value| Scale::parse_text(&value.text).is_some());
+            .all(|value| is_unit(value) || find_other_code(&value.text).is_some());
     (values.filter(|_| has_units))
+        .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
+        .collect()
+}
+
+/// Returns the currencies in `column`, if it is named after the amounts under `amount_heading`.
+pub(super) fn list_own_currencies(
+    column: &OtherColumn,
+    amount_heading: &str,
+) -> Vec<StatedCurrency> {
+    (column.values.iter())
+        .filter(|value| {
+            value.is_significant() && is_own_currency_heading(&column.heading, amount_heading)
+        })
         .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
         .collect()
 }

@@ -245,3 +245,18 @@ fn the_unicode_form_of_a_value_splits_no_group_and_drops_no_row() {
         assert_eq!(count_rows(column, definition, json!({})), expected);
     }
 }
+
+#[test]
+fn a_filter_has_the_parent_under_the_assigned_heading_of_the_groups() {
+    let cases = [
+        ("where = { parent = 'C0' }", "2 rows"),
+        ("where = { group_id = 'C0' }", "2 rows"),
+    ];
+    assert_cases(&cases, |definition| {
+        count_rows(
+            "parent||C0|",
+            definition,
+            json!({"column": "group_id=parent"}),
+        )
+    });
+}

@@ -243,3 +243,32 @@ fn the_group_zero_is_a_default_among_numeric_ids() {
     let rows = resolve_rows(definition, "parent,desk\nA,0,x\nB,1,y\nC,123,x");
     assert_eq!(rows, "[(0, 0), (2, 1)]");
 }
+
+#[test]
+fn a_currency_column_that_is_named_after_the_amounts_describes_them() {
+    let cases = [
+        ("EAD,EAD_CCY\nA,1,EUR\nB,2,JPY", "JPY"),
+        ("EAD,EAD currency\nA,1,KZT", "KZT"),
+        ("EAD,EAD_CCY\nA,1,GBp", "states the unit"),
+        ("EAD,EAD_CCY\nA,1,eur\nB,2,", "[A 1.00, B 2.00]"),
+        // Some ledgers have the amount in its original currency under that heading.
+        ("EAD,EAD_CCY\nA,1,160\nB,2,2", "[A 1.00, B 2.00]"),
+        ("EAD,limit_ccy\nA,1,JPY", "[A 1.00]"),
+        ("EAD,unit\nA,1,EUR\nB,2,KZT", "KZT"),
+        ("EAD,unit\nA,1,AMD\nB,2,PEN", "[A 1.00, B 2.00]"),
+    ];
+    assert_cases(&cases, |text| {
+        read_amounts(
+            format!("counterparty_id,{text}"),
+            json!({"column": "exposure=EAD"}),
+        )
+    });
+    let text = "counterparty_id,EAD,EAD_CCY\nA,1,JPY";
+    assert_eq!(
+        read_amounts(text, json!({"column": "exposure=EAD,currency="})),
+        "[A 1.00]"
+    );
+    let text = "counterparty_id,EAD (KZT)\nA,1";
+    let outcome = read_amounts(text, json!({"column": "exposure=EAD (KZT)"}));
+    assert!(outcome.contains("KZT"), "{outcome}");
+}

@@ -164,3 +164,88 @@ fn a_result_names_its_rows_and_keeps_their_ids_as_text() -> TestResult {
     );
     Ok(())
 }
+
+#[test]
+fn the_unit_or_sign_of_one_input_is_not_applied_to_another() {
+    let read_swap = |case: &str| {
+        let (option, text) = case.split_once('|').unwrap();
+        let options = match option.split_once('=') {
+            Some(("sign", _)) => serde_json::json!({"column": option, "negative": "Cr"}),
+            Some(_) => serde_json::json!({"column": option}),
+            None => serde_json::json!({"scale": option}),
+        };
+        let mut builder = ProgramBuilder::new(["bank-01"]);
+        builder.declare_list(10)?;
+        for name in ["loan", "swap"] {
+            let input = builder.declare_list_input(Input::new(name, [], -9000..=9000))?;
+            builder.declare_output(name, input, ["risk-desk"])?;
+        }
+        let source = TableSource::Bytes(b"counterparty_id\nA\n");
+        let mut list = ListFile::parse_table("list", source, &InputOptions::default(), Vec::new())?;
+        let program = list.bind_program("list", &builder.build_program()?)?;
+        let bytes = text.replace("ID", "counterparty_id").into_bytes().into();
+        let file = InputFile::parse_bytes("in.csv", bytes, serde_json::from_value(options)?)?;
+        let target = InputTarget {
+            currency: Some("EUR"),
+            ..InputTarget::new(&program, 0, Some(&list.list))
+        };
+        TestResult::Ok(format!("{:?}", file.parse_arrays(target)?.arrays["swap"]))
+    };
+    let partial = "a unit for other amounts but not for these";
+    let cases = [
+        (
+            "scale=loan_unit|ID,loan,loan_unit,swap,swap_unit\nA,1,EUR k,2,EUR",
+            partial,
+        ),
+        (
+            "scale=loan_unit|ID,loan,loan_unit,swap\nA,1,EUR k,2",
+            partial,
+        ),
+        ("1000|ID,loan,loan_unit,swap\nA,1,EUR k,2", partial),
+        (
+            "scale=loan_unit|ID,loan,loan_unit,swap,swap_unit\nA,1,EUR k,2,EUR k",
+            "[2000]",
+        ),
+        ("scale=loan_unit|ID,loan,loan_unit,swap\nA,1,EUR,2", "[2]"),
+        ("scale=unit|ID,loan,swap,unit\nA,1,2,EUR k", "[2000]"),
+        (
+            "1000|Loans in EUR k\nSwaps in EUR m\nID,loan,swap\nA,1,2",
+            "Swaps in EUR m",
+        ),
+        (
+            "1000|Loans in EUR k, swaps in EUR m\nID,loan,swap\nA,1,2",
+            "swaps in EUR m",
+        ),
+        (
+            "1000|Loans in EUR k\nSwaps in EUR\nID,loan,swap\nA,1,2",
+            partial,
+        ),
+        (
+            "1000|Loans in EUR k\nSwaps in EUR k\nID,loan,swap\nA,1,2",
+            "[2000]",
+        ),
+        (
+            "1000|Loans and swaps in EUR k\nID,loan,swap\nA,1,2",
+            "[2000]",
+        ),
+        ("1000|Trading book in EUR k\nID,loan,swap\nA,1,2", "[2000]"),
+        ("1000|,EUR k,EUR\nID,loan,swap\nA,1,2", partial),
+        ("1000|,EUR k,EUR k\nID,loan,swap\nA,1,2", "[2000]"),
+        (
+            "sign=loan_sign|ID,loan,loan_sign,swap\nA,1,Cr,2",
+            "\"loan_sign\" has the signs of",
+        ),
+        (
+            "sign=loan_sign|ID,loan,loan_sign,swap,swap_sign\nA,1,Cr,2,Cr",
+            "[-2]",
+        ),
+        ("sign=sign|ID,loan,swap,sign\nA,1,2,Cr", "[-2]"),
+        (
+            "1|ID,loan,loan_currency,swap,swap_currency\nA,1,EUR,2,JPY",
+            "JPY",
+        ),
+    ];
+    super::assert_cases(&cases, |case| {
+        read_swap(case).unwrap_or_else(|error| error.to_string())
+    });
+}

@@ -148,3 +148,43 @@ fn an_as_of_title_with_a_time_or_a_date_cell_must_have_the_date_of_the_job() {
         read_amounts(build_workbook(&[&text]), json!({}))
     });
 }
+
+#[test]
+fn a_title_states_its_day_currency_or_unit_among_other_words() {
+    let accepted = "[A 1.00]";
+    let cases = [
+        ("Exposures as of 2027-01-05", "2027-01-05"),
+        ("Exposures as of 2027-01-06", accepted),
+        ("FX rates as of 2027-01-05", accepted),
+        ("As of: 5 January 2027", "5 January 2027"),
+        ("As of January 5, 2027", "January 5"),
+        ("As of January 6, 2027", accepted),
+        ("As of: 2027-01-05 17:00 CET", "2027-01-05"),
+        // The job's time is 02:00 of that day in Tokyo.
+        ("As of: 2027-01-07 02:00 JST", accepted),
+        ("As of: 2027-01-07 02:00 XYZT", accepted),
+        ("As of:,2027-01-05,Currency:,EUR", "2027-01-05"),
+        ("As of 2027-01-05 vs 2027-01-06", accepted),
+        ("COB date: 2027-01-05", "2027-01-05"),
+        ("Report date: 2027-01-07", accepted),
+        ("Currency code: USD", "USD"),
+        ("Base currency: USD", "USD"),
+        ("Base currency: USD\nAmounts in EUR", accepted),
+        (",USD", "USD"),
+        (",EUR,USD", accepted),
+        ("FX rate,USD,1.08", accepted),
+        ("Exposure by counterparty in USD", "USD"),
+        ("Amounts in USD (1 EUR = 1.08 USD)", "USD"),
+        ("Amounts in EUR (1 EUR = 1.08 USD)", accepted),
+        ("Amounts in 100 millions", "--scale 100000000 "),
+        ("Amounts in tens of thousands", "--scale 10000 "),
+        ("Exposures above 100 million", accepted),
+        ("Exposures in 10 million buckets", accepted),
+    ];
+    assert_cases(&cases, |title| {
+        read_amounts(
+            format!("{title}\ncounterparty_id,exposure\nA,1\n"),
+            json!({}),
+        )
+    });
+}

@@ -207,3 +207,20 @@ fn a_unit_in_the_heading_exposure_names_both_options() {
         ("exposure_keur,exposure\nA,1,1000\n", "[A 1000.00]"),
     ]);
 }
+
+#[test]
+fn a_column_of_scales_has_either_factors_or_exponents() {
+    let refusal = "both a factor and an exponent";
+    let cases = [
+        ("1\nB,1,3", refusal),
+        ("0\nB,1,1", refusal),
+        ("3\nB,1,100", refusal),
+        ("0\nB,1,3", "[A 1.00, B 1000.00]"),
+        ("1\nB,1,1000", "[A 1.00, B 1000.00]"),
+        ("1000\nB,0,0", "[A 1000.00]"),
+    ];
+    assert_cases(&cases, |rows| {
+        let text = format!("counterparty_id,exposure,multiplier\nA,1,{rows}\n");
+        read_amounts(text, json!({"column": "scale=multiplier"}))
+    });
+}
