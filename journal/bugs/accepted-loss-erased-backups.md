@@ -21,5 +21,4 @@ learns the register from any peer that has it. A removed party erases only a sto
 
 **Cost.** A removed party with a damaged store does not exit by itself. An epoch that continues with the option needs it again after a further loss.
 
-**Limit.** The register proves that the epoch once held the data. If at most t' backups are from after the retirement and the others are earlier,
-the parties learn it from those, and the earlier stores are erased although too few shares of a result may be left. That is a [known issue](../../docs/known-issues.md).
+**Limit.** The register proves only that the epoch once held the data. [Mixed backups](mixed-backups-lose-results.md) need more.

@@ -155,6 +155,8 @@ pub enum RequestBody {
     DecideEndTimes(Vec<(JobId, Timestamp)>),
     /// Asks for the latest known start of a party, also in an epoch that has moved.
     GetIncarnation(PartyId),
+    /// Asks what the party holds of the retired epochs. It answers `Busy` until it knows.
+    GetBackupStatus,
 }
 
 impl RequestBody {
@@ -259,6 +261,19 @@ pub enum ResponseBody {
         /// Whether the responder's records are intact or recovered.
         is_intact: bool,
     },
+    /// The answer to [`RequestBody::GetBackupStatus`].
+    BackupStatus(BackupStatus),
+}
+
+/// What a party has of the data that its epoch took over from the retired ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupStatus {
+    /// Its store is intact or restored, and from after the retirement.
+    AfterRetirement,
+    /// It has no such store, but one of a retired epoch.
+    BeforeRetirement,
+    /// It has neither.
+    Absent,
 }
 
 /// One party's answer to [`RequestBody::ReserveJobs`].

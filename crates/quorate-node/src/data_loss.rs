@@ -1,19 +1,28 @@
 //! `party accept-data-loss`: declares the stores of a stopped party complete without a recovery from its peers.
 
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
+use quorate_api::names::{get_party_name, get_party_names};
+use quorate_api::request::{BackupStatus, RequestBody, ResponseBody};
 use quorate_protocol::host::{Chain, has_stored_retirement, is_store_active};
-use quorate_transport::membership::ConfigError;
+use quorate_transport::membership::{ConfigError, MemberFiles};
+use quorate_types::roster::Roster;
 
+use crate::bootstrap::query_peers;
 use crate::config::NO_PARTY_CAUSE;
 use crate::member_files::find_member_name;
 use crate::storage::{IntactReason, PartyStores, Storage, StoreOwner, read_records};
 use crate::{NodeConfig, NodeError};
 
+/// A peer that has not answered within this time may hold any backup.
+const BACKUP_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// Lets the peers recover from the stores of all live epochs of the party that the file at `config_path` configures.
 /// It is refused if the data directory holds a backup that those stores would replace. Unless
 /// `discards_retired_epochs`, it is also refused if only the backups of other banks may hold the data of a retired epoch.
-pub fn accept_data_loss(
+pub async fn accept_data_loss(
     config_path: &Path,
     discards_retired_epochs: bool,
 ) -> Result<(), NodeError> {
@@ -34,6 +43,7 @@ pub fn accept_data_loss(
     refuse_retired_backup(&stores, &chain, &name)?;
     if !discards_retired_epochs {
         refuse_missing_retirement(&stores, &chain, &name)?;
+        refuse_too_few_later_stores(&stores, (&files, &chain), &name).await?;
     }
     for (owner, reason) in owners.into_iter().rev() {
         Storage::declare_store_intact(&stores, owner, reason)?;
@@ -41,13 +51,16 @@ pub fn accept_data_loss(
     Ok(())
 }
 
+/// Returns whether the store of the epoch of `roster` is from after the retirement of its predecessor.
+fn has_later_store(stores: &PartyStores, roster: &Roster) -> bool {
+    read_records(&stores.get_config().get_log_path(roster.get_epoch_version()))
+        .is_ok_and(|records| is_store_active(&records) && has_stored_retirement(records))
+}
+
 /// Fails if the member `name` has restored the store of a retired epoch, and none of a live one from after the retirement.
 fn refuse_retired_backup(stores: &PartyStores, chain: &Chain, name: &str) -> Result<(), NodeError> {
     let config = stores.get_config();
-    let has_live_store = chain.iter_live_epochs().any(|roster| {
-        read_records(&config.get_log_path(roster.get_epoch_version()))
-            .is_ok_and(|records| is_store_active(&records) && has_stored_retirement(records))
-    });
+    let has_live_store = (chain.iter_live_epochs()).any(|roster| has_later_store(stores, &roster));
     for roster in chain.iter_retired_epochs().filter(|_| !has_live_store) {
         if let Some(owner) = StoreOwner::find_by_name(&roster, name)
             && (stores.has_restored_blobs(owner)? || stores.has_unreplaced_blobs(owner)?)
@@ -86,4 +99,55 @@ fn refuse_missing_retirement(
         });
     }
     Ok(())
+}
+
+/// Fails if at most t parties have a store from after the last retirement, so that their shares determine no result,
+/// while a peer has the store of a retired epoch, or enough parties of that epoch to hold a result have not answered.
+async fn refuse_too_few_later_stores(
+    stores: &PartyStores,
+    (files, chain): (&MemberFiles, &Chain),
+    name: &str,
+) -> Result<(), NodeError> {
+    let epochs = (chain.iter_retired_epochs().next()).zip(chain.iter_live_epochs().last());
+    let Some((retired, successor)) =
+        epochs.filter(|(_, successor)| StoreOwner::find_by_name(successor, name).is_some())
+    else {
+        return Ok(());
+    };
+    let own_status = match has_later_store(stores, &successor) {
+        true => BackupStatus::AfterRetirement,
+        false => BackupStatus::Absent,
+    };
+    let mut statuses = BTreeMap::from([(name.to_owned(), own_status)]);
+    let list_names = |statuses: &BTreeMap<String, BackupStatus>, expected| {
+        let entries = statuses.iter().filter(|&(_, &status)| status == expected);
+        Vec::from_iter(entries.map(|(name, _)| name.clone()))
+    };
+    let parameters = successor.get_parameters();
+    let transport = files.build_membership(&successor)?.transport;
+    let query = query_peers(transport, RequestBody::GetBackupStatus, |peer, response| {
+        if let ResponseBody::BackupStatus(status) = response {
+            statuses.insert(get_party_name(&successor, peer), status);
+        }
+        let store_count = list_names(&statuses, BackupStatus::AfterRetirement).len();
+        Ok(store_count > parameters.threshold || statuses.len() == parameters.party_count)
+    });
+    (tokio::time::timeout(BACKUP_QUERY_TIMEOUT, query).await).unwrap_or(Ok(()))?;
+
+    let store_count = list_names(&statuses, BackupStatus::AfterRetirement).len();
+    let holder_names = list_names(&statuses, BackupStatus::BeforeRetirement);
+    let mut unknown_names = get_party_names(&retired, retired.get_parties().iter());
+    unknown_names.retain(|name| !statuses.contains_key(name));
+    if store_count > parameters.threshold
+        || (holder_names.is_empty() && unknown_names.len() <= retired.get_parameters().threshold)
+    {
+        return Ok(());
+    }
+    Err(NodeError::TooFewLaterStores {
+        store_count,
+        required_count: parameters.threshold + 1,
+        holder_names: [holder_names, unknown_names].concat(),
+        successor_version: successor.get_epoch_version(),
+        chain_path: stores.get_config().get_chain_path(),
+    })
 }

@@ -20,6 +20,8 @@ pub(crate) struct EpochIo {
     pub epoch: Digest,
     pub endpoint: PartyEndpoint,
     pub storage: Storage,
+    /// Whether the store had been in use since the retirement of the previous epoch, when it was opened.
+    pub is_from_after_retirement: bool,
     /// The version of the roster whose keys `endpoint` accepts.
     pub roster_version: u32,
 }

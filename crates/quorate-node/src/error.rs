@@ -41,6 +41,23 @@ pub enum NodeError {
         /// The file with the certificate of the retirement.
         chain_path: PathBuf,
     },
+    /// Too few parties have shares from after a retirement, and others may have those of the retired epoch.
+    #[error(
+        "only {store_count} of the {required_count} parties that a result needs have reported data from after the end of the change of the parties at roster version {successor_version}, and {} may have earlier backups. Start all parties, and repeat the command. {}. A bank whose only backup is later starts without it. To continue from the later data, and lose the stored results and inputs, pass --discard-retired-epochs",
+        holder_names.join(", "), format_recovery_steps(*successor_version, chain_path)
+    )]
+    TooFewLaterStores {
+        /// The number of parties with a store from after the retirement.
+        store_count: usize,
+        /// t+1 in their epoch.
+        required_count: usize,
+        /// The members that have a retired store, or had a party in that epoch and have not answered.
+        holder_names: Vec<String>,
+        /// The roster version that has ended the retired epoch.
+        successor_version: u32,
+        /// The file with the certificate of the retirement.
+        chain_path: PathBuf,
+    },
     /// The configuration, the roster or the key is unusable.
     #[error(transparent)]
     Config(#[from] ConfigError),

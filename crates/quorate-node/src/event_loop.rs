@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use quorate_api::request::{RequestBody, Response};
 use quorate_math::allocator::Allocator;
 use quorate_protocol::host::{Host, HostAction};
 use quorate_protocol::party::PartyEvent;
@@ -148,6 +149,14 @@ impl EventLoop {
                         start.schedule_retry();
                         self.layout.first_starts.insert(epoch, start);
                     }
+                }
+            }
+            Event::Party(epoch, PartyEvent::Request(client, request), _)
+                if matches!(request.body, RequestBody::GetBackupStatus) =>
+            {
+                let (id, body) = (request.id, self.layout.get_backup_status(&self.host, epoch));
+                if let Some(io) = self.layout.epochs.get(&epoch) {
+                    (io.endpoint).send_response(client, Response { id, body }.to_frame());
                 }
             }
             Event::Party(epoch, event, _frame) => self.host.handle_event(now, epoch, event),

@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
+use quorate_api::request::{BackupStatus, ResponseBody};
 use quorate_component::storage::{DiskCondition, StoredState};
-use quorate_protocol::host::{Chain, Host, LinkFrame, LinkId, Role};
+use quorate_protocol::host::{Chain, Host, LinkFrame, LinkId, Role, is_from_after_retirement};
 use quorate_transport::membership::MemberFiles;
 use quorate_transport::{
     ChainReader, ChainReceiver, ChainServer, DownloadLimiter, Listener, PartyEndpoint, fetch_chain,
@@ -36,6 +37,8 @@ struct DiskState {
     chain_files: (Vec<u8>, Vec<u32>),
     /// The number of retired epochs whose stores and keys are erased.
     erased_count: usize,
+    /// The erasure that the task attempts.
+    erasure: Option<Erasure>,
 }
 
 /// Everything that the process has opened.
@@ -57,7 +60,8 @@ pub(crate) struct Layout {
     download_limiter: Arc<DownloadLimiter>,
     disk_state: DiskState,
     task: Option<(Receiver<StoreOutcome>, DiskState)>,
-    has_kept_restored_store: bool,
+    /// The last erasure, if it has kept a store.
+    incomplete_erasure: Option<Erasure>,
     space_probe: SpaceProbe,
 }
 
@@ -83,7 +87,7 @@ impl Layout {
             download_limiter: Arc::default(),
             disk_state: DiskState::default(),
             task: None,
-            has_kept_restored_store: false,
+            incomplete_erasure: None,
             space_probe: SpaceProbe::default(),
         }
     }
@@ -99,7 +103,7 @@ impl Layout {
         if let Some(name) = find_member_name(&self.files, roster) {
             self.stores.verify_member(roster, &name)?;
         }
-        self.start_task(host)?;
+        self.start_task(host, clock)?;
         if let Some(Ok(mut outcome)) = self.task.as_ref().map(|(receiver, _)| receiver.recv()) {
             let has_store = !outcome.opened_stores.is_empty();
             match outcome.opening_error.take() {
@@ -121,7 +125,7 @@ impl Layout {
             Some(Ok(outcome)) => self.finish_task(outcome, host, clock),
             _ => Ok(()),
         };
-        let task_outcome = task_outcome.and_then(|()| self.start_task(host));
+        let task_outcome = task_outcome.and_then(|()| self.start_task(host, clock));
         let link_outcome = self.update_links(host);
         self.publish_chain(host.get_chain().clone())?;
         task_outcome.and(link_outcome)?;
@@ -132,6 +136,26 @@ impl Layout {
     /// Returns whether the store of a retired epoch of `chain`, or a replaced key, may still exist.
     pub(crate) fn is_erasure_pending(&self, chain: &Chain) -> bool {
         self.disk_state.erased_count < chain.iter_retired_epochs().count()
+    }
+
+    /// Returns the answer to `GetBackupStatus` in `epoch`.
+    pub(crate) fn get_backup_status(&self, host: &Host, epoch: Digest) -> ResponseBody {
+        let chain = host.get_chain();
+        let status = if (self.epochs.get(&epoch)).is_some_and(|io| io.is_from_after_retirement)
+            || (host.iter_parties()).any(|party| {
+                party.get_roster().get_epoch() == epoch && party.has_intact_retirement()
+            }) {
+            BackupStatus::AfterRetirement
+        } else if self.incomplete_erasure.is_some() {
+            BackupStatus::BeforeRetirement
+        } else if self.is_erasure_pending(chain)
+            || (chain.iter_live_epochs().last()).is_none_or(|oldest| oldest.get_epoch() != epoch)
+        {
+            return ResponseBody::Busy;
+        } else {
+            BackupStatus::Absent
+        };
+        ResponseBody::BackupStatus(status)
     }
 
     /// Writes the outcome of the check of the [`FirstStart`] of `epoch`, unless that has retired meanwhile.
@@ -246,6 +270,7 @@ impl Layout {
             epoch,
             endpoint,
             storage,
+            is_from_after_retirement: is_from_after_retirement(stored),
         };
         self.epochs.insert(epoch, io);
         Ok(())
@@ -307,10 +332,12 @@ impl Layout {
     }
 
     /// Starts the disk operations that `host` requires, unless earlier ones are in progress.
-    fn start_task(&mut self, host: &Host) -> Result<(), NodeError> {
+    fn start_task(&mut self, host: &mut Host, clock: &Clock) -> Result<(), NodeError> {
         if self.task.is_some() {
             return Ok(());
         }
+        let has_all_shares = self.is_erasure_pending(host.get_chain())
+            && host.check_recovered_shares(clock.read_time());
         let chain = host.get_chain();
         let closed = (chain.iter_retired_epochs())
             .filter_map(|roster| self.epochs.remove(&roster.get_epoch()));
@@ -324,16 +351,19 @@ impl Layout {
                 .iter()
                 .map(|role| role.roster.get_epoch_version()),
         );
+        let has_role = host.iter_roles().next().is_some();
+        let erasure = match host.has_recovered_retirement() {
+            true if has_all_shares => Some(Erasure::AllStores),
+            true => Some(Erasure::ExceptRestoredStores)
+                .filter(|&erasure| self.incomplete_erasure != Some(erasure)),
+            false if self.incomplete_erasure.is_some() => None,
+            false if has_role && self.closed_stores.is_empty() => Some(Erasure::OnlyIfReplaced),
+            false => Some(Erasure::ExceptRestoredStores),
+        };
         let state = DiskState {
             chain_files: (encode_chain(chain), versions.clone()),
             erased_count: chain.iter_retired_epochs().count(),
-        };
-        let has_role = host.iter_roles().next().is_some();
-        let erasure = match host.has_recovered_retirement() {
-            true => Some(Erasure::AllStores),
-            false if self.has_kept_restored_store => None,
-            false if has_role && self.closed_stores.is_empty() => Some(Erasure::OnlyIfReplaced),
-            false => Some(Erasure::ExceptRestoredStores),
+            erasure,
         };
         let task = StoreTask {
             stores: self.stores.clone(),
@@ -365,8 +395,9 @@ impl Layout {
         if outcome.is_erased {
             self.disk_state.erased_count = state.erased_count;
         }
-        self.has_kept_restored_store =
-            !outcome.is_erased && (self.has_kept_restored_store || outcome.has_kept_restored_store);
+        if outcome.is_erased || outcome.has_kept_restored_store {
+            self.incomplete_erasure = state.erasure.filter(|_| !outcome.is_erased);
+        }
         if let Some((epoch_version, stored)) = outcome.retired_store {
             host.inspect_store(epoch_version, &stored);
         }

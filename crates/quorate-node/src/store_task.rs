@@ -30,7 +30,7 @@ pub(crate) struct StoreTask {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Erasure {
     AllStores,
-    /// A restored backup may be the only copy, until the party has recovered the live epoch from its peers.
+    /// A restored backup may be the only copy, until the party has recovered all shares of the live epoch from its peers.
     ExceptRestoredStores,
     /// A process that has not seen the retirement cannot tell whether the state file was restored with the store.
     OnlyIfReplaced,
@@ -144,7 +144,7 @@ impl StoreTask {
                     && self.stores.has_unreplaced_blobs(owner)?)
             {
                 tracing::warn!(
-                    "the restored store of a retired epoch is kept until this party has recovered an epoch that took it over; a removed party keeps it until data_directory is deleted"
+                    "the restored store of a retired epoch is kept until this party has recovered all inputs and results in an epoch that took it over; a removed party keeps it until data_directory is deleted"
                 );
                 return Ok(false);
             }

@@ -77,6 +77,16 @@ pub fn has_stored_retirement(records: BTreeMap<RecordKey, Bytes>) -> bool {
     has_stored_register(&stored, build_retirement_key())
 }
 
+/// Returns whether `stored` has been in use since the retirement of the previous epoch. One that has only learned
+/// the retirement from its peers is not active.
+pub fn is_from_after_retirement(stored: &StoredState) -> bool {
+    is_store_active(&stored.records) && has_stored_register(stored, build_retirement_key())
+}
+
+fn is_early_backup(stored: &StoredState) -> bool {
+    stored.condition == DiskCondition::Damaged && !is_from_after_retirement(stored)
+}
+
 /// Returns whether `stored` proves that its party has run in no later epoch on another disk. A store that
 /// replaces a lost one after the seal learns the seal before it is intact.
 pub(super) fn precedes_later_epochs(stored: &StoredState) -> bool {
@@ -244,6 +254,13 @@ impl Activation {
         let has_accepted_loss = (self.stored.as_ref())
             .is_some_and(|stored| stored.records.contains_key(&ACCEPTED_LOSS_KEY[..]));
         let nonce = match state {
+            // The store is about to learn the retirement from its peers, and must not then pass for a later backup.
+            Some(StoreState::Active) if self.stored.as_ref().is_some_and(is_early_backup) => {
+                if self.unwritten_records.is_empty() && now >= self.next_write_at {
+                    self.start_write(vec![StoreState::Recovering.encode_record()]);
+                }
+                return None;
+            }
             Some(StoreState::Active) => return self.stored.take(),
             // A store that has learned nothing from its peers copies the predecessor's log, whatever its nonce.
             _ if has_accepted_loss

@@ -25,7 +25,7 @@ use quorate_types::time::Timestamp;
 use rand::Rng;
 
 use self::activation::{Activation, WRITE_ID, build_recovery_end, precedes_later_epochs};
-pub use self::activation::{has_stored_retirement, is_store_active};
+pub use self::activation::{has_stored_retirement, is_from_after_retirement, is_store_active};
 pub use self::chain::{Chain, ChainUpdate};
 pub use self::links::HandoverLink;
 use self::mesh::Mesh;
@@ -135,6 +135,14 @@ impl Host {
     /// An epoch that continues from an accepted loss of that decision has not taken over the retired stores.
     pub fn has_recovered_retirement(&self) -> bool {
         (self.iter_parties()).any(|party| party.is_in_contact() && party.has_decided_retirement())
+    }
+
+    /// Returns whether such a party also holds all inputs and results. The retirement proves only that its epoch
+    /// held them once: after an accepted loss of data, the restored stores of a retired epoch may have the only shares.
+    pub fn check_recovered_shares(&mut self, now: Timestamp) -> bool {
+        self.iter_parties_mut().any(|party| {
+            party.is_in_contact() && party.has_decided_retirement() && party.check_all_shares(now)
+        })
     }
 
     /// Returns whether the store of an epoch after the first would start as damaged.

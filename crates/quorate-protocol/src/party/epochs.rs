@@ -157,6 +157,23 @@ impl Party {
         registers.get_decision(&build_retirement_key()).is_some()
     }
 
+    /// Returns whether the party has recovered its records, and they have the retirement of the previous epoch.
+    pub fn has_intact_retirement(&self) -> bool {
+        let registers = self.components.resources.directory.get_registers();
+        registers.has_intact_state() && self.has_decided_retirement()
+    }
+
+    /// Returns whether the party holds all inputs and results that its log names. A proven loss does not count.
+    pub(crate) fn check_all_shares(&mut self, now: Timestamp) -> bool {
+        let mut has_all_shares = false;
+        self.run_handler(now, |context, components| {
+            let (runs, resources) = (&components.runs, &components.resources);
+            has_all_shares =
+                runs.count_missing_blobs(context, resources) == 0 && !resources.has_lost_shares();
+        });
+        has_all_shares
+    }
+
     /// Returns this party's own part of the memory budget.
     pub(crate) fn get_budgeted_bytes(&self) -> usize {
         let statistics = self.components.resources.engine.get_statistics();

@@ -139,6 +139,11 @@ impl Results {
         self.queue.is_lost(plan)
     }
 
+    /// Returns whether [`Self::is_lost`] holds for any plan.
+    pub(crate) fn has_lost_results(&self) -> bool {
+        self.queue.has_lost_results()
+    }
+
     /// Like [`Self::is_lost`], but only if no party has started since the proof.
     pub(crate) fn has_current_loss_proof(&self, plan: PlanDigest) -> bool {
         self.queue.has_current_loss_proof(plan)

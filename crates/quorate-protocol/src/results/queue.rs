@@ -114,6 +114,10 @@ impl ResultQueue {
         self.lost_plans.contains_key(&plan)
     }
 
+    pub(super) fn has_lost_results(&self) -> bool {
+        !self.lost_plans.is_empty()
+    }
+
     pub(super) fn has_current_loss_proof(&self, plan: PlanDigest) -> bool {
         self.lost_plans.get(&plan) == Some(&true)
     }

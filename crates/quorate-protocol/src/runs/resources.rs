@@ -72,6 +72,16 @@ impl Resources {
             || self.inputs.is_lost(&self.content, bundle.header.digest)
     }
 
+    /// Returns whether a result, or an input that a job still references, is proven to be gone.
+    pub(crate) fn has_lost_shares(&self) -> bool {
+        let has_lost_input = |job: &Job| {
+            (0..job.get_slots().len())
+                .flat_map(|bank| job.iter_bank_bundles(bank))
+                .any(|bundle| self.is_input_lost(bundle))
+        };
+        self.results.has_lost_results() || self.directory.iter_jobs().any(has_lost_input)
+    }
+
     /// See [`InputStore::list_blobs`].
     pub(crate) fn list_input_blobs(&self, bundle: &BundleId) -> (Vec<Digest>, bool) {
         self.inputs.list_blobs(&self.content, bundle)

@@ -190,7 +190,8 @@ impl Service {
             .and_then(|request| Some(request?.received_at));
         let member = requester.origin.client.member;
         let job = match &body {
-            RequestBody::Withdraw => return,
+            // Only the process knows the retired stores, and it answers before the party.
+            RequestBody::Withdraw | RequestBody::GetBackupStatus => return,
             RequestBody::GetIncarnation(party) => {
                 let registers = resources.directory.get_registers();
                 let response = ResponseBody::Incarnation {

@@ -33,7 +33,7 @@ pub enum PartyCommand {
     },
     /// Let the peers recover from this stopped party's damaged data, if too few disks are intact
     AcceptDataLoss {
-        /// Continue although no backup is from after the last change of the parties, without the earlier jobs
+        /// Continue although too few backups are from after the last change of the parties, without the earlier results
         #[arg(long)]
         discard_retired_epochs: bool,
         /// The party's party.toml
@@ -60,7 +60,7 @@ impl PartyCommand {
                 config,
                 discard_retired_epochs,
             } => {
-                accept_data_loss(&config, discard_retired_epochs)?;
+                run_future(accept_data_loss(&config, discard_retired_epochs))??;
                 print_progress(format_args!("The party's data now counts as complete"));
             }
         }

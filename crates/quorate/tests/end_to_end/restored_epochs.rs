@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use quorate_protocol::host::has_stored_retirement;
+
 use crate::command::{run_concurrently, wait_until};
 use crate::consortium::{BANKS, Consortium, DESK};
 use crate::disaster_recovery::{
@@ -53,9 +55,13 @@ fn apply_change(consortium: &Consortium, options: &str, approvers: &[&str]) {
 fn remove_last_party(consortium: &mut Consortium) {
     apply_change(consortium, "--remove-party deodar", &BANKS);
     consortium.wait_for_exit("deodar");
+    wait_for_erasure(consortium, &STATE_DIRECTORIES);
+}
+
+fn wait_for_erasure(consortium: &Consortium, state_directories: &[&str]) {
     wait_until("the first stores are erased", || {
-        let has_log = |name| consortium.get_path(name).join("data/records.log").exists();
-        !STATE_DIRECTORIES.into_iter().any(has_log)
+        let has_log = |name: &&str| consortium.get_path(name).join("data/records.log").exists();
+        !state_directories.iter().any(has_log)
     });
 }
 
@@ -186,10 +192,7 @@ fn backups_from_between_the_seal_and_the_retirement_are_refused_and_recovered() 
     start_unretired_change(consortium);
     restart_after(consortium, "rm -r backup; cp -a data backup", &BANKS[..3]);
     (consortium.run_as(DESK, "job cancel open")).expect_success();
-    wait_until("the first stores are erased", || {
-        let has_log = |bank: &&str| consortium.get_path(bank).join("data/records.log").exists();
-        !BANKS[..3].iter().any(has_log)
-    });
+    wait_for_erasure(consortium, &BANKS[..3]);
     restart_after(consortium, "rm -r data; cp -a backup data", &BANKS[..3]);
     assert_no_quorum(consortium, "other");
     consortium.kill_party("alder");
@@ -231,30 +234,95 @@ fn a_party_without_a_backup_is_refused_and_its_empty_epoch_erases_no_restored_st
     verify_result(consortium, "report", 1);
 }
 
+/// Restores the backups of a completed change. That of alder is from after the retirement, and the others are earlier.
+fn restore_one_later_backup(consortium: &mut Consortium, banks: &[&str]) {
+    restart_after(consortium, "", &[]);
+    run_script(consortium, "alder", "rm -r backup; cp -a data backup");
+    restart_after(consortium, "rm -r data; cp -a backup data", banks);
+}
+
+/// Follows the steps in the refusal, after which alder has no data.
+fn repeat_change_from_earlier_backups(consortium: &mut Consortium, banks: &[&str]) {
+    run_script(consortium, "alder", "rm -r backup; mkdir backup");
+    run_at_banks(consortium, &format!("cp ../{DESK}/roster.toml ."));
+    let script = "rm -rf party.state.chain data; cp -a backup data";
+    restart_after(consortium, script, banks);
+    accept_data_loss(consortium, &BANKS[1..3]);
+    verify_result(consortium, "report", 1);
+}
+
 #[test]
 #[ignore = "second tier"]
-#[should_panic(expected = "the restored stores with enough shares are erased")]
 fn one_backup_from_after_the_retirement_erases_no_earlier_one() {
     let consortium = &mut start_with_report();
     back_up_data(consortium, &BANKS);
     remove_last_party(consortium);
-    restart_after(consortium, "", &[]);
-    run_script(consortium, "alder", "rm -r backup; cp -a data backup");
-    restart_after(consortium, "rm -r data; cp -a backup data", &BANKS[..3]);
-    accept_data_loss(consortium, &BANKS[..1]);
+    restore_one_later_backup(consortium, &BANKS[1..3]);
+    let command = "party accept-data-loss --config alder/party.toml";
+    (consortium.run_quorate(command)).expect_error(1, "birch, cedar, deodar may have earlier");
+
+    (consortium.run_quorate(&format!("{command} --discard-retired-epochs"))).expect_success();
+    consortium.start_party("alder");
     create_job(consortium, "later");
     finish_job(consortium, "later", 2);
-    let has_log = |bank: &&str| consortium.get_path(bank).join("data/records.log").exists();
-    let is_erased = || !BANKS[1..3].iter().all(has_log);
-    let is_result_available =
-        || consortium.run_as(DESK, "job result report").exit_status == Some(0);
-    wait_until("the result is recovered, or a store is erased", || {
-        is_erased() || is_result_available()
+    (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
+    (consortium.run_as(DESK, "cluster status --wait")).expect_success();
+    restart_after(consortium, "", &BANKS[..3]);
+    (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
+    for bank in &BANKS[1..3] {
+        let path = consortium.get_path(bank).join("data/records.log");
+        assert!(path.exists(), "{bank} has erased its restored store");
+    }
+    repeat_change_from_earlier_backups(consortium, &BANKS);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_backup_that_learns_the_retirement_from_a_peer_is_no_later_one() {
+    let consortium = &mut start_with_report();
+    start_unretired_change(consortium);
+    restart_after(consortium, "rm -r backup; cp -a data backup", &BANKS[..3]);
+    (consortium.run_as(DESK, "job cancel open")).expect_success();
+    wait_for_erasure(consortium, &BANKS[..3]);
+    restore_one_later_backup(consortium, &BANKS[..3]);
+    wait_until("birch has learned the retirement", || {
+        let path = consortium.get_path("birch/data/epochs/1/records.log");
+        quorate_node::storage::read_records(&path).is_ok_and(has_stored_retirement)
     });
-    assert!(
-        is_result_available(),
-        "the restored stores with enough shares are erased"
-    );
+    consortium.kill_party("birch");
+    (consortium.run_quorate("party accept-data-loss --config birch/party.toml"))
+        .expect_error(1, "delete birch/party.state.chain");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn earlier_backups_are_erased_once_two_later_ones_have_repaired_the_result() {
+    let consortium = &mut start_with_report();
+    back_up_data(consortium, &BANKS);
+    remove_last_party(consortium);
+    (consortium.run_as(DESK, "cluster status --wait")).expect_success();
+    restart_after(consortium, "", &[]);
+    run_script(consortium, "birch", "rm -r backup; cp -a data backup");
+    restore_one_later_backup(consortium, &BANKS[1..3]);
+    let command = "party accept-data-loss --config alder/party.toml";
+    consortium.run_quorate(command).expect_success();
+    consortium.start_party("alder");
+    verify_result(consortium, "report", 1);
+    wait_for_erasure(consortium, &BANKS[..3]);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_loss_is_accepted_if_no_party_has_an_earlier_backup() {
+    let consortium = &mut start_with_report();
+    remove_last_party(consortium);
+    restart_after(consortium, "mkdir backup", &[]);
+    restore_one_later_backup(consortium, &BANKS[1..3]);
+    let command = "party accept-data-loss --config alder/party.toml";
+    consortium.run_quorate(command).expect_success();
+    consortium.start_party("alder");
+    create_job(consortium, "later");
+    finish_job(consortium, "later", 2);
 }
 
 #[test]
