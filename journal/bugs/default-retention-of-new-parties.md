@@ -17,3 +17,5 @@ any one party would let that party extend the retention.
 **Tests.** `scenarios/retention_period.rs`.
 
 **Cost.** An explicit `1year` cannot shorten a longer period; `366days` can.
+
+The rule of t+1 recorded settings was [later replaced](default-retention-outvoted-setting.md).

@@ -12,10 +12,8 @@ signature on the retirement only afterwards. So the settings of 2t+1 old parties
 
 **Rejected.** A separate message could be lost while the signature arrives.
 
-**Test.** `the_new_parties_apply_the_retention_of_t_plus_one_sealed_parties`.
+**Test.** `the_new_parties_apply_the_retention_of_a_sealed_party`.
 
 **Cost.** One register per such party. A cluster without an unrecorded setting sends the same messages as before.
 
-**Open.** If the old parties retired under 0.4.0, or stay down after the upgrade, their settings are unknown. Following the at most t that remain
-was considered and not built: no record distinguishes that case from t parties that extend the period of a cluster with the default.
-It is a [known issue](../../docs/known-issues.md).
+The case of at most t remaining parties with the setting has [its own entry](default-retention-outvoted-setting.md).

@@ -1,7 +1,7 @@
 //! The retention period that a party applies.
 //!
 //! A party that joins, or whose configuration is written again, has the default setting. It must not shorten the
-//! period that the cluster had, so every other setting is recorded in the registers, which pass to later epochs.
+//! period that any other party has set, so every other setting is recorded in the registers, which pass to later epochs.
 //! A sealed epoch decides nothing, so its parties send their unrecorded settings to the successor.
 
 use std::collections::BTreeMap;
@@ -120,10 +120,7 @@ impl RetentionPeriod {
         let (roster, registers) = (&directory.roster, &mut directory.registers);
         let default_period = DirectoryConfig::default().retention;
         if self.configured_period == default_period {
-            let has_settings = registers.iter_group(GROUP).next().is_some();
-            let periods = (roster.iter_epochs().take_while(|_| has_settings))
-                .filter_map(|epoch| self.find_epoch_period(registers, roster, &epoch));
-            return Some(periods.fold(default_period, Duration::max));
+            return Some(self.find_longest_period(registers, roster, default_period));
         }
         let own = self.read_settings(registers, roster, self.member);
         self.is_recorded |= own
@@ -144,21 +141,21 @@ impl RetentionPeriod {
         Some(self.configured_period)
     }
 
-    /// Returns the longest period that t+1 parties of `epoch` have, so that no t parties can extend it.
-    fn find_epoch_period(
+    /// Returns the longest of `default_period` and the last settings of all present and former parties. One setting
+    /// suffices: releases up to 0.4.0 recorded none, so a single party may be left that knows the cluster's period.
+    fn find_longest_period(
         &mut self,
         registers: &Registers,
         roster: &Roster,
-        epoch: &Roster,
-    ) -> Option<Duration> {
-        let members = (epoch.get_parties().iter()).map(|party| epoch.expect_party_member(party));
-        let mut periods = Vec::from_iter(
-            members.filter_map(|member| self.read_settings(registers, roster, member).period),
-        );
-        periods.sort_unstable();
-        periods
-            .into_iter()
-            .nth_back(epoch.get_parameters().threshold)
+        default_period: Duration,
+    ) -> Duration {
+        let has_settings = registers.iter_group(GROUP).next().is_some();
+        let members = (roster.iter_epochs().take_while(|_| has_settings)).flat_map(|epoch| {
+            (epoch.get_parties().iter()).map(move |party| epoch.expect_party_member(party))
+        });
+        members
+            .filter_map(|member| self.read_settings(registers, roster, member).period)
+            .fold(default_period, Duration::max)
     }
 
     fn read_settings(

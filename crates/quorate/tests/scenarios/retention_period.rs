@@ -49,9 +49,10 @@ async fn the_default_setting_does_not_shorten_the_period_of_the_cluster() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn t_parties_cannot_extend_the_period_and_t_plus_one_can_shorten_it() {
+async fn one_longer_setting_outweighs_the_default_and_t_plus_one_settings_shorten_it() {
     let (default, long) = (DirectoryConfig::default().retention, 7 * YEAR);
     let retentions = [long, default, default, default];
-    assert!(!is_result_kept(retentions, retentions).await);
+    assert!(is_result_kept(retentions, retentions).await);
+    assert!(!is_result_kept([default; 4], [default; 4]).await);
     assert!(!is_result_kept([long; 4], [YEAR, YEAR, long, default]).await);
 }

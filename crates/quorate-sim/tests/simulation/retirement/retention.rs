@@ -67,19 +67,18 @@ fn configure_after_seal(configured_count: u8) -> TestResult<bool> {
 }
 
 #[test]
-fn the_new_parties_apply_the_retention_of_t_plus_one_sealed_parties() -> TestResult {
-    assert!(configure_after_seal(2)?);
+fn the_new_parties_apply_the_retention_of_a_sealed_party() -> TestResult {
+    assert!(configure_after_seal(1)?);
     Ok(())
 }
 
 #[test]
-fn t_sealed_parties_cannot_extend_the_retention() -> TestResult {
-    assert!(!configure_after_seal(1)?);
+fn the_default_retention_applies_if_no_sealed_party_has_a_setting() -> TestResult {
+    assert!(!configure_after_seal(0)?);
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "the results were deleted")]
 fn the_retention_outlasts_a_change_that_left_t_old_parties_before_the_upgrade() {
     let (mut simulation, _) = start_with_results().unwrap();
     let (remaining, added) = (select_parties([0]), select_parties(4..6));
