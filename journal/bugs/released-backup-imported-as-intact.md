@@ -16,5 +16,5 @@ would confirm each other. The party status cannot carry the answer, because a pa
 
 **Tests.** `a_backup_of_0_4_0_from_a_later_epoch_is_damaged_on_a_new_volume`. The fixtures of a change under 0.4.0 are copied clusters.
 
-**Cost.** Once, a copied party needs direct connections to its peers, and a cluster that was copied whole needs all parties. The check misses a backup of the run that was still the party's last,
-one whose witnesses have all lost their disks too, and one that is written into the original `checkpoints/` directory after a loss of `party.state`.
+**Cost.** Once, a copied party needs direct connections to its peers, and a cluster that was copied whole needs all parties. The backups that this check
+misses have [their own entry](last-run-backup-undetected.md).

@@ -59,6 +59,9 @@ pub const BOOTSTRAP_KEY: [u8; 2] = [b'u', 4];
 /// confirmed that it is no backup. The value is the incarnation in that file, as a little-endian `u64`.
 pub const COPIED_STATE_KEY: [u8; 2] = [b'u', 5];
 
+/// The key of the empty record that such a store keeps until its register sync. It may be a backup of the party's last run.
+pub const UNSYNCED_COPY_KEY: [u8; 2] = [b'u', 6];
+
 impl StoredState {
     /// Returns whether a file may be incomplete, or older than the records that describe it.
     pub fn has_unchecked_files(&self) -> bool {

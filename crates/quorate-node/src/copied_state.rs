@@ -3,6 +3,8 @@
 //! The files of a moved party equal those of a backup that omits only `party.state`. A later run was recorded by 2t
 //! peers, of which one is among any n-2t. Peers that are held back or damaged may have forgotten it, so without n-2t
 //! intact ones, all peers must answer.
+//!
+//! A backup of the party's last run passes this check. Its register sync, which treats it as a copy, restores its later votes.
 
 use quorate_api::names::get_party_name;
 use quorate_api::request::{RequestBody, ResponseBody};

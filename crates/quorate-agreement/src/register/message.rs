@@ -120,6 +120,8 @@ pub(super) struct PullResponse {
 pub(super) struct VotePage {
     /// The sender has an intact disk, or has completed its own sync.
     pub is_source: bool,
+    /// The sender's disk may be a backup all the same.
+    pub is_copy: bool,
     /// Each with the values that the sender has a receipt for, or misses.
     pub votes: Vec<(RegisterKey, Vote, Vec<Bytes>)>,
     pub next_key: Option<RegisterKey>,

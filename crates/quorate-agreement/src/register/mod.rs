@@ -39,7 +39,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_component::storage::{ACCEPTED_LOSS_KEY, DiskCondition, StoredState};
+use quorate_component::storage::{
+    ACCEPTED_LOSS_KEY, DiskCondition, StoredState, UNSYNCED_COPY_KEY,
+};
 use quorate_types::continuity::ContinuityValue;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
@@ -143,6 +145,8 @@ pub struct Registers {
     incarnations: Incarnations,
     /// The party has forgotten no vote, as far as it can tell.
     is_source: bool,
+    /// Until its sync, the party may have been rolled back without any sign of it.
+    is_copy: bool,
     /// Present until this incarnation may vote.
     sync: Option<SyncProgress>,
     /// The registers that had an accepted value at the end of the sync. Decided ones are removed lazily.
@@ -182,6 +186,7 @@ impl Registers {
             incarnation: Incarnation::default(),
             incarnations: Incarnations::default(),
             is_source: false,
+            is_copy: stored.records.contains_key(&UNSYNCED_COPY_KEY[..]),
             sync: None,
             recovering_keys: Vec::new(),
             open_registers: BTreeMap::new(),
@@ -207,6 +212,7 @@ impl Registers {
             registers.writer.has_accepted_loss_record = true;
             registers.removals.claims.trusted_holders = context.peers;
         }
+        registers.writer.has_copy_record = registers.is_copy;
         registers.writer.mark_dirty(RecordName::Cursors);
         registers.start_incarnation(context, stored.incarnation);
         registers

@@ -2,6 +2,9 @@
 //!
 //! The party reads the outcomes and the votes of 2t+1 parties, itself included, of which n-2t are
 //! sources, and assumes that its earlier incarnations voted like each of them.
+//!
+//! A *copy* is a disk that has either moved or been restored, and has not synced since. It counts as a source only in
+//! a sync that has read all parties, which therefore finds every vote that any party still has.
 
 use std::collections::BTreeMap;
 
@@ -21,8 +24,10 @@ pub(super) struct SyncProgress {
     responders: PartySet,
     /// The responders that were sources from the first page on. The others are asked again.
     sources: PartySet,
-    /// For a partly read peer, the next key and whether it was a source at its first page.
-    partial_reads: BTreeMap<PartyId, (RegisterKey, bool)>,
+    /// The sources that were copies at their first page. They are asked again too.
+    copies: PartySet,
+    /// For a partly read peer, the next key, and whether it was a source and a copy at its first page.
+    partial_reads: BTreeMap<PartyId, (RegisterKey, [bool; 2])>,
     retry: RetryTimer,
 }
 
@@ -31,6 +36,7 @@ impl Registers {
         self.sync = Some(SyncProgress {
             responders: PartySet::default(),
             sources: PartySet::default(),
+            copies: PartySet::default(),
             partial_reads: BTreeMap::new(),
             retry: RetryTimer::new(context.now),
         });
@@ -39,7 +45,7 @@ impl Registers {
 
     pub(super) fn send_sync_requests(&self, context: &mut Context) {
         if let Some(sync) = &self.sync {
-            for peer in (context.peers - sync.sources).iter() {
+            for peer in (context.peers - (sync.sources - sync.copies)).iter() {
                 self.send_pull_request(context, peer);
             }
         }
@@ -61,7 +67,7 @@ impl Registers {
         let sync = self.sync.as_ref()?;
         let partial_read = sync.partial_reads.get(&peer);
         let key = partial_read.map_or(FIRST_KEY, |(key, _)| key.clone());
-        (!sync.sources.contains(peer)).then_some(key)
+        (!(sync.sources - sync.copies).contains(peer)).then_some(key)
     }
 
     /// Replaces the answer of an earlier incarnation of `peer`, which may have forgotten giving it.
@@ -87,6 +93,7 @@ impl Registers {
             .peekable();
         VotePage {
             is_source: self.is_source,
+            is_copy: self.is_copy,
             votes: take_page(&mut votes),
             next_key: votes.next().map(|(key, ..)| key),
         }
@@ -124,12 +131,15 @@ impl Registers {
             return;
         };
         let partial_read = sync.partial_reads.remove(&from);
-        let is_source = partial_read.map_or(page.is_source, |(_, is_source)| is_source);
+        let flags = partial_read.map_or([page.is_source, page.is_copy], |(_, flags)| flags);
         if let Some(next_key) = page.next_key {
-            sync.partial_reads.insert(from, (next_key, is_source));
+            sync.partial_reads.insert(from, (next_key, flags));
             return self.send_pull_request(context, from);
         }
+        let [is_source, is_copy] = flags;
         sync.responders.insert(from);
+        sync.copies =
+            sync.copies.without_party(from) | PartySet::from_iter(is_copy.then_some(from));
         if is_source {
             sync.sources.insert(from);
         } else {
@@ -153,7 +163,12 @@ impl Registers {
             return;
         };
         let responder_count = (sync.responders - excluded_peers).len() + 1;
-        let source_count = (sync.sources - excluded_peers).len() + usize::from(self.is_source);
+        let party_count = self.quorums.source_count + self.quorums.vote_count - 1;
+        let (sources, is_source) = match responder_count == party_count {
+            true => (sync.sources, self.is_source),
+            false => (sync.sources - sync.copies, self.is_source && !self.is_copy),
+        };
+        let source_count = (sources - excluded_peers).len() + usize::from(is_source);
         if self.quorums.is_sync_complete(responder_count, source_count) {
             self.finish_sync();
         }
@@ -162,7 +177,7 @@ impl Registers {
     /// Starts voting. The recovered votes are written, and then broadcast under this incarnation.
     fn finish_sync(&mut self) {
         self.sync = None;
-        self.is_source = true;
+        (self.is_source, self.is_copy) = (true, false);
         self.writer.mark_dirty(RecordName::Cursors);
         for key in self.open_registers.keys() {
             self.writer.mark_vote_dirty(key.clone());

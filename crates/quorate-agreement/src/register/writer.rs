@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quorate_component::peers::timeouts::RECORD_WRITE_RETRY_DELAY;
-use quorate_component::storage::{ACCEPTED_LOSS_KEY, RecordKey, WriteError, WriteId};
+use quorate_component::storage::{
+    ACCEPTED_LOSS_KEY, RecordKey, UNSYNCED_COPY_KEY, WriteError, WriteId,
+};
 use quorate_types::ids::PartyId;
 use quorate_types::time::Timestamp;
 
@@ -32,6 +34,8 @@ pub(super) struct Writer {
     obsolete_keys: Vec<RecordKey>,
     /// Whether the first write after the sync has yet to delete [`ACCEPTED_LOSS_KEY`].
     pub has_accepted_loss_record: bool,
+    /// The same for [`UNSYNCED_COPY_KEY`].
+    pub has_copy_record: bool,
     /// Some dirty record is not deferred.
     is_write_needed: bool,
     pending_write: Option<PendingWrite>,
@@ -123,6 +127,7 @@ impl Registers {
             self.retirement.durable_epochs = epochs;
         }
         self.writer.has_accepted_loss_record &= !write.follows_sync;
+        self.writer.has_copy_record &= !write.follows_sync;
         if write.follows_sync && std::mem::take(&mut self.writer.is_disk_damaged) {
             context.outbox.push_action(Action::MarkDiskIntact);
         }
@@ -148,7 +153,9 @@ impl Registers {
         let names = std::mem::take(&mut writer.dirty_records);
         let deletions = (self.writer.obsolete_keys.iter()).map(|key| (key.clone(), None));
         let ends_loss = self.writer.has_accepted_loss_record && self.is_synced();
+        let ends_copy = self.writer.has_copy_record && self.is_synced();
         let records = deletions
+            .chain(ends_copy.then(|| (UNSYNCED_COPY_KEY.into(), None)))
             .chain(ends_loss.then(|| (ACCEPTED_LOSS_KEY.into(), None)))
             .chain(names.iter().map(|name| self.encode_record(name)))
             .collect();

@@ -53,6 +53,12 @@ impl DataStamp {
         (path.metadata()).is_ok_and(|metadata| DirectoryId::new(&metadata) == self.directory)
     }
 
+    /// Returns whether the file at `path` was created after the stamped commit, so that it is a copy if it has the stamp.
+    pub(super) fn precedes_file(&self, path: &Path) -> bool {
+        let created_at = path.metadata().and_then(|metadata| metadata.created());
+        created_at.is_ok_and(|time| time > UNIX_EPOCH + self.committed_at)
+    }
+
     /// Returns whether another program may have written a file of `listing` that `stored` takes for a result.
     /// The party itself writes a result before the commit of its summary.
     pub(super) fn detect_restore(&self, listing: &SnapshotListing, stored: &StoredState) -> bool {

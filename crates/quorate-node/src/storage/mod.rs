@@ -40,7 +40,8 @@ pub(crate) use health::OPERATION_TIMEOUT;
 pub use owner::StoreOwner;
 use quorate_component::storage::{
     ACCEPTED_LOSS_KEY, BOOTSTRAP_KEY, BlobName, COPIED_STATE_KEY, DiskCondition, FORCED_SEAL_KEY,
-    ReadResult, RecordKey, StoredState, UNCHECKED_FILES_KEY, WriteError, WriteId,
+    ReadResult, RecordKey, StoredState, UNCHECKED_FILES_KEY, UNSYNCED_COPY_KEY, WriteError,
+    WriteId,
 };
 pub use record_log::read_records;
 use record_store::RecordStore;
@@ -209,6 +210,9 @@ impl Storage {
         {
             return Err(StorageError::AlreadyUsed(directory.clone()));
         }
+        let copy_keys = ([COPIED_STATE_KEY, UNSYNCED_COPY_KEY].into_iter())
+            .filter(|key| stored.records.contains_key(&key[..]));
+        let deletions = Vec::from_iter(copy_keys.map(|key| (key.into(), None)));
         // The party starts as intact, so only these records make it check the files of a backup, and
         // accept a removal of which one copy is left.
         let keys = match reason {
@@ -216,17 +220,13 @@ impl Storage {
             IntactReason::UnconfirmedBootstrap => &[BOOTSTRAP_KEY],
             IntactReason::AcceptedDataLoss => &[UNCHECKED_FILES_KEY, ACCEPTED_LOSS_KEY],
             IntactReason::AcceptedDataLossBeforeRetirement => match stored.condition {
-                DiskCondition::Intact => return Ok(()),
-                DiskCondition::Damaged => {
-                    &[UNCHECKED_FILES_KEY, ACCEPTED_LOSS_KEY, FORCED_SEAL_KEY]
-                }
+                DiskCondition::Intact if deletions.is_empty() => return Ok(()),
+                _ => &[UNCHECKED_FILES_KEY, ACCEPTED_LOSS_KEY, FORCED_SEAL_KEY],
             },
         };
         let markers = keys.iter().map(|key| (key.into(), Some(Bytes::new())));
-        let deletion = (stored.records.contains_key(&COPIED_STATE_KEY[..]))
-            .then(|| (COPIED_STATE_KEY.into(), None));
         let is_marked_intact = reason != IntactReason::UnconfirmedBootstrap;
-        (store.commit_changes(markers.chain(deletion).collect(), is_marked_intact))
+        (store.commit_changes(markers.chain(deletions).collect(), is_marked_intact))
             .with_path(directory)
     }
 

@@ -18,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_component::storage::{
     BOOTSTRAP_KEY, COPIED_STATE_KEY, DiskCondition, StoredState, UNCHECKED_FILES_KEY,
+    UNSYNCED_COPY_KEY,
 };
 
 use super::blob_files::get_snapshot_directory;
@@ -98,8 +99,11 @@ impl RecordStore {
             }
             state.position = log.get_position();
             // With `is_latest`, the state comes from a separate file, which the backups of release 0.4.0 include.
-            let is_copied =
-                |stamp: DataStamp| !stamp.matches_directory(&get_snapshot_directory(config));
+            let is_copied = |stamp: DataStamp| {
+                !stamp.matches_directory(&get_snapshot_directory(config))
+                    || (state_slots::get_separate_path(state_path, owner))
+                        .is_some_and(|path| stamp.precedes_file(&path))
+            };
             if is_latest && !state.is_damaged && state_file.stamp.is_some_and(is_copied) {
                 append_copies(&mut log, &mut unlogged_copies)
                     .and_then(|()| mark_copied_state(&mut log, state))
@@ -307,7 +311,7 @@ fn append_copies(log: &mut RecordLog, copies: &mut VecDeque<AppendedCommit>) -> 
     Ok(())
 }
 
-/// Commits the record of [`COPIED_STATE_KEY`], and marks `state` as damaged. The commit belongs to the incarnation of
+/// Commits the records of a copied store, and marks `state` as damaged. The commit belongs to the incarnation of
 /// `state`, so that the log is still complete if the process ends before it has written the state.
 fn mark_copied_state(log: &mut RecordLog, state: &mut PartyState) -> io::Result<()> {
     let position = LogPosition {
@@ -315,7 +319,9 @@ fn mark_copied_state(log: &mut RecordLog, state: &mut PartyState) -> io::Result<
         sequence: log.get_position().sequence + 1,
     };
     let value = Bytes::copy_from_slice(&state.incarnation.to_le_bytes());
-    log.commit_changes(position, vec![(COPIED_STATE_KEY.into(), Some(value))])?;
+    let records = [(COPIED_STATE_KEY, value), (UNSYNCED_COPY_KEY, Bytes::new())];
+    let changes = records.map(|(key, value)| (key.into(), Some(value)));
+    log.commit_changes(position, changes.into())?;
     (state.position, state.is_damaged) = (position, true);
     Ok(())
 }

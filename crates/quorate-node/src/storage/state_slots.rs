@@ -94,7 +94,7 @@ fn read_separate_slots(path: &Path, owner: StoreOwner) -> Result<Vec<Slot>, Stor
     }
 }
 
-fn get_separate_path(path: &Path, owner: StoreOwner) -> Option<PathBuf> {
+pub(super) fn get_separate_path(path: &Path, owner: StoreOwner) -> Option<PathBuf> {
     let version = owner.store.epoch_version;
     (version > 0).then(|| path.with_added_extension(version.to_string()))
 }

@@ -14,7 +14,8 @@ use quorate_agreement::register::{LogCopy, has_stored_decisions, has_stored_regi
 use quorate_component::peers::timeouts::{PAGE_TIMEOUTS, RECORD_WRITE_RETRY_DELAY};
 use quorate_component::retry::Backoff;
 use quorate_component::storage::{
-    ACCEPTED_LOSS_KEY, DiskCondition, FORCED_SEAL_KEY, RecordKey, StoredState, WriteId,
+    ACCEPTED_LOSS_KEY, DiskCondition, FORCED_SEAL_KEY, RecordKey, StoredState, UNSYNCED_COPY_KEY,
+    WriteId,
 };
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
@@ -94,6 +95,7 @@ pub(super) fn precedes_later_epochs(stored: &StoredState) -> bool {
         .any(|key| stored.records.contains_key(&key[..]));
     stored.condition == DiskCondition::Intact
         && !has_accepted_loss
+        && !stored.records.contains_key(&UNSYNCED_COPY_KEY[..])
         && !has_stored_register(stored, build_seal_rules().seal_key)
         && (has_stored_decisions(stored)
             || matches!(StoreState::read_record(stored), Some(StoreState::First(_))))

@@ -2,6 +2,7 @@
 
 mod continuity;
 mod continuity_model;
+mod copies;
 mod formats;
 mod model;
 mod model_checks;

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::time::UNIX_EPOCH;
 
 use quorate_component::storage::DiskCondition::{self, Damaged, Intact};
 
+use super::super::data_stamp::{DataStamp, DirectoryId};
 use super::super::frame::{self, FIRST_KEY};
 use super::super::owner::StoreId;
 use super::super::record_log::RecordLog;
@@ -65,7 +67,7 @@ fn list_names(directory: &Path) -> Vec<String> {
 }
 
 /// Writes `party.state.1` as release 0.4.0 does, with the position of the log of that epoch.
-fn write_separate_state_file(disk: &Disk, digest: Digest) -> PathBuf {
+fn write_separate_state_file(disk: &Disk, digest: Digest, stamp: Option<DataStamp>) -> PathBuf {
     let (path, owner) = (disk.config.get_log_path(1), build_owner(1).store.digest);
     let log = RecordLog::open_file(path, owner, Arc::default()).unwrap();
     let state = PartyState {
@@ -76,6 +78,7 @@ fn write_separate_state_file(disk: &Disk, digest: Digest) -> PathBuf {
     let (mut content, mut chain) = (Vec::new(), FIRST_KEY);
     frame::encode_frame(&mut content, &mut chain, &(3u32, digest));
     frame::encode_frame(&mut content, &mut chain, &(1000u64, state));
+    (stamp.iter()).for_each(|stamp| frame::encode_frame(&mut content, &mut chain, stamp));
     let path = disk.config.state_file.with_added_extension("1");
     fs::write(&path, content).unwrap();
     path
@@ -101,7 +104,7 @@ fn a_separate_state_file_of_release_0_4_0_applies_once_and_not_from_a_backup() {
     let disk = Disk::new();
     write_stores(&disk, &[1], "a");
     fs::remove_file(&disk.config.state_file).unwrap();
-    let path = write_separate_state_file(&disk, build_owner(1).store.digest);
+    let path = write_separate_state_file(&disk, build_owner(1).store.digest, None);
     let paths = [path.clone(), disk.config.get_log_path(1)];
     let backups = paths.each_ref().map(|path| fs::read(path).unwrap());
     for _ in 0..2 {
@@ -116,11 +119,34 @@ fn a_separate_state_file_of_release_0_4_0_applies_once_and_not_from_a_backup() {
 }
 
 #[test]
+fn a_separate_state_file_that_is_restored_beside_the_original_directories_is_a_copy() {
+    for is_restored in [false, true] {
+        let disk = Disk::new();
+        write_stores(&disk, &[1], "a");
+        fs::remove_file(&disk.config.state_file).unwrap();
+        let directory = disk.config.data_directory.join("epochs/1/checkpoints");
+        let metadata = directory.metadata().unwrap();
+        let (now, hour) = (UNIX_EPOCH.elapsed().unwrap(), Duration::from_secs(3600));
+        let stamp = DataStamp {
+            directory: DirectoryId::new(&metadata),
+            committed_at: if is_restored { now - hour } else { now + hour },
+        };
+        write_separate_state_file(&disk, build_owner(1).store.digest, Some(stamp));
+        let stored = open_store(&PartyStores::lock_files(&disk.config).unwrap(), 1).stored;
+        let is_copy = is_restored && metadata.created().is_ok();
+        assert_eq!(stored.condition, if is_copy { Damaged } else { Intact });
+        for key in [COPIED_STATE_KEY, UNSYNCED_COPY_KEY] {
+            assert_eq!(stored.records.contains_key(&key[..]), is_copy);
+        }
+    }
+}
+
+#[test]
 fn a_separate_state_file_of_another_cluster_is_ignored_and_stays() {
     let disk = Disk::new();
     write_stores(&disk, &[1], "a");
     fs::remove_file(&disk.config.state_file).unwrap();
-    let path = write_separate_state_file(&disk, Digest([99; 32]));
+    let path = write_separate_state_file(&disk, Digest([99; 32]), None);
     assert_eq!(read_conditions(&disk, [1]), [Damaged]);
     erase_store(&disk.config, build_owner(1)).unwrap();
     assert!(path.exists());
