@@ -20,7 +20,9 @@ use super::{Assignment, RandomnessSource};
 use crate::preparation::PreparationId;
 
 /// The first byte of an encoded snapshot, on disk and on the wire. The compiler version follows.
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
+/// The same layout with dealt masks in plaintext, as release 0.4.0 writes it.
+const PLAINTEXT_FORMAT_VERSION: u8 = 5;
 
 /// Dealt masks up to this size are always written to disk.
 const SMALL_STATE_BYTES: usize = 1 << 20;
@@ -233,5 +235,10 @@ pub fn is_result_snapshot(data: &[u8]) -> bool {
 
 /// Returns the compiler version of an encoded snapshot, and the remaining bytes.
 fn decode_prefix(data: &[u8]) -> Option<(u32, &[u8])> {
-    postcard::take_from_bytes(data.strip_prefix(&[FORMAT_VERSION])?).ok()
+    match data.split_first()? {
+        (&(PLAINTEXT_FORMAT_VERSION | FORMAT_VERSION), content) => {
+            postcard::take_from_bytes(content).ok()
+        }
+        _ => None,
+    }
 }

@@ -61,7 +61,7 @@ impl RandomnessSource for DealtSource {
     ) -> Option<CertifiedSnapshot> {
         match stored_masks {
             Some(masks) => {
-                // Releases up to 0.4.0 stored plaintext. The certificate verifies either form.
+                // A snapshot of version 5 has plaintext. The certificate verifies either form.
                 let decrypted = self.0.decrypt_stored(masks);
                 let masks = decrypted.as_deref().map_or(masks, Vec::as_slice);
                 public.with_masks(self, postcard::from_bytes(masks).ok()?)

@@ -78,3 +78,31 @@ async fn a_dealt_snapshot_ends_with_encrypted_masks() {
         .peekable();
     assert!(has_masks.peek().is_some() && has_masks.all(|is_encrypted| is_encrypted));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dealt_snapshot_of_version_5_with_plaintext_masks_releases_its_result() {
+    let cluster = &start_cluster((4, 1), true).await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    cluster.submit_inputs(&job, 0..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+    cluster.stop_parties(0..4);
+    for node in &mut cluster.lock_world().nodes {
+        let keys = derive_keys(node).derive_compiler_keys(quorate_circuit::COMPILER_VERSION);
+        // Without the inputs and the result files, only the snapshots have the result.
+        node.blobs.retain(|name, file| match name {
+            BlobName::Checkpoint(_) => {
+                assert_eq!(file[0], 6, "the version of a snapshot");
+                let decrypt_masks = |start| Some((start, keys.decrypt_stored(&file[start..])?));
+                let (start, masks) = (0..file.len()).find_map(decrypt_masks).unwrap();
+                *file = [&[5], &file[1..start], &masks[..]].concat().into();
+                true
+            }
+            BlobName::Content(digest) => {
+                (job.instance.get_specification().iter_content()).any(|id| id.digest == *digest)
+            }
+            BlobName::Result(_) => false,
+        });
+    }
+    cluster.start_parties(0..4);
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+}
