@@ -532,6 +532,8 @@ pub struct PartyStatus {
     pub missing_old_party_count: usize,
     /// The parties that it knows to have run at any time.
     pub started_parties: PartySet,
+    /// Whether it has synced, or knows any vote or decision.
+    pub has_history: bool,
     /// The error that a write would get now.
     pub disk_error: Option<WriteError>,
     /// The parties whose shares t+1 parties have found wrong.

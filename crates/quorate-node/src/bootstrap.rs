@@ -92,27 +92,38 @@ impl StoppedParty {
     }
 }
 
-/// Waits for the answers of `peer_count` peers, and fails at the first that has seen `party` run.
+/// Waits for the answers of `peer_count` peers, and fails if one has seen `party` run and one has a history.
+///
+/// Peers also record the start of a party that missed its bootstrap, and so never voted. After the answer of such a
+/// witness, all peers must answer. If none has a history, no vote of `party` can have been counted.
 pub(crate) async fn check_peers(
     (roster, party): (&Roster, PartyId),
     transport: TransportConfig,
     peer_count: usize,
 ) -> Result<(), NodeError> {
-    let mut confirming_peers = PartySet::default();
+    let (mut responders, mut witness, mut has_history) = (PartySet::default(), None, false);
     query_peers(transport, RequestBody::GetPartyStatus, |peer, response| {
-        let evidence = match response {
-            ResponseBody::PartyStatus(status) if status.started_parties.contains(party) => {
-                "has seen this party run"
-            }
-            ResponseBody::Moved => "reports that the parties have changed",
-            ResponseBody::PartyStatus(_) | ResponseBody::Busy => {
-                confirming_peers.insert(peer);
-                return Ok(confirming_peers.without_party(party).len() >= peer_count);
-            }
-            _ => return Ok(false),
+        let build_error = |peer, evidence| {
+            NodeError::LostVolume(format!("{} {evidence}", get_party_name(roster, peer)))
         };
-        let name = get_party_name(roster, peer);
-        Err(NodeError::LostVolume(format!("{name} {evidence}")))
+        match response {
+            ResponseBody::PartyStatus(status) => {
+                witness = witness.or(status.started_parties.contains(party).then_some(peer));
+                has_history |= status.has_history;
+            }
+            ResponseBody::Moved => {
+                return Err(build_error(peer, "reports that the parties have changed"));
+            }
+            ResponseBody::Busy => {}
+            _ => return Ok(false),
+        }
+        responders.insert(peer);
+        let responder_count = responders.without_party(party).len();
+        match witness {
+            Some(witness) if has_history => Err(build_error(witness, "has seen this party run")),
+            Some(_) => Ok(responder_count + 1 == roster.get_parties().len()),
+            None => Ok(responder_count >= peer_count),
+        }
     })
     .await
 }

@@ -123,6 +123,14 @@ impl Registers {
         self.incarnations.get_vector().keys().copied().collect()
     }
 
+    /// Returns whether this party has synced, or knows any vote or decision.
+    pub fn has_history(&self) -> bool {
+        self.is_synced()
+            || self.log.iter_entries(Cursor::default()).next().is_some()
+            || (self.open_registers.values())
+                .any(|register| register.instance.vote != Default::default())
+    }
+
     pub(super) fn send_pull_request(&self, context: &mut Context, peer: PartyId) {
         self.request_entries(context, peer, false);
     }

@@ -48,7 +48,7 @@ pub enum StorageError {
     StateInsideData(PathBuf),
     /// Only the storage of a party that has never run can be bootstrapped.
     #[error(
-        "a party has already run on {}. In an existing cluster it needs no bootstrap. If the cluster has never been ready, stop all parties, and at every party, also the bootstrapped ones, delete data_directory, state_file and party.bootstrapped, and repeat the command",
+        "a party has already run on {}. In an existing cluster it needs no bootstrap. If the cluster has never been ready, stop all parties, delete data_directory and state_file at those that started without a bootstrap, and repeat the command there",
         .0.display()
     )]
     AlreadyUsed(PathBuf),

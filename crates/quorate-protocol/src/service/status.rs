@@ -190,6 +190,7 @@ pub(super) fn get_party_status(
         missing_old_party_count: runs.missing_old_party_count,
         recovering_job_count: resources.engine.open_jobs.count_recovering_jobs(context),
         started_parties: directory.get_registers().get_started_parties(),
+        has_history: directory.get_registers().has_history(),
         disk_error: host.disk_error.clone(),
         faulty_parties: resources.engine.get_faulty_parties(),
         links: LinkStatus {

@@ -336,17 +336,21 @@ fn a_cluster_with_missed_bootstraps_becomes_ready_by_the_named_steps() {
     consortium.write_file("list.csv", "counterparty_id,name\nA,Ash\n");
     assert_no_quorum(consortium, "other");
     restart_after(consortium, "", &[]);
-    let steps = "at every party, also the bootstrapped ones, delete data_directory, state_file and party.bootstrapped";
+    let steps = "delete data_directory and state_file at those that started without a bootstrap";
     (consortium.run_quorate("party bootstrap --timeout 0s --config birch/party.toml"))
         .expect_error(1, steps);
 
-    restart_after(consortium, "rm -r data party.state", &[]);
-    run_at_banks(consortium, "rm party.bootstrapped");
-    for bank in BANKS {
+    for (bank, directory) in BANKS.into_iter().zip(STATE_DIRECTORIES).skip(1) {
+        run_script(consortium, directory, "rm -r data party.state");
+        run_script(consortium, bank, "rm party.bootstrapped");
         let command = format!("party bootstrap --timeout 0s --config {bank}/party.toml");
         consortium.run_quorate(&command).expect_success();
     }
-    consortium.start_parties();
+    // The first party remembers the earlier starts, and is among the 2t peers that answer the next two.
+    (BANKS[..3].iter()).for_each(|bank| consortium.start_party(bank));
+    assert_no_quorum(consortium, "other");
+    consortium.start_party("deodar");
+    (consortium.run_as(DESK, "cluster status --wait --min-slack 1")).expect_success();
 }
 
 #[test]
