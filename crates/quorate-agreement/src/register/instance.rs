@@ -93,12 +93,22 @@ impl Instance {
 
     /// Promises a new ballot owned by `nonce`, if there is a value for it.
     pub(crate) fn start_ballot(&mut self, quorums: &Quorums, nonce: u64) {
-        if self.find_ballot_value(quorums).is_some() {
+        if self.has_ballot_value(quorums) {
             self.vote.promised = Ballot {
                 round: self.vote.promised.round.saturating_add(1),
                 owner: nonce,
             };
         }
+    }
+
+    /// Promises `ballot` if it is higher. Its owner need not have started it.
+    pub(crate) fn promise_ballot(&mut self, ballot: Ballot) {
+        self.vote.promised = self.vote.promised.max(ballot);
+    }
+
+    /// Returns whether this party could complete a ballot of its own.
+    pub(crate) fn has_ballot_value(&self, quorums: &Quorums) -> bool {
+        self.find_ballot_value(quorums).is_some()
     }
 
     /// Returns whether no classic ballot has started, and `voters` can no longer give any value

@@ -21,6 +21,7 @@ mod receipts;
 mod records;
 mod removal;
 mod retirement;
+mod rotation;
 mod seal;
 mod sync;
 #[doc(hidden)]

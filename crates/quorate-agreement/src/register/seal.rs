@@ -10,6 +10,7 @@
 use quorate_types::ids::{PartyId, PartySet};
 
 use super::context::Context;
+use super::rotation::BallotSchedule;
 use super::vote::{MOVED, Vote};
 use super::{RegisterKey, Registers};
 
@@ -92,7 +93,8 @@ impl Registers {
                 && instance.vote != Vote::default()
                 && instance.vote.get_acceptance().is_none()
             {
-                instance.start_ballot(&self.quorums, self.incarnation.nonce);
+                let schedule = BallotSchedule::new(context, &self.incarnations);
+                register.start_ballot(&self.quorums, self.incarnation.nonce, &schedule);
                 self.writer.mark_vote_dirty(key.clone());
             }
             self.changed_keys.insert(key.clone());

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const MOVED: Bytes = Bytes::from_static(&[u8::MAX; 20]);
 
 /// The highest plausible round at the wall time 0.
-const BASE_ROUND_LIMIT: u64 = 1 << 24;
+pub(super) const BASE_ROUND_LIMIT: u64 = 1 << 24;
 
 /// A Paxos ballot. The default is the shared ballot 0, which has no owner.
 #[derive(

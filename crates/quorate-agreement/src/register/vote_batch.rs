@@ -121,6 +121,7 @@ impl Registers {
                     let group = group.clone();
                     let key = RegisterKey { group, index };
                     if (self.is_pending(&key) || self.log.find_outcome(&key).is_none())
+                        && !matches!(&vote, ShortVote::Whole(vote) if !self.screen_ballot(context, &key, vote))
                         && let Some(digest) = self.record_short_vote(key.clone(), peer, &vote)
                         && let Some(holder) = self.select_value_holder(context, &key, digest)
                     {

@@ -18,6 +18,7 @@ use super::key::{ProposeError, RegisterKey, check_lengths};
 use super::log::{Entry, Subject};
 use super::message::{Body, split_pages};
 use super::records::RecordName;
+use super::rotation::{BallotSchedule, PromiseCounter};
 use super::vote::{MOVED, Proposal, ProposalKind, Vote};
 use super::vote_batch::{ShortVote, build_batch};
 use super::vote_delay::{get_standby_delay, list_spared_parties};
@@ -59,6 +60,9 @@ pub(super) struct OpenRegister {
     pub deniers: BTreeMap<Digest, PartySet>,
     /// Cleared by every new vote, and started by the next tick.
     timers: Option<Timers>,
+    /// Since when the peers' votes have kept the ballot timer from expiring.
+    postponed_since: Option<Timestamp>,
+    pub promise_counter: PromiseCounter,
 }
 
 impl OpenRegister {
@@ -155,6 +159,7 @@ impl Registers {
             };
             match outcome {
                 Some(outcome) => _ = outcomes.insert(outcome.subject, outcome.value),
+                None if !self.screen_ballot(context, &key, &vote) => {}
                 None => self.record_peer_vote(key, from, vote),
             }
         }
@@ -219,8 +224,10 @@ impl Registers {
                 if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters))
                     || self.unproven.blocks_ballot(&key, &instance.vote)
                 {
-                    instance.start_ballot(&self.quorums, self.incarnation.nonce);
+                    let schedule = BallotSchedule::new(context, &self.incarnations);
+                    register.start_ballot(&self.quorums, self.incarnation.nonce, &schedule);
                 }
+                (register.promise_counter).record_promise(register.instance.vote.promised);
                 let (instance, mut reserved_vote) = (&register.instance, previous_vote.clone());
                 (reserved_vote.receipts)
                     .retain(|&digest| Some(digest) != register.reserved_receipt);
@@ -260,10 +267,11 @@ impl Registers {
         mut votes: Vec<(RegisterKey, Vote)>,
     ) {
         votes.retain(|(key, vote)| {
-            let Some(register) = self.open_registers.get(key) else {
+            let Some(register) = self.open_registers.get_mut(key) else {
                 return true;
             };
             let is_known = register.instance.durable_votes.get(&context.party) == Some(vote);
+            register.postponed_since = None;
             // The receipt follows, and the reservation alone tells the peers nothing.
             let is_reservation = register.reserved_receipt.is_some() && vote.is_only_reserved();
             self.record_vote(key.clone(), context.party, vote.clone());
@@ -313,13 +321,18 @@ impl Registers {
                     (instance.iter_missed_values()).map(|(digest, _)| (key.clone(), digest)),
                 );
             }
-            if context.now >= timers.ballot_at {
-                timers.ballot_at = draw_ballot_time();
+            let postponed_since = *register.postponed_since.get_or_insert(context.now);
+            if context.now >= timers.ballot_at
+                || context.now - postponed_since >= timeout * 2 + BALLOT_ANSWER_TIMEOUT
+            {
+                (timers.ballot_at, register.postponed_since) = (draw_ballot_time(), None);
                 let answer_timeout = BALLOT_ANSWER_TIMEOUT * instance.vote.promised.round.max(1);
                 let is_waiting = context.now - timers.started_at < answer_timeout
                     && instance.awaits_votes(&self.quorums);
                 if has_quorum && !is_waiting && durable_vote == Some(&instance.vote) {
-                    instance.start_ballot(&self.quorums, self.incarnation.nonce);
+                    let schedule = BallotSchedule::new(context, &self.incarnations);
+                    register.start_ballot(&self.quorums, self.incarnation.nonce, &schedule);
+                    let instance = &register.instance;
                     if instance.durable_votes.get(&context.party) != Some(&instance.vote) {
                         self.writer.mark_vote_dirty(key.clone());
                     }

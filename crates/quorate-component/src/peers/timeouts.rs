@@ -173,6 +173,8 @@ pub const BALLOT_TIMEOUT: Duration = Duration::from_secs(1);
 pub const BALLOT_ANSWER_TIMEOUT: Duration = Duration::from_secs(25);
 /// In a large cluster, timeouts are also extended by what `scale_timeout` adds to this time.
 pub const BALLOT_QUEUEING_TIME: Duration = Duration::from_millis(400);
+/// A register that has had too many ballots admits one per this interval, scaled by `scale_timeout`.
+pub const BALLOT_ROTATION_INTERVAL: Duration = Duration::from_secs(3);
 /// The period at which one random peer is asked for new entries.
 pub const PULL_INTERVAL: Duration = Duration::from_millis(500);
 /// After this time without a page from the streaming peer, another peer is asked too.

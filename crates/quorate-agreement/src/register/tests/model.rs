@@ -14,7 +14,7 @@ use stateright::{Model, Property};
 use crate::register::instance::Instance;
 use crate::register::quorums::Quorums;
 use crate::register::value_versions::{ValueVersions, VersionedValues};
-use crate::register::vote::{Proposal, ProposalKind, Vote};
+use crate::register::vote::{Ballot, Proposal, ProposalKind, Vote};
 use crate::register::{RegisterIndex, RegisterKey};
 
 pub(crate) const AGREEMENT: &str = "at most one value is decided";
@@ -122,6 +122,8 @@ pub(crate) struct RegisterModel {
     /// What each party may propose.
     pub proposals: Vec<Option<Proposal>>,
     pub max_ballot_count: usize,
+    /// A party promises the ballot of any party that it knows, as in a rotating register.
+    pub has_scheduled_ballots: bool,
     /// These faults happen in order, at any time and at any party.
     pub faults: Vec<Fault>,
     /// Votes of superseded incarnations are discarded.
@@ -272,6 +274,16 @@ impl RegisterModel {
                 if instance.vote.promised != promised && state.ballot_count < self.max_ballot_count
                 {
                     add_step(&instance.vote, true);
+                }
+                if self.has_scheduled_ballots && state.ballot_count < self.max_ballot_count {
+                    for owner in 0..self.proposals.len() {
+                        instance.vote = own.vote.clone();
+                        instance.promise_ballot(Ballot {
+                            round: own.vote.promised.round + 1,
+                            owner: (owner * 16) as u64 + u64::from(own.vector[owner]),
+                        });
+                        add_step(&instance.vote, true);
+                    }
                 }
             }
         });

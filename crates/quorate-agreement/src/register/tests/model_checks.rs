@@ -26,6 +26,7 @@ pub(super) fn build_four_party_model(max_ballot_count: usize, faults: &[Fault]) 
         min_deadline_count: 2,
         proposals: vec![make_proposal(INPUT), make_proposal(OTHER_INPUT), None, None],
         max_ballot_count,
+        has_scheduled_ballots: false,
         faults: faults.to_vec(),
         has_fencing: true,
         retirement: None,
@@ -72,6 +73,24 @@ pub(super) fn assert_violation(model: RegisterModel, property: &'static str) {
 #[test]
 fn classic_ballot_is_safe_beside_ballot_zero() {
     assert_safe(build_three_party_model(1, &[]));
+}
+
+#[test]
+#[ignore = "second tier"]
+fn scheduled_ballot_is_safe_beside_ballot_zero() {
+    assert_safe(RegisterModel {
+        has_scheduled_ballots: true,
+        ..build_three_party_model(1, &[])
+    });
+}
+
+#[test]
+#[ignore = "takes up to minutes"]
+fn exhaustive_scheduled_ballot_is_safe_with_a_lost_disk() {
+    assert_safe(RegisterModel {
+        has_scheduled_ballots: true,
+        ..build_three_party_model(1, &[Fault::Wipe])
+    });
 }
 
 #[test]

@@ -1,11 +1,84 @@
 //! A party that keeps starting higher ballots.
 
-use crate::register::testing::{Cluster, HOP_MS, INPUT, build_key};
-use crate::register::vote::Ballot;
+use quorate_types::ids::{PartyId, PartySet};
 
-/// A known issue: any party may start a ballot, and every party promises the highest one.
+use crate::register::ProofRequirement;
+use crate::register::testing::{Cluster, HOP_MS, INPUT, OTHER_INPUT, build_key};
+use crate::register::vote::{BASE_ROUND_LIMIT, Ballot, Choice, Vote};
+
+/// Checks that the first 2t+1 parties decide within `max_duration_ms`, while the last party sends one of them a
+/// forged vote in every step. `forge_vote` gets the receiver's promise and the time in milliseconds.
+fn assert_decision_despite(max_duration_ms: u64, forge_vote: impl Fn(Ballot, u64) -> Vote) {
+    for (party_count, threshold) in [(4, 1), (11, 3)] {
+        let mut cluster = Cluster::new(party_count, threshold, 0);
+        let (key, forger, quorum_size) = (build_key(0), party_count - 1, 2 * threshold + 1);
+        cluster.proof_rule = Some(|_, _| ProofRequirement::Always);
+        cluster.start_parties((0..quorum_size).chain([forger]));
+        cluster.run_for(1000);
+        // The forger casts no true vote, so the quorum needs every other party.
+        cluster.nodes[forger].is_disk_full = true;
+        for step in 0.. {
+            let (receiver, now_ms) = (step % quorum_size, cluster.now_ms);
+            assert!(now_ms < max_duration_ms, "undecided at {party_count} parties");
+            let register = cluster.get_registers(receiver).open_registers.get(&key);
+            let promised = register.map(|register| register.instance.vote.promised);
+            let votes = vec![(key.clone(), forge_vote(promised.unwrap_or_default(), now_ms))];
+            let receivers = PartySet::from_iter([PartyId(receiver as u8)]);
+            cluster.call_party(forger, |registers, context| {
+                registers.send_votes(context, receivers, votes, step % 2 == 0)
+            });
+            cluster.run_for(HOP_MS / 5);
+            if step == 10 {
+                cluster.propose_value(0..quorum_size, 0, INPUT);
+            }
+            if let Some(value) = cluster.decisions.get(&key) {
+                assert_eq!(*value, INPUT);
+                break;
+            }
+        }
+    }
+}
+
+fn build_promise(round: u32, owner: u64) -> Vote {
+    Vote {
+        promised: Ballot { round, owner },
+        ..Vote::default()
+    }
+}
+
 #[test]
-#[should_panic(expected = "undecided while party 3 starts ballots")]
+fn higher_rounds_for_single_parties_prevent_no_decision() {
+    assert_decision_despite(30_000, |promised, _| build_promise(promised.round + 1, 0));
+}
+
+#[test]
+fn highest_plausible_ballots_prevent_no_decision() {
+    assert_decision_despite(30_000, |_, now_ms| {
+        build_promise((BASE_ROUND_LIMIT + now_ms / 1000) as u32, u64::MAX - 1_000_000 + now_ms)
+    });
+}
+
+#[test]
+fn unproven_acceptances_of_every_ballot_prevent_no_decision() {
+    assert_decision_despite(30_000, |promised, _| {
+        let promised = promised.max(Ballot { round: 1, owner: 0 });
+        Vote {
+            promised,
+            choice: Choice::Accepted(promised, OTHER_INPUT),
+            ..Vote::default()
+        }
+    });
+}
+
+#[test]
+fn new_votes_below_the_promise_do_not_postpone_every_ballot() {
+    assert_decision_despite(60_000, |promised, now_ms| match promised.round {
+        0 => build_promise(1, u64::MAX),
+        _ => build_promise(1, now_ms),
+    });
+}
+
+#[test]
 fn one_party_cannot_delay_a_decision_with_its_ballots() {
     let (mut cluster, key) = (Cluster::start_cluster(4, 1), build_key(0));
     for round in 1..200 {
