@@ -22,7 +22,7 @@ The first version still gave two decisions in one of 400 random runs, at three p
 - Deferring endorsements as a whole. They carry receipts and promises, which a bare quorum needs.
 - Naming the signer in a cancellation. Trying the few members that may cancel keeps the stored format.
 
-**What remains.** A false input: its record has no signature, and the signed header is a blob that a lagging party fetches only after it has believed the record. A false
+**What remained**, until [later](unwitnessed-claims.md). A false input: its record has no signature, and the signed header is a blob that a lagging party fetches only after it has believed the record. A false
 but plausible decision for a party that lacks the true one, which takes signed votes. [Endless ballots](endless-ballots.md), which take a view change.
 
 **Tests.** `scenarios/forgery/claimed_values.rs`, `scenarios/forgery/roster_changes.rs`, `register/tests/proof_model.rs`, and the randomized test with delayed proofs.

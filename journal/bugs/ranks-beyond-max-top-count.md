@@ -35,5 +35,11 @@ These refusals were worked through:
 | Bound the removals since the first list, or sum them over all amendments. | It stops an hourly series after 800 ordinary removals, and bounds nothing: a creator that starts with a short list and only adds rows also sees new ones each time (`added_counterparties_enter_the_report_of_new_inputs`). |
 | Bound additions too. | A series could then never follow the banks' books beyond 800 changes. A new series or job with another list shows the same rows, and so do amounts that change. |
 
+**A bound in the bank's client** would have to remember more than a series, because the creator needs no amendment. Under the default policy it can create one job over the
+list and another over the list without the reported rows, and each has at most `max_top_count` rows (`a_second_job_without_the_reported_rows_shows_further_ones`).
+To the bank, that second job equals an ordinary one over a list that has lost k counterparties, since it does not know the reported rows. So the client either refuses every
+list that lacks a counterparty of any earlier list, or accepts that job. With a tolerance of r rows in total, the creator sees k+r rows, and the consortium can never again remove one.
+With r = 0, a creator still learns further rows by starting from a short list and adding to it. Only one fixed list for all time bounds the rows, which removes amendments.
+
 **One bank's change.** Two exact totals whose other terms are equal differ by that bank's change, whatever protocol computed them. Only a result other than the
 requested one, by rounding or noise, can hide it.

@@ -15,7 +15,7 @@
 Letting parties refuse such a vote: a value that a minority has accepted would block the version for good. A new field for the address: it
 would change the encoding that every fingerprint covers.
 
-**Tests.** `scenarios/members/outcomes.rs`, `a_rotation_waits_for_the_members_own_proposal`, `a_replaced_party_has_the_address_of_its_member_file`.
+**Tests.** The model `quorate-agreement/tests/models/withdrawal.rs`, `scenarios/members/outcomes.rs`, `a_rotation_waits_for_the_members_own_proposal`, `a_replaced_party_has_the_address_of_its_member_file`.
 
 **Cost.** Every change takes one more register decision. If the new parties fail between the marker and the decision, the proposal stays pending and cannot be
 withdrawn, but any other change can pass it. Release 0.4.0 cannot read a roster file with a rekeyed party's address.

@@ -19,5 +19,5 @@ An endorsement blocks no sync, so copying one still needs ready parties.
 
 **Tests.** `scenarios/forgery/single_witness.rs`.
 
-**Cost.** One altered party can decide and seal an approved change before the new parties are ready, which pauses the jobs until they are. Two expected failures show that.
+**Cost.** One altered party can decide and seal an approved change before the new parties are ready, which pauses the jobs until they are. The other parties now [refute](unwitnessed-claims.md) that.
 With a removed member's key, it can cancel the jobs that this member could cancel.

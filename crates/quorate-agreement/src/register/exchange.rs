@@ -54,6 +54,8 @@ impl Registers {
                 if !self.removals.claims.has_capacity(from)
                     || !self.unproven.has_capacity(from) => {}
             Body::Outcomes(entries) => self.learn_peer_entries(context, from, entries),
+            Body::WitnessQuery(names) => self.answer_witness_query(context, from, names),
+            Body::WitnessReports(reports) => self.handle_witness_reports(context, from, reports),
             Body::Superseded => {}
             Body::Support(kind, signatures) => {
                 (self.removals.support).record_announcement(context.now, (from, kind), signatures)

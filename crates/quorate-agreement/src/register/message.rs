@@ -4,6 +4,7 @@ use std::iter::Peekable;
 
 use bytes::Bytes;
 use quorate_types::delivery::{Delivery, TrafficClass};
+use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ use super::removal::{Attestation, RemovalKind, Signatures};
 use super::retirement::UsableEpochs;
 use super::vote::Vote;
 use super::vote_batch::{ShortVote, VoteBatch};
+use super::witnesses::WitnessReport;
 
 /// A list of votes or entries ends with the item that reaches this size.
 pub(super) const PAGE_BYTES: usize = 256 << 10;
@@ -71,6 +73,10 @@ pub(super) enum Body {
     ValueQuery(ValueNames),
     /// The answer to a `ValueQuery`.
     Values(Vec<(RegisterKey, Bytes)>),
+    /// Asks about values that a peer has decided or accepted.
+    WitnessQuery(ValueNames),
+    /// The answer to a `WitnessQuery`.
+    WitnessReports(Vec<(WitnessReport, (RegisterKey, Digest))>),
 }
 
 impl Body {

@@ -34,6 +34,7 @@ mod vote;
 mod vote_batch;
 mod vote_delay;
 mod voting;
+mod witnesses;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -77,6 +78,8 @@ use self::vote::{Proposal, ProposalKind};
 use self::vote_delay::VoteDelay;
 pub use self::voting::MAX_UNDECIDED_COUNT;
 use self::voting::{MAX_OPTIONAL_COUNT, OpenRegister};
+use self::witnesses::Inquiries;
+pub use self::witnesses::WitnessRule;
 use self::writer::Writer;
 use crate::register::context::Context;
 
@@ -165,6 +168,7 @@ pub struct Registers {
     removals: Removals,
     seal: Seal,
     unproven: UnprovenValues,
+    inquiries: Inquiries,
     events: VecDeque<RegisterEvent>,
     conflicts: Conflicts,
 }
@@ -203,6 +207,7 @@ impl Registers {
             removals: Removals::new(roster, identity, rules),
             seal: Seal::default(),
             unproven: UnprovenValues::default(),
+            inquiries: Inquiries::default(),
             events: VecDeque::new(),
         };
         registers.load_records(stored, migrate_index);
@@ -366,6 +371,7 @@ impl Registers {
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
         self.poll_review_timer(context);
+        self.poll_inquiry_timers(context);
         let is_pending = |key: &RegisterKey| self.open_registers.contains_key(key);
         let votes = self
             .vote_delay
@@ -418,6 +424,7 @@ impl Registers {
         if self.events.is_empty() {
             self.start_write(context);
             self.answer_pull_requests(context);
+            self.start_inquiries(context);
             self.send_continuity_messages(context);
         }
         self.events.pop_front()

@@ -80,6 +80,7 @@ pub struct Cluster {
     pub rules: RemovalRules,
     pub seal_rules: Option<super::SealRules>,
     pub proof_rule: Option<super::ProofRule>,
+    pub witness_rule: super::WitnessRule,
     /// The receiving party and its event, by time and serial number.
     queue: BTreeMap<(u64, u64), (usize, Event)>,
     event_count: u64,
@@ -107,6 +108,7 @@ impl Cluster {
             rules: RemovalRules::default(),
             seal_rules: None,
             proof_rule: None,
+            witness_rule: |_| false,
             queue: BTreeMap::new(),
             event_count: 0,
         }
@@ -144,7 +146,7 @@ impl Cluster {
             let (disk, rules) = (self.nodes[party].disk.clone(), self.rules);
             let keys = (self.roster.clone(), self.identities[party].clone());
             let (seed, seal_rules) = (self.rng.random(), self.seal_rules.clone());
-            let proof_rule = self.proof_rule;
+            let (proof_rule, witness_rule) = (self.proof_rule, self.witness_rule);
             self.run_handler(party, |registers, context| {
                 let registers = registers.insert(Registers::new(
                     context,
@@ -157,6 +159,7 @@ impl Cluster {
                 if let Some(rules) = seal_rules {
                     registers.set_seal_rules(rules);
                 }
+                registers.set_witness_rule(witness_rule);
                 if let Some(rule) = proof_rule {
                     registers.set_proof_rule(rule);
                 }

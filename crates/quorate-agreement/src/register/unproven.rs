@@ -7,13 +7,15 @@
 //! - An endorsement counts only as a reservation, which no party copies.
 //! - An acceptance or a decision is deferred like a delayed message. Its sender's log does not count as read,
 //!   under the rules for an [unproven removal](super::removal).
+//!
+//! In some registers, a decision also needs [witnesses](super::witnesses) of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use quorate_component::peers::timeouts::PULL_INTERVAL;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 use rand::seq::IteratorRandom;
 
@@ -34,6 +36,8 @@ pub enum ProofRequirement {
     Never,
     /// In all but the endorsement of an end, which spreads only after t+1 parties.
     ExceptEndorsedEnd,
+    /// In all but the endorsement of a stored value, which no party copies.
+    ExceptEndorsedReceipt,
     /// In all.
     Always,
 }
@@ -149,15 +153,17 @@ impl UnprovenValues {
             .map(|((_, peer), statement)| (*peer, statement))
     }
 
-    fn insert_statement(&mut self, key: &RegisterKey, peer: PartyId, statement: Statement) {
+    /// Returns whether `statement` is kept.
+    fn insert_statement(&mut self, key: &RegisterKey, peer: PartyId, statement: Statement) -> bool {
         let name = (key.clone(), peer);
-        if (self.statements.get(&name)).is_none_or(|earlier| statement.supersedes(earlier)) {
+        let is_kept = (self.statements.get(&name)).is_none_or(|earlier| statement.supersedes(earlier));
+        if is_kept {
             self.remove_statement(&name);
             self.update_usage(peer, &statement, 1);
             self.unreviewed_groups.insert(key.group.clone());
-            self.has_new_decisions |= statement.get_vote().is_none();
             self.statements.insert(name, statement);
         }
+        is_kept
     }
 
     fn remove_statement(&mut self, name: &(RegisterKey, PartyId)) -> Option<Statement> {
@@ -166,17 +172,17 @@ impl UnprovenValues {
         Some(statement)
     }
 
-    /// Removes and returns the statements about `key` whose values `is_selected`.
+    /// Removes and returns the statements about `key` for which `is_selected` holds.
     fn take_statements(
         &mut self,
         key: &RegisterKey,
-        is_selected: impl Fn(&Bytes) -> bool,
+        is_selected: impl Fn(&Statement) -> bool,
     ) -> Vec<(PartyId, Statement)> {
         if self.statements.is_empty() {
             return Vec::new();
         }
         let peers = (self.iter_statements(key))
-            .filter(|(_, statement)| statement.get_value().is_some_and(&is_selected));
+            .filter(|(_, statement)| is_selected(statement));
         let peers = Vec::from_iter(peers.map(|(peer, _)| peer));
         self.has_released_any |= !peers.is_empty();
         (peers.into_iter())
@@ -211,15 +217,49 @@ impl Registers {
 
     /// Returns whether a peer has accepted or decided the unproven `value` in the register `key`. Unlike an
     /// endorsement, that can block a sync, so its proof must not depend on a synced quorum.
-    pub fn has_deferred_acceptance(&self, key: &RegisterKey, value: &[u8]) -> bool {
+    pub(super) fn has_deferred_acceptance(&self, key: &RegisterKey, value: &[u8]) -> bool {
         self.unproven.iter_statements(key).any(|(_, statement)| {
             !statement.is_endorsement() && statement.get_value().is_some_and(|other| other == value)
         })
     }
 
     /// Counts the peers' statements of `value` in the register `key`, which the owner has verified.
+    /// A decision that needs witnesses is then only plausible.
     pub fn admit_value(&mut self, key: &RegisterKey, value: &Bytes) {
-        for (peer, statement) in self.unproven.take_statements(key, |other| other == value) {
+        let needs_witnesses = self.needs_witnesses(key, value);
+        self.release_statements(key, value, !needs_witnesses);
+        if needs_witnesses {
+            self.review_decision(key, value, PartySet::default());
+            self.admit_plausible_value(key, value);
+        }
+    }
+
+    /// Returns the peers with a deferred decision of `value` in the register `key`, and the parties whose
+    /// known votes have accepted it.
+    pub(super) fn list_known_witnesses(&self, key: &RegisterKey, value: &Bytes) -> (PartySet, PartySet) {
+        let (mut deciders, mut acceptors) = (PartySet::default(), PartySet::default());
+        let counted_votes = (self.open_registers.get(key).into_iter())
+            .flat_map(|register| &register.instance.durable_votes)
+            .map(|(&party, vote)| (party, Some(vote)));
+        let statements = (self.unproven.iter_statements(key))
+            .filter(|(_, statement)| statement.get_value() == Some(value))
+            .map(|(peer, statement)| (peer, statement.get_vote()));
+        for (party, vote) in counted_votes.chain(statements) {
+            match vote {
+                None => _ = deciders.insert(party),
+                Some(vote) if vote.get_accepted_value() == Some(value) => _ = acceptors.insert(party),
+                Some(_) => {}
+            }
+        }
+        (deciders, acceptors)
+    }
+
+    /// Counts the deferred votes for `value` in the register `key`, and with `includes_decisions` its decisions.
+    pub(super) fn release_statements(&mut self, key: &RegisterKey, value: &Bytes, includes_decisions: bool) {
+        let is_released = |statement: &Statement| {
+            statement.get_value() == Some(value) && (includes_decisions || statement.get_vote().is_some())
+        };
+        for (peer, statement) in self.unproven.take_statements(key, is_released) {
             match statement {
                 _ if self.log.find_outcome(key).is_some() => {}
                 Statement::Decision(value) => {
@@ -278,15 +318,29 @@ impl Registers {
         if self.log.is_settled(&entry.subject) {
             return;
         }
-        if self.get_requirement(key, &entry.value) == ProofRequirement::Never
+        let needs_witnesses = self.needs_witnesses(key, &entry.value);
+        if (!needs_witnesses && self.get_requirement(key, &entry.value) == ProofRequirement::Never)
             || self.removals.claims.trusted_holders.contains(peer)
         {
             return self.learn_entries([entry]);
         }
-        (self.unproven).insert_statement(key, peer, Statement::Decision(entry.value.clone()));
-        if self.is_proven(key, &entry.value, self.list_damaged_parties(context.party)) {
-            self.admit_value(key, &entry.value);
+        let statement = Statement::Decision(entry.value.clone());
+        // An inquiry asks the other peers without reading their logs.
+        self.unproven.has_new_decisions |= self.unproven.insert_statement(key, peer, statement) && !needs_witnesses;
+        self.review_value(key, &entry.value, self.list_damaged_parties(context.party));
+    }
+
+    /// Admits `value` in the register `key` if it is proven. Returns false if it needs the owner's verification.
+    fn review_value(&mut self, key: &RegisterKey, value: &Bytes, damaged_parties: PartySet) -> bool {
+        let is_proven = self.get_requirement(key, value) == ProofRequirement::Never
+            || self.is_proven(key, value, damaged_parties);
+        if is_proven {
+            self.admit_value(key, value);
         }
+        if self.needs_witnesses(key, value) {
+            self.review_decision(key, value, damaged_parties);
+        }
+        is_proven
     }
 
     /// Drops the statements about `key`, which has decided `value`.
@@ -350,10 +404,7 @@ impl Registers {
             let (damaged_parties, mut needs_owner) =
                 (self.list_damaged_parties(context.party), false);
             for (key, value) in self.list_deferred_values(&group) {
-                match self.is_proven(&key, &value, damaged_parties) {
-                    true => self.admit_value(&key, &value),
-                    false => needs_owner = true,
-                }
+                needs_owner |= !self.review_value(&key, &value, damaged_parties);
             }
             (self.events).extend(needs_owner.then_some(RegisterEvent::ValuesClaimed { group }));
         }
@@ -390,11 +441,11 @@ impl Registers {
         vote: Vote,
         build_statement: fn(Vote) -> Statement,
     ) -> Option<Vote> {
-        let is_end = (vote.get_endorsement())
-            .is_some_and(|(proposal, _)| proposal.kind == ProposalKind::End);
+        let kind = vote.get_endorsement().map(|(proposal, _)| proposal.kind);
         let needs_proof = |value: &&Bytes| match self.get_requirement(key, value) {
             ProofRequirement::Never => false,
-            ProofRequirement::ExceptEndorsedEnd if is_end => false,
+            ProofRequirement::ExceptEndorsedEnd if kind == Some(ProposalKind::End) => false,
+            ProofRequirement::ExceptEndorsedReceipt if kind == Some(ProposalKind::Stored) => false,
             _ => !self.is_proven(key, value, PartySet::default()),
         };
         let Some(value) = vote.get_value().filter(needs_proof).cloned() else {
@@ -427,8 +478,13 @@ impl Registers {
         {
             return true;
         }
+        let digest = std::cell::LazyCell::new(|| Digest::from_bytes(value));
+        let has_receipt = |vote: &Vote| !vote.receipts.is_empty() && vote.receipts.contains(&digest);
+        if instance.is_some_and(|instance| has_receipt(&instance.vote)) {
+            return true;
+        }
         let voters = (instance.iter().flat_map(|instance| &instance.durable_votes))
-            .filter_map(|(&party, vote)| is_supporting(vote).then_some(party));
+            .filter_map(|(&party, vote)| (is_supporting(vote) || has_receipt(vote)).then_some(party));
         let claimants = self.unproven.iter_statements(key).filter(|(_, statement)| {
             statement.get_value() == Some(value) && statement.get_vote().is_none_or(is_supporting)
         });

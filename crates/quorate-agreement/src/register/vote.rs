@@ -110,6 +110,11 @@ impl Vote {
         }
     }
 
+    /// Returns the value of the highest ballot that is known to have one.
+    pub(crate) fn get_accepted_value(&self) -> Option<&Bytes> {
+        self.get_accepted_ballot().and(self.get_value())
+    }
+
     /// Returns the accepted value, or the endorsed one unless a sync has only copied it.
     pub(crate) fn get_supported_value(&self) -> Option<&Bytes> {
         let is_supporting = (self.get_endorsement()).is_none_or(|(_, state)| state.is_supporting());

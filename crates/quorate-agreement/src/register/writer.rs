@@ -39,6 +39,8 @@ pub(super) struct Writer {
     /// Some dirty record is not deferred.
     is_write_needed: bool,
     pending_write: Option<PendingWrite>,
+    /// Whether the last write has failed.
+    pub has_failed: bool,
     retry_at: Timestamp,
     /// Until this time, votes are only recorded, so that they are evaluated and written as a batch.
     next_batch_at: Timestamp,
@@ -112,6 +114,7 @@ impl Registers {
         let Some(mut write) = self.writer.pending_write.take_if(|write| write.id == id) else {
             return false;
         };
+        self.writer.has_failed = result.is_err();
         if let Err(error) = result {
             tracing::warn!(%error, "this party cannot vote until a register write succeeds");
             self.writer.dirty_records.append(&mut write.names);

@@ -13,3 +13,4 @@ mod seal;
 mod search;
 mod storage;
 mod vote;
+mod withdrawal;

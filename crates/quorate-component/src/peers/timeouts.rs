@@ -175,6 +175,8 @@ pub const BALLOT_ANSWER_TIMEOUT: Duration = Duration::from_secs(25);
 pub const BALLOT_QUEUEING_TIME: Duration = Duration::from_millis(400);
 /// A register that has had too many ballots admits one per this interval, scaled by `scale_timeout`.
 pub const BALLOT_ROTATION_INTERVAL: Duration = Duration::from_secs(3);
+/// How long the parties have to refute a claim with one witness, scaled by `scale_timeout`.
+pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The period at which one random peer is asked for new entries.
 pub const PULL_INTERVAL: Duration = Duration::from_millis(500);
 /// After this time without a page from the streaming peer, another peer is asked too.

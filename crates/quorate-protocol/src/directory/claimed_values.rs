@@ -6,33 +6,72 @@
 use quorate_agreement::register::{ProofRequirement, RegisterKey};
 use quorate_api::plan::{Closing, SlotValue};
 use quorate_api::specification::{Definition, JobInstance};
+use quorate_types::ids::encode_value;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use super::closing::EndSupport;
-use super::members::is_roster_key;
+use super::members::{is_contestable_key, is_roster_key};
 use super::{Directory, GROUP_PREFIX, JobId, JobRegister, JobRegisters};
 use crate::context::Context;
 
-/// The variant indices of [`SlotValue::Fresh`] and [`SlotValue::Confirmed`], which no party proposes as an end.
-const SUBMITTED_VARIANTS: [u8; 2] = [0, 3];
+// The variant indices of [`SlotValue::Fresh`] and [`SlotValue::Confirmed`], which no party proposes as an end.
+const FRESH_VARIANT: u8 = 0;
+const CONFIRMED_VARIANT: u8 = 3;
+
+/// Returns whether the register `key` is part of a plan or decides a roster, so that a peer's decision needs witnesses.
+pub(crate) fn needs_directory_witnesses(key: &RegisterKey) -> bool {
+    is_contestable_key(key)
+        || matches!(find_job_register(key), Some(JobRegister::Closing | JobRegister::Slot { .. }))
+}
+
+fn find_job_register(key: &RegisterKey) -> Option<JobRegister> {
+    JobRegister::from_index(key.index).filter(|_| key.group.starts_with(GROUP_PREFIX))
+}
+
+/// What this party's own state says about a claimed value.
+enum Verdict {
+    Unproven,
+    /// An unaltered party may have chosen it.
+    Plausible,
+    Proven,
+}
+
+impl Verdict {
+    fn from_proof(is_proven: bool) -> Self {
+        if is_proven { Self::Proven } else { Self::Unproven }
+    }
+}
+
+/// Returns whether the `claimed` end of a slot is the `derived` one, or was that before further approvals of its bank.
+fn matches_derived_end(mut claimed: SlotValue, derived: &SlotValue) -> bool {
+    if let (SlotValue::Carried(record), SlotValue::Carried(own)) = (&mut claimed, derived)
+        && (record.approved_recipients.iter()).all(|member| own.approved_recipients.contains(member))
+    {
+        record.approved_recipients.clone_from(&own.approved_recipients);
+    }
+    claimed == *derived
+}
 
 /// Returns whether `value` needs a proof in the register `key` of a job or of a roster change.
 pub(crate) fn select_directory_requirement(key: &RegisterKey, value: &[u8]) -> ProofRequirement {
     if is_roster_key(key) {
         return ProofRequirement::Always;
     }
-    match JobRegister::from_index(key.index).filter(|_| key.group.starts_with(GROUP_PREFIX)) {
+    match find_job_register(key) {
         Some(JobRegister::Definition | JobRegister::Amendment { .. }) => ProofRequirement::Always,
         Some(JobRegister::Closing) => match postcard::from_bytes(value) {
             Ok(Closing::Run { .. }) => ProofRequirement::ExceptEndorsedEnd,
             _ => ProofRequirement::Always,
         },
-        Some(JobRegister::Slot { .. })
-            if (value.first()).is_none_or(|variant| !SUBMITTED_VARIANTS.contains(variant)) =>
-        {
-            ProofRequirement::ExceptEndorsedEnd
-        }
+        Some(JobRegister::Slot { position, .. }) => match value.first() {
+            Some(&FRESH_VARIANT) => ProofRequirement::ExceptEndorsedReceipt,
+            // A ballot may choose any endorsed end, and the first position has several.
+            _ if position == 0 => ProofRequirement::Always,
+            Some(&CONFIRMED_VARIANT) => ProofRequirement::Never,
+            _ if *value == encode_value(&SlotValue::Closed) => ProofRequirement::ExceptEndorsedEnd,
+            _ => ProofRequirement::Always,
+        },
         _ => ProofRequirement::Never,
     }
 }
@@ -47,17 +86,19 @@ impl Directory {
         let (id, now) = (JobId::from_group(group), context.get_wall_time());
         let mut is_past_deadline = false;
         for (key, value) in values {
-            let is_valid = match (&id, JobRegister::from_index(key.index)) {
+            let verdict = match (&id, JobRegister::from_index(key.index)) {
                 (Some(id), Some(register)) => {
                     is_past_deadline = is_past_deadline || self.is_past_deadline(id, now);
                     self.verify_job_value((id, register), &value, (now, is_past_deadline))
                 }
-                _ => {
-                    is_roster_key(&key) && self.members.verify_value(&self.registers, &key, &value)
-                }
+                _ if is_roster_key(&key) && self.members.verify_value(&self.registers, &key, &value) => Verdict::Proven,
+                _ if self.members.is_plausible_decision(&key, &value) => Verdict::Plausible,
+                _ => Verdict::Unproven,
             };
-            if is_valid {
-                self.registers.admit_value(&key, &value);
+            match verdict {
+                Verdict::Proven => self.registers.admit_value(&key, &value),
+                Verdict::Plausible => self.registers.admit_plausible_value(&key, &value),
+                Verdict::Unproven => {}
             }
         }
     }
@@ -74,14 +115,14 @@ impl Directory {
         (id, register): (&JobId, JobRegister),
         value: &[u8],
         (now, is_past_deadline): (Timestamp, bool),
-    ) -> bool {
+    ) -> Verdict {
         let may_end = || {
             is_past_deadline
                 || self.is_cancelled(id)
                 || (self.jobs.get(id))
                     .is_some_and(|job| job.get_end_support(register) > EndSupport::None)
         };
-        match register {
+        Verdict::from_proof(match register {
             JobRegister::Definition => postcard::from_bytes(value)
                 .is_ok_and(|definition| self.verify_definition(id, &definition)),
             JobRegister::Amendment { .. } => self.verify_chain_value(id, value, now),
@@ -94,12 +135,24 @@ impl Directory {
                 }
                 _ => self.verify_cancellation(id, value),
             },
-            JobRegister::Slot { position, .. } => {
-                may_end()
-                    && postcard::from_bytes(value)
-                        .is_ok_and(|value: SlotValue| position == 0 || value == SlotValue::Closed)
-            }
+            JobRegister::Slot { bank, position } => match postcard::from_bytes(value) {
+                // Only a receipt proves that the bank has sent the input.
+                Ok(SlotValue::Fresh(_)) => return Verdict::Plausible,
+                Ok(SlotValue::Confirmed { .. }) | Err(_) => false,
+                Ok(end) if position == 0 && may_end() => return self.verify_first_end(id, bank, end),
+                Ok(end) => end == SlotValue::Closed && may_end(),
+            },
             _ => true,
+        })
+    }
+
+    /// This party may lack the plan that an input is carried from, or know a later state of it than the proposer.
+    fn verify_first_end(&self, id: &JobId, bank: usize, end: SlotValue) -> Verdict {
+        let derived = (self.jobs.get(id).filter(|job| bank < job.get_bank_count()))
+            .and_then(|job| self.find_carried_value(&job.instance, bank));
+        match derived.is_some_and(|derived| matches_derived_end(end, &derived)) {
+            true => Verdict::Proven,
+            false => Verdict::Plausible,
         }
     }
 
@@ -124,31 +177,28 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use quorate_types::ids::encode_value;
-
     use super::*;
     use crate::directory::tests::build_plan;
 
     #[test]
-    fn only_the_ends_of_a_slot_need_a_proof() {
+    fn every_first_value_of_a_slot_needs_a_proof() {
         let plan = build_plan();
         let record = plan.inputs.iter().flatten().next().unwrap();
-        let (bank, position) = (0, 0);
-        let key = (plan.job.get_id()).to_register_key(JobRegister::Slot { bank, position });
-        for (value, expected) in [
-            (SlotValue::Fresh(record.clone()), false),
-            (SlotValue::Confirmed { nonce: 1 }, false),
-            (SlotValue::Carried(record.clone()), true),
-            (SlotValue::Expired(record.clone()), true),
-            (SlotValue::Closed, true),
-            (SlotValue::Excluded, true),
+        for (position, value, expected) in [
+            (0, SlotValue::Fresh(record.clone()), ProofRequirement::ExceptEndorsedReceipt),
+            (0, SlotValue::Confirmed { nonce: 1 }, ProofRequirement::Always),
+            (0, SlotValue::Carried(record.clone()), ProofRequirement::Always),
+            (0, SlotValue::Expired(record.clone()), ProofRequirement::Always),
+            (0, SlotValue::Closed, ProofRequirement::Always),
+            (0, SlotValue::Excluded, ProofRequirement::Always),
+            (1, SlotValue::Confirmed { nonce: 1 }, ProofRequirement::Never),
+            (1, SlotValue::Carried(record.clone()), ProofRequirement::Always),
+            (1, SlotValue::Closed, ProofRequirement::ExceptEndorsedEnd),
         ] {
+            let key = (plan.job.get_id()).to_register_key(JobRegister::Slot { bank: 0, position });
             let requirement = select_directory_requirement(&key, &encode_value(&value));
-            assert_eq!(
-                requirement != ProofRequirement::Never,
-                expected,
-                "{value:?}"
-            );
+            assert_eq!(requirement, expected, "{value:?}");
+            assert!(needs_directory_witnesses(&key));
         }
     }
 }

@@ -66,7 +66,7 @@ pub(crate) use self::announcements::{Announcements, MAX_ANNOUNCED_ITEM_COUNT};
 pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
-pub(crate) use self::claimed_values::select_directory_requirement;
+pub(crate) use self::claimed_values::{needs_directory_witnesses, select_directory_requirement};
 use self::end_times::EndTimeProposals;
 use self::expiry::Expiry;
 use self::failure_times::{FAILURE_PREFIX, LocalEndTimes, SUCCESS_PREFIX};

@@ -6,7 +6,7 @@ use quorate_agreement::register::{
 use quorate_types::ids::{PartyId, encode_value};
 use serde::Serialize;
 
-use crate::directory::{is_handed_over, select_directory_requirement};
+use crate::directory::{is_handed_over, needs_directory_witnesses, select_directory_requirement};
 
 const GROUP: &[u8] = b"h";
 // The stored values of [`RegisterIndex::kind`].
@@ -29,7 +29,12 @@ pub(crate) fn select_proof_requirement(key: &RegisterKey, value: &[u8]) -> Proof
     }
 }
 
-/// Admits a peer's accepted or decided seal, its endorsed seal if `is_successor_ready`, and its nonces if
+/// Returns whether a peer's decision of the register `key` needs witnesses.
+pub(crate) fn needs_witnesses(key: &RegisterKey) -> bool {
+    (key.group == GROUP && key.index.kind == SEAL) || needs_directory_witnesses(key)
+}
+
+/// Admits a peer's seal if `is_successor_ready`, and otherwise as a plausible value. Admits its nonces if
 /// `admits_nonces`. Otherwise a nonce is proven by this party's own proposal. The successor must be decided.
 pub(super) fn admit_values(
     registers: &mut Registers,
@@ -37,16 +42,11 @@ pub(super) fn admit_values(
     admits_nonces: bool,
 ) {
     for (key, value) in registers.list_unproven_values(GROUP) {
-        let is_admitted = match key.index.kind {
-            SEAL => {
-                is_successor_ready
-                    || registers.is_sealed()
-                    || registers.has_deferred_acceptance(&key, &value)
-            }
-            _ => admits_nonces,
-        };
-        if is_admitted {
-            registers.admit_value(&key, &value);
+        match key.index.kind {
+            SEAL if is_successor_ready || registers.is_sealed() => registers.admit_value(&key, &value),
+            SEAL => registers.admit_plausible_value(&key, &value),
+            _ if admits_nonces => registers.admit_value(&key, &value),
+            _ => {}
         }
     }
 }

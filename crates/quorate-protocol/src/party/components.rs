@@ -31,7 +31,7 @@ use crate::directory::{
     Announcement, Archiver, Command, Directory, Job, KeyEpochs, Members, REMOVAL_RULES, Retention,
     RetentionPeriod,
 };
-use crate::handover::keys::{build_seal_rules, select_proof_requirement};
+use crate::handover::keys::{build_seal_rules, needs_witnesses, select_proof_requirement};
 use crate::handover::{HandoverSource, HandoverTarget};
 use crate::inputs::{
     Consumer, DealtInputs, InputOutput, InputRequest, InputStore, InputSums, MaskedInputs,
@@ -120,6 +120,7 @@ impl Components {
         );
         registers.set_seal_rules(build_seal_rules());
         registers.set_proof_rule(select_proof_requirement);
+        registers.set_witness_rule(needs_witnesses);
         let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
         let pairwise_keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
         let live_roster = LiveRoster::new(roster());

@@ -111,12 +111,22 @@ fn fail_at_seal(kind: FaultKind, seed: u64) -> TestResult {
     finish_run(simulation, JOB_COUNT as usize)
 }
 
+const SEAL_FAULT_KINDS: [FaultKind; 3] = [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::Freeze];
+
+fn fail_at_seals(cases: impl IntoIterator<Item = (u64, FaultKind)>) -> TestResult {
+    cases.into_iter().try_for_each(|(seed, kind)| {
+        fail_at_seal(kind, seed).inspect_err(|_| eprintln!("{kind:?} failed with seed {seed}"))
+    })
+}
+
+#[test]
+#[ignore = "second tier"]
+fn running_jobs_end_without_the_parties_that_fail_at_the_seal() -> TestResult {
+    fail_at_seals((0..).zip(SEAL_FAULT_KINDS))
+}
+
 #[test]
 #[ignore = "long search"]
 fn exhaustive_running_jobs_end_without_the_parties_that_fail_at_the_seal() -> TestResult {
-    let kinds = [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::Freeze];
-    let mut cases = (0..42).flat_map(|seed| kinds.map(|kind| (seed, kind)));
-    cases.try_for_each(|(seed, kind)| {
-        fail_at_seal(kind, seed).inspect_err(|_| eprintln!("{kind:?} failed with seed {seed}"))
-    })
+    fail_at_seals((0..42).flat_map(|seed| SEAL_FAULT_KINDS.map(|kind| (seed, kind))))
 }

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use quorate_client::{AmendmentOptions, Job, Policy};
+use quorate_client::{AmendmentOptions, Job, JobOptions, Policy};
 use quorate_files::{Exposures, InputOptions, TableSource};
 
-use crate::amendments::{amend_list, create_series, submit_inputs};
+use crate::amendments::{amend_list, create_series, submit_input, submit_inputs};
 use crate::cluster::Cluster;
 
 /// Returns a series of the top 3 of 100 rows, whose first occurrence has all inputs.
@@ -153,6 +153,25 @@ async fn added_counterparties_enter_the_report_of_new_inputs() {
         list_reported_ids(&cluster, &second).await,
         ["C102", "C101", "C100"]
     );
+}
+
+/// No limit on the amendments of a series bounds the rows that its creator reads.
+#[tokio::test(start_paused = true)]
+async fn a_second_job_without_the_reported_rows_shows_further_ones() {
+    let (cluster, series) = start_series(3).await;
+    assert_eq!(list_reported_ids(&cluster, &series).await, ["C99", "C98", "C97"]);
+    let mut options = JobOptions {
+        top: Some(3),
+        ..JobOptions::default()
+    };
+    let text = "counterparty_id\n".to_owned() + &String::from_iter((0..97).map(|number| format!("C{number}\n")));
+    let list = options.parse_list("list", text.as_bytes()).unwrap();
+    let parameters = options.build_report("other".parse().unwrap(), list).unwrap();
+    let job = cluster.create_job(&parameters).await.unwrap();
+    for bank in 0..4 {
+        submit_input(&cluster, &job, bank, 1).await.unwrap();
+    }
+    assert_eq!(list_reported_ids(&cluster, &job).await, ["C96", "C95", "C94"]);
 }
 
 #[tokio::test(start_paused = true)]

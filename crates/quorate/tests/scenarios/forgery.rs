@@ -185,11 +185,13 @@ async fn forged_inputs_and_a_failure_delete_no_input_before_the_deadline() {
     let job = cluster.create_job(&parameters).await.unwrap();
     let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
     let input = BlobName::Content(record.bundle.header.digest);
-    // A job is due as soon as every slot has an input.
+    // A job is due as soon as every slot has an input. A false one counts only if the quorum needs the forger.
+    cluster.stop_parties([2]);
     for bank in 1..4 {
         let name = (DECISION_PREFIX, "jdaily", [SLOT_KIND, 0, bank, 0]);
         forge_entry(cluster, name, SlotValue::Fresh(record.clone()));
     }
+    sleep_seconds(5).await;
     store_unsigned_failure(cluster, 0..4);
     sleep_seconds(DELETION_SECONDS).await;
     let outcome = cluster.wait_for_result(&job).await;

@@ -17,3 +17,4 @@ mod seal;
 mod slow_link;
 mod stopped_peer;
 mod voting;
+mod witnesses;

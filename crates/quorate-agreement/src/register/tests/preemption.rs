@@ -1,6 +1,6 @@
 //! A party that keeps starting higher ballots.
 
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 
 use crate::register::ProofRequirement;
 use crate::register::testing::{Cluster, HOP_MS, INPUT, OTHER_INPUT, build_key};
@@ -60,21 +60,21 @@ fn highest_plausible_ballots_prevent_no_decision() {
 
 #[test]
 fn unproven_acceptances_of_every_ballot_prevent_no_decision() {
-    assert_decision_despite(30_000, |promised, _| {
-        let promised = promised.max(Ballot { round: 1, owner: 0 });
-        Vote {
+    assert_decision_despite(30_000, |promised, _| match promised.round {
+        0 => build_promise(1, 0),
+        _ => Vote {
             promised,
             choice: Choice::Accepted(promised, OTHER_INPUT),
             ..Vote::default()
-        }
+        },
     });
 }
 
 #[test]
-fn new_votes_below_the_promise_do_not_postpone_every_ballot() {
-    assert_decision_despite(60_000, |promised, now_ms| match promised.round {
-        0 => build_promise(1, u64::MAX),
-        _ => build_promise(1, now_ms),
+fn further_receipts_do_not_postpone_every_ballot() {
+    assert_decision_despite(60_000, |_, now_ms| Vote {
+        receipts: vec![Digest([0; 32]); now_ms as usize / 500],
+        ..build_promise(1, 0)
     });
 }
 

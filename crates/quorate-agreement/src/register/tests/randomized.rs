@@ -9,7 +9,7 @@ use rand::Rng;
 
 use crate::register::testing::{ABSENT, Cluster};
 use crate::register::{
-    ProofRequirement, ProofRule, RegisterIndex, RegisterKey, Registers, RemovalKind,
+    ProofRequirement, RegisterIndex, RegisterKey, Registers, RemovalKind,
 };
 
 /// The party counts and thresholds. Quorums overlap least at 4t parties.
@@ -27,18 +27,33 @@ struct Run {
     has_rollbacks: bool,
 }
 
+/// What a peer's statement needs before it counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Evidence {
+    None,
+    /// A proof, which the owner gives late.
+    Proof,
+    /// Such a proof, and witnesses for a decision.
+    Witnesses,
+}
+
 impl Run {
-    fn new(seed: u64, proof_rule: Option<ProofRule>) -> Self {
+    fn new(seed: u64, evidence: Evidence, permits_rollbacks: bool) -> Self {
         let (party_count, threshold) = SIZES[seed as usize % SIZES.len()];
         let mut cluster = Cluster::new(party_count, threshold, seed);
         cluster.latency_ms = 1..=cluster.rng.random_range(2..150);
         cluster.write_ms = 1..=cluster.rng.random_range(1..60);
         cluster.fault_probability = cluster.rng.random_range(0.0..0.3);
-        cluster.proof_rule = proof_rule;
+        if evidence != Evidence::None {
+            cluster.proof_rule = Some(|_, _| ProofRequirement::Always);
+        }
+        if evidence == Evidence::Witnesses {
+            cluster.witness_rule = |_| true;
+        }
         cluster.start_parties(0..party_count);
         Self {
-            // A party with an intact disk completes its sync without the values that stay unproven.
-            has_rollbacks: cluster.rng.random::<bool>() && proof_rule.is_none(),
+            // The draw keeps the other random choices of a seed independent of `permits_rollbacks`.
+            has_rollbacks: cluster.rng.random::<bool>() && permits_rollbacks,
             backups: vec![StoredState::default(); party_count],
             stale_parties: BTreeMap::new(),
             cluster,
@@ -50,7 +65,10 @@ impl Run {
         let nodes = &self.cluster.nodes;
         let get_registers = |party: usize| nodes[party].registers.as_ref();
         self.stale_parties.retain(|&party, syncing_parties| {
-            if get_registers(party).is_some_and(|own| own.is_synced() && own.writer.is_idle()) {
+            // A party with an intact disk completes its sync without the values that stay unproven.
+            if get_registers(party).is_some_and(|own| {
+                own.is_synced() && own.writer.is_idle() && own.unproven.list_holders().is_empty()
+            }) {
                 syncing_parties.get_or_insert_with(|| (0..nodes.len()).collect());
             }
             syncing_parties.as_mut().is_none_or(|parties| {
@@ -212,47 +230,68 @@ fn admit_values(registers: &mut Registers) {
     }
 }
 
-fn run_seeds(seeds: std::ops::Range<u64>, proof_rule: Option<ProofRule>) {
-    for seed in seeds {
-        let result = std::panic::catch_unwind(|| {
-            let mut run = Run::new(seed, proof_rule);
-            (0..STEP_COUNT).for_each(|step| run.run_step(step));
-            run.check_convergence();
-        });
-        assert!(result.is_ok(), "seed {seed} failed");
-    }
+fn run_seed(seed: u64, evidence: Evidence, permits_rollbacks: bool) {
+    let result = std::panic::catch_unwind(|| {
+        let mut run = Run::new(seed, evidence, permits_rollbacks);
+        (0..STEP_COUNT).for_each(|step| run.run_step(step));
+        run.check_convergence();
+    });
+    assert!(result.is_ok(), "seed {seed} failed");
+}
+
+/// Runs the first `seed_count` seeds on eight threads, once for each of `rollback_permissions`.
+fn run_many_seeds(seed_count: u64, evidence: Evidence, rollback_permissions: &[bool]) {
+    std::thread::scope(|scope| {
+        for first_seed in 0..8 {
+            scope.spawn(move || {
+                for seed in (first_seed..seed_count).step_by(8) {
+                    for &permits_rollbacks in rollback_permissions {
+                        run_seed(seed, evidence, permits_rollbacks);
+                    }
+                }
+            });
+        }
+    });
 }
 
 #[test]
 fn random_faults_keep_agreement_and_progress() {
-    run_seeds(0..50, None);
+    (0..50).for_each(|seed| run_seed(seed, Evidence::None, true));
 }
 
 #[test]
 #[ignore = "second tier"]
 fn random_faults_keep_agreement_and_progress_with_delayed_proofs() {
-    run_seeds(0..50, Some(|_, _| ProofRequirement::Always));
-    // At three parties, this run depends on what a sync takes from deferred votes.
-    run_seeds(436..437, Some(|_, _| ProofRequirement::Always));
+    // At three parties, the last run depends on what a sync takes from deferred votes.
+    ((0..50).chain([436])).for_each(|seed| run_seed(seed, Evidence::Proof, false));
+}
+
+#[test]
+#[ignore = "second tier"]
+fn random_faults_and_rollbacks_keep_agreement_and_progress_with_delayed_proofs() {
+    (0..50).for_each(|seed| run_seed(seed, Evidence::Proof, true));
+}
+
+#[test]
+#[ignore = "second tier"]
+fn random_faults_and_rollbacks_keep_agreement_and_progress_with_witnesses() {
+    (0..50).for_each(|seed| run_seed(seed, Evidence::Witnesses, true));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn exhaustive_many_random_faults_keep_agreement_and_progress_with_delayed_proofs() {
-    std::thread::scope(|scope| {
-        for chunk in 0..8 {
-            let seeds = chunk * 500..(chunk + 1) * 500;
-            scope.spawn(move || run_seeds(seeds, Some(|_, _| ProofRequirement::Always)));
-        }
-    });
+    run_many_seeds(4000, Evidence::Proof, &[false, true]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn exhaustive_many_random_faults_keep_agreement_and_progress_with_witnesses() {
+    run_many_seeds(4000, Evidence::Witnesses, &[true]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn exhaustive_many_random_faults_keep_agreement_and_progress() {
-    std::thread::scope(|scope| {
-        for chunk in 0..8 {
-            scope.spawn(move || run_seeds(chunk * 1250..(chunk + 1) * 1250, None));
-        }
-    });
+    run_many_seeds(10_000, Evidence::None, &[true]);
 }

@@ -26,7 +26,7 @@ use self::keys::{
     build_approval_key, build_decision_key, build_proposal_key, build_signature_key,
     decode_proposal_key, encode_approval_group, encode_version_group,
 };
-pub(super) use self::keys::{is_approval_key, is_roster_key};
+pub(super) use self::keys::{is_approval_key, is_contestable_key, is_roster_key};
 
 /// In a proposer's next position, it makes the proposal before it final. Only a final proposal is proposed for the
 /// version's register, so one register orders that against a withdrawal, also for parties that know neither yet.

@@ -9,7 +9,7 @@ use quorate_types::signed::Signed;
 
 use super::keys::{
     build_approval_key, build_decision_key, build_proposal_key, build_signature_key,
-    decode_proposal_key, decode_version,
+    decode_proposal_key, decode_version, is_decision_key,
 };
 use super::{Decision, FINAL_MARKER, Members, read_approvals, read_decision};
 
@@ -32,10 +32,8 @@ impl Members {
             // No party reads the proposals of a decided version again.
             known.is_some() || self.verify_proposal(registers, (version, name), value)
         } else if *key == build_decision_key(version) {
-            let is_accepted = registers.has_deferred_acceptance(key, value);
-            postcard::from_bytes(value).is_ok_and(|decision| {
-                self.verify_claimed_decision(version, known, &decision, is_accepted)
-            })
+            postcard::from_bytes(value)
+                .is_ok_and(|decision| self.verify_claimed_decision(registers, version, known, &decision))
         } else {
             let verify_signature = |(roster, signature): (Roster, LinkSignature)| {
                 *key == build_signature_key(version, signature.party)
@@ -47,14 +45,26 @@ impl Members {
         }
     }
 
-    /// A change of the parties also needs the previous retirement. Unless it `is_accepted` by a peer, it needs this
-    /// party's own permission too, which requires a synced quorum.
+    /// Returns whether `value` is an approved change for the register `key`. The readiness of new parties leaves no
+    /// durable evidence, and a decision of release 0.4.0 follows no [`FINAL_MARKER`].
+    pub(in crate::directory) fn is_plausible_decision(&self, key: &RegisterKey, value: &[u8]) -> bool {
+        let is_open = |version| {
+            *key == build_decision_key(version) && self.adopted_chain.get_ancestor(version).is_none()
+        };
+        is_decision_key(key)
+            && self.get_next_version().is_some_and(is_open)
+            && (postcard::from_bytes(value).ok())
+                .and_then(|decision| self.verify_decision(&decision))
+                .is_some_and(|roster| self.is_predecessor_retired || roster.get_epoch() == self.roster.get_epoch())
+    }
+
+    /// An unknown version also needs a final proposal, and a change of the parties this party's own permission.
     fn verify_claimed_decision(
         &self,
+        registers: &Registers,
         version: u32,
         known: Option<Roster>,
         decision: &Decision,
-        is_accepted: bool,
     ) -> bool {
         let decided = (self.get_next_version() == Some(version))
             .then(|| self.verify_decision(decision))
@@ -66,7 +76,10 @@ impl Members {
                     && known.get_change() == decision.proposal.value.change.as_ref()
             }
             (None, decided) => decided.is_some_and(|roster| {
-                self.is_permitted(&roster) || (is_accepted && self.is_predecessor_retired)
+                let Signed { signer, value, .. } = &decision.proposal;
+                let next_key = build_proposal_key(version, *signer, value.position + 1);
+                self.is_permitted(&roster)
+                    && (registers.get_decision(&next_key)).is_some_and(|value| value[..] == FINAL_MARKER)
             }),
         }
     }

@@ -3,6 +3,7 @@
 use quorate_client::Series;
 use quorate_protocol::message::DirectoryMessage;
 
+use super::roster_changes::count_decisions;
 use super::*;
 use crate::cluster::get_refusal;
 use crate::series::{PERIOD, wait_for_occurrence};
@@ -245,24 +246,87 @@ async fn a_party_that_abandoned_a_job_alone_signs_no_claimed_failure() {
     assert_eq!(vote_count.get(), 0);
 }
 
-/// A known issue: the record of an input has no signature of its bank.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "AlreadySubmitted")]
-async fn one_party_cannot_put_a_false_input_into_a_slot() {
-    let cluster = &Cluster::start_default().await;
-    let job = cluster.create_job(&build_parameters("daily")).await;
-    let job = job.unwrap();
-    let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
-    let register = ("jdaily", [SLOT_KIND, 0, 1, 0]);
-    forge_claim(cluster, Claim::Decision, register, SlotValue::Fresh(record));
-    spread_claims(cluster).await;
-    cluster.submit_inputs(&job, 1..4, 1).await;
-    assert_eq!(cluster.wait_for_total(&job).await, 4);
+/// Creates a job that stays open for longer than the parties ask about a claim.
+async fn create_open_job(cluster: &Cluster) -> Job {
+    let parameters = JobParameters {
+        deadline: Duration::from_secs(3600),
+        ..build_parameters("daily")
+    };
+    cluster.create_job(&parameters).await.unwrap()
 }
 
-/// A known issue: after the deadline, an empty slot is as plausible as the input that it had.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "waiting for the result")]
+async fn one_party_cannot_put_a_false_input_into_a_slot() {
+    for claim in CLAIMS {
+        let cluster = &Cluster::start_default().await;
+        let job = create_open_job(cluster).await;
+        let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
+        let register = ("jdaily", [SLOT_KIND, 0, 1, 0]);
+        forge_claim(cluster, claim, register, SlotValue::Fresh(record));
+        sleep_seconds(10).await;
+        spread_claims(cluster).await;
+        cluster.submit_inputs(&job, 1..4, 1).await;
+        assert_eq!(cluster.wait_for_total(&job).await, 4, "{claim:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_party_cannot_confirm_an_empty_slot() {
+    let (cluster, group) = (&Cluster::start_default().await, "jdaily");
+    create_open_job(cluster).await;
+    for (bank, claim) in (0..).zip(CLAIMS) {
+        forge_claim(cluster, claim, (group, [SLOT_KIND, 0, bank, 0]), SlotValue::Confirmed { nonce: 1 });
+    }
+    sleep_seconds(10).await;
+    assert_eq!(count_decisions(cluster, 0, group, SLOT_KIND), 0);
+}
+
+/// A known issue: the record of an input has no signature, and a true one can have as few witnesses.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "AlreadySubmitted")]
+async fn a_party_that_the_quorum_needs_cannot_put_a_false_input_into_a_slot() {
+    let cluster = &Cluster::start_default().await;
+    let job = create_open_job(cluster).await;
+    let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
+    cluster.stop_parties([2]);
+    let register = ("jdaily", [SLOT_KIND, 0, 1, 0]);
+    forge_claim(cluster, Claim::Decision, register, SlotValue::Fresh(record));
+    sleep_seconds(10).await;
+    cluster.submit_input(&job, 1, 1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn empty_slot_that_one_party_claims_after_the_deadline_prevents_no_repair() {
     assert_repair_despite_decision([SLOT_KIND, 0, 1, 0], SlotValue::Closed).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_party_cannot_end_the_slot_of_a_due_job_with_a_false_input() {
+    for claim in CLAIMS {
+        let cluster = &Cluster::start_default().await;
+        let job = cluster.create_job(&build_parameters("daily")).await;
+        let job = job.unwrap();
+        cluster.submit_inputs(&job, 1..3, 1).await;
+        let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
+        forge_claim(cluster, claim, ("jdaily", [SLOT_KIND, 0, 3, 0]), SlotValue::Carried(record));
+        assert_eq!(cluster.wait_for_total(&job).await, 3, "{claim:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_party_cannot_end_a_slot_without_its_carried_input() {
+    for claim in CLAIMS {
+        let cluster = &Cluster::start_default().await;
+        let parameters = JobParameters {
+            deadline: PERIOD / 2,
+            series: Some(Series::new(PERIOD, PERIOD).with_start_at_creation()),
+            ..build_parameters("hourly")
+        };
+        let series = cluster.create_job(&parameters).await.unwrap();
+        cluster.submit_inputs(&series, 0..4, 1).await;
+        forge_claim(cluster, claim, ("jhourly@2", [SLOT_KIND, 0, 3, 0]), SlotValue::Closed);
+        let job = wait_for_occurrence(cluster, &series, 2).await;
+        cluster.submit_inputs(&job, 0..3, 1).await;
+        assert_eq!(cluster.wait_for_total(&job).await, 4, "{claim:?}");
+    }
 }

@@ -115,8 +115,12 @@ async fn start_second_epoch() -> (Cluster, impl Serialize) {
 
 /// Returns the decision of an approved change that removes the party of bank-04.
 pub(super) fn build_removal_decision(cluster: &Cluster) -> impl Serialize + use<> {
+    build_decision(cluster, build_party_removal("bank-04"))
+}
+
+/// Returns the decision of `change` as the first proposal of bank-01, with three approvals.
+fn build_decision(cluster: &Cluster, change: RosterChange) -> impl Serialize + use<> {
     let (roster, identities) = (&cluster.roster, &cluster.identities);
-    let change = build_party_removal("bank-04");
     let approval = RosterApproval {
         fingerprint: (roster.apply_change(change.clone()).unwrap()).get_fingerprint(),
         approved_at: Default::default(),
@@ -163,4 +167,23 @@ async fn no_party_signs_a_decided_change_of_the_parties_before_the_previous_reti
     sleep_seconds(10).await;
     assert_eq!(count_decisions(cluster, 0, "m2", 0), 1);
     assert_eq!(count_decisions(cluster, 0, "m2", SIGNATURE_KIND), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_party_cannot_decide_a_change_whose_withdrawal_is_confirmed() {
+    let keys = Identity::from_secret_bytes(&[1; 32]).get_public_keys();
+    let change = RosterChange {
+        added_clients: [("auditor".to_owned(), keys)].into(),
+        ..RosterChange::default()
+    };
+    for claim in CLAIMS {
+        let cluster = &Cluster::start_default().await;
+        let (proposer, deadline) = (&cluster.banks[0], cluster.get_deadline());
+        proposer.propose_roster_change(&change, deadline).await.unwrap();
+        proposer.withdraw_roster_change(deadline).await.unwrap();
+        // The forger has kept approvals that were in transit.
+        forge_claim(cluster, claim, ("m1", FIRST_INDEX), build_decision(cluster, change.clone()));
+        sleep_seconds(40).await;
+        assert_eq!(count_decisions(cluster, 0, "m1", 0), 0, "{claim:?}");
+    }
 }

@@ -5,7 +5,7 @@ use quorate_types::identity::Identity;
 use quorate_types::roster::{Roster, RosterChange};
 use quorate_types::signed::Signed;
 
-use super::claimed_values::{Claim, FIRST_INDEX, forge_claim};
+use super::claimed_values::{CLAIMS, Claim, FIRST_INDEX, forge_claim};
 use super::roster_changes::{
     approve_change, build_party_removal, build_removal_decision, count_decisions,
 };
@@ -96,26 +96,39 @@ async fn a_cancellation_is_verified_after_the_removal_of_its_signer() {
     assert_quorum_recovers(cluster, ("jdaily", CLOSING_INDEX), cancellation).await;
 }
 
-/// A known issue: the readiness of the new parties leaves no durable evidence.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the change is decided")]
 async fn one_party_cannot_decide_an_approved_change_before_its_parties_are_ready() {
-    let cluster = &Cluster::start_default().await;
-    let decision = build_removal_decision(cluster);
-    forge_claim(cluster, Claim::Decision, ("m1", FIRST_INDEX), decision);
-    sleep_seconds(5).await;
-    let decision_count = count_decisions(cluster, 0, "m1", 0);
-    assert_eq!(decision_count, 0, "the change is decided");
+    for claim in CLAIMS {
+        let cluster = &Cluster::start_default().await;
+        let decision = build_removal_decision(cluster);
+        forge_claim(cluster, claim, ("m1", FIRST_INDEX), decision);
+        sleep_seconds(40).await;
+        let decision_count = count_decisions(cluster, 0, "m1", 0);
+        assert_eq!(decision_count, 0, "the change is decided: {claim:?}");
+    }
 }
 
-/// The same known issue.
+#[tokio::test(start_paused = true)]
+async fn one_party_cannot_seal_the_epoch_before_its_successor_is_ready() {
+    for claim in CLAIMS {
+        let cluster = &Cluster::start_default().await;
+        let epoch = certify_successor(cluster).await.get_epoch();
+        forge_claim(cluster, claim, ("h", FIRST_INDEX), epoch);
+        sleep_seconds(40).await;
+        let decision_count = count_decisions(cluster, 0, "h", 0);
+        assert_eq!(decision_count, 0, "the epoch is sealed: {claim:?}");
+    }
+}
+
+/// A known issue: the readiness of the new parties leaves no durable evidence, and a true seal can have as few witnesses.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the epoch is sealed")]
-async fn one_party_cannot_seal_the_epoch_before_its_successor_is_ready() {
+async fn a_party_that_the_quorum_needs_cannot_seal_the_epoch_before_its_successor_is_ready() {
     let cluster = &Cluster::start_default().await;
     let epoch = certify_successor(cluster).await.get_epoch();
+    cluster.stop_parties([2]);
     forge_claim(cluster, Claim::Decision, ("h", FIRST_INDEX), epoch);
-    sleep_seconds(5).await;
+    sleep_seconds(10).await;
     let decision_count = count_decisions(cluster, 0, "h", 0);
     assert_eq!(decision_count, 0, "the epoch is sealed");
 }

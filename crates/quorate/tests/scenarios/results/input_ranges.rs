@@ -215,7 +215,7 @@ async fn inputs_of_an_earlier_release_are_tested_in_further_layers() {
     }
 }
 
-/// Leaves the `elements` of bank-01 as release 0.3.0 could: stored without a range proof, and endorsed by one party.
+/// Leaves the `elements` of bank-01 as release 0.3.0 could: stored without a range proof, and endorsed by t+1 parties.
 async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
     let (roster, digest) = (&cluster.roster, job.instance.compute_digest());
     let format = InputFormat {
@@ -261,9 +261,11 @@ async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
         encode_value(&SlotValue::Fresh(record)),
         [0u8, 1],
     ));
-    cluster.stop_parties([0]);
-    (cluster.lock_world().nodes[0].stored.records).insert(key, vote.into());
-    cluster.start_parties([0]);
+    for party in 0..=roster.get_parameters().threshold {
+        cluster.stop_parties([party]);
+        (cluster.lock_world().nodes[party].stored.records).insert(key.clone(), vote.clone().into());
+        cluster.start_parties([party]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
