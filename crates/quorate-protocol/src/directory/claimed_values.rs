@@ -59,14 +59,10 @@ pub(crate) fn select_directory_requirement(key: &RegisterKey, value: &[u8]) -> P
         return ProofRequirement::Always;
     }
     match find_job_register(key) {
-        Some(JobRegister::Definition | JobRegister::Amendment { .. }) => ProofRequirement::Always,
-        Some(JobRegister::Closing) => match postcard::from_bytes(value) {
-            Ok(Closing::Run { .. }) => ProofRequirement::ExceptEndorsedEnd,
-            _ => ProofRequirement::Always,
-        },
+        Some(JobRegister::Definition | JobRegister::Amendment { .. } | JobRegister::Closing) => ProofRequirement::Always,
         Some(JobRegister::Slot { position, .. }) => match value.first() {
             Some(&FRESH_VARIANT) => ProofRequirement::ExceptEndorsedReceipt,
-            // A ballot may choose any endorsed end, and the first position has several.
+            // A party may copy any endorsed end, so only a register with a single valid one is exempt.
             _ if position == 0 => ProofRequirement::Always,
             Some(&CONFIRMED_VARIANT) => ProofRequirement::Never,
             _ if *value == encode_value(&SlotValue::Closed) => ProofRequirement::ExceptEndorsedEnd,

@@ -162,6 +162,7 @@ async fn a_second_job_without_the_reported_rows_shows_further_ones() {
     assert_eq!(list_reported_ids(&cluster, &series).await, ["C99", "C98", "C97"]);
     let mut options = JobOptions {
         top: Some(3),
+        min_banks: Some(4),
         ..JobOptions::default()
     };
     let text = "counterparty_id\n".to_owned() + &String::from_iter((0..97).map(|number| format!("C{number}\n")));
