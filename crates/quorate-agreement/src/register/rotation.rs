@@ -74,7 +74,12 @@ impl<'a> BallotSchedule<'a> {
 
 impl OpenRegister {
     /// Promises a ballot owned by `nonce`, or the current scheduled one if the register rotates. Both need a value.
-    pub(super) fn start_ballot(&mut self, quorums: &Quorums, nonce: u64, schedule: &BallotSchedule) {
+    pub(super) fn start_ballot(
+        &mut self,
+        quorums: &Quorums,
+        nonce: u64,
+        schedule: &BallotSchedule,
+    ) {
         match self.is_rotating(schedule.party_count) {
             true if self.instance.has_ballot_value(quorums) => {
                 (self.instance).promise_ballot(schedule.compute_current_ballot())
@@ -93,11 +98,19 @@ impl OpenRegister {
 impl Registers {
     /// Returns whether a peer's `vote` in the register `key` may be counted. A rotating register answers a higher
     /// ballot that is not scheduled with the current scheduled one.
-    pub(super) fn screen_ballot(&mut self, context: &Context, key: &RegisterKey, vote: &Vote) -> bool {
+    pub(super) fn screen_ballot(
+        &mut self,
+        context: &Context,
+        key: &RegisterKey,
+        vote: &Vote,
+    ) -> bool {
         if vote.promised == Ballot::default() {
             return true;
         }
-        let (schedule, is_synced) = (BallotSchedule::new(context, &self.incarnations), self.is_synced());
+        let (schedule, is_synced) = (
+            BallotSchedule::new(context, &self.incarnations),
+            self.is_synced(),
+        );
         let Some(register) = self.open_registers.get_mut(key) else {
             return true;
         };

@@ -144,6 +144,8 @@ impl Registers {
             sync.sources.insert(from);
         } else {
             self.handle_damaged_parties(context);
+        }
+        if !is_source || is_copy {
             self.review_unproven_values();
         }
     }
@@ -155,6 +157,18 @@ impl Registers {
             .as_ref()
             .map(|sync| sync.responders - sync.sources);
         peers.unwrap_or_default() | PartySet::from_iter((!self.is_source).then_some(party))
+    }
+
+    /// Returns the damaged parties and the copies, any of which may have been a witness of a value.
+    pub(super) fn list_lost_witnesses(&self, party: PartyId) -> PartySet {
+        let copies = self
+            .sync
+            .as_ref()
+            .map(|sync| sync.copies)
+            .unwrap_or_default();
+        self.list_damaged_parties(party)
+            | copies
+            | PartySet::from_iter(self.is_copy.then_some(party))
     }
 
     /// Ends the sync if the answers of the peers outside `excluded_peers` are enough.

@@ -156,7 +156,8 @@ impl UnprovenValues {
     /// Returns whether `statement` is kept.
     fn insert_statement(&mut self, key: &RegisterKey, peer: PartyId, statement: Statement) -> bool {
         let name = (key.clone(), peer);
-        let is_kept = (self.statements.get(&name)).is_none_or(|earlier| statement.supersedes(earlier));
+        let is_kept =
+            (self.statements.get(&name)).is_none_or(|earlier| statement.supersedes(earlier));
         if is_kept {
             self.remove_statement(&name);
             self.update_usage(peer, &statement, 1);
@@ -181,8 +182,7 @@ impl UnprovenValues {
         if self.statements.is_empty() {
             return Vec::new();
         }
-        let peers = (self.iter_statements(key))
-            .filter(|(_, statement)| is_selected(statement));
+        let peers = (self.iter_statements(key)).filter(|(_, statement)| is_selected(statement));
         let peers = Vec::from_iter(peers.map(|(peer, _)| peer));
         self.has_released_any |= !peers.is_empty();
         (peers.into_iter())
@@ -236,7 +236,11 @@ impl Registers {
 
     /// Returns the peers with a deferred decision of `value` in the register `key`, and the parties whose
     /// known votes have accepted it.
-    pub(super) fn list_known_witnesses(&self, key: &RegisterKey, value: &Bytes) -> (PartySet, PartySet) {
+    pub(super) fn list_known_witnesses(
+        &self,
+        key: &RegisterKey,
+        value: &Bytes,
+    ) -> (PartySet, PartySet) {
         let (mut deciders, mut acceptors) = (PartySet::default(), PartySet::default());
         let counted_votes = (self.open_registers.get(key).into_iter())
             .flat_map(|register| &register.instance.durable_votes)
@@ -247,7 +251,9 @@ impl Registers {
         for (party, vote) in counted_votes.chain(statements) {
             match vote {
                 None => _ = deciders.insert(party),
-                Some(vote) if vote.get_accepted_value() == Some(value) => _ = acceptors.insert(party),
+                Some(vote) if vote.get_accepted_value() == Some(value) => {
+                    _ = acceptors.insert(party)
+                }
                 Some(_) => {}
             }
         }
@@ -255,9 +261,15 @@ impl Registers {
     }
 
     /// Counts the deferred votes for `value` in the register `key`, and with `includes_decisions` its decisions.
-    pub(super) fn release_statements(&mut self, key: &RegisterKey, value: &Bytes, includes_decisions: bool) {
+    pub(super) fn release_statements(
+        &mut self,
+        key: &RegisterKey,
+        value: &Bytes,
+        includes_decisions: bool,
+    ) {
         let is_released = |statement: &Statement| {
-            statement.get_value() == Some(value) && (includes_decisions || statement.get_vote().is_some())
+            statement.get_value() == Some(value)
+                && (includes_decisions || statement.get_vote().is_some())
         };
         for (peer, statement) in self.unproven.take_statements(key, is_released) {
             match statement {
@@ -326,12 +338,18 @@ impl Registers {
         }
         let statement = Statement::Decision(entry.value.clone());
         // An inquiry asks the other peers without reading their logs.
-        self.unproven.has_new_decisions |= self.unproven.insert_statement(key, peer, statement) && !needs_witnesses;
-        self.review_value(key, &entry.value, self.list_damaged_parties(context.party));
+        self.unproven.has_new_decisions |=
+            self.unproven.insert_statement(key, peer, statement) && !needs_witnesses;
+        self.review_value(key, &entry.value, self.list_lost_witnesses(context.party));
     }
 
     /// Admits `value` in the register `key` if it is proven. Returns false if it needs the owner's verification.
-    fn review_value(&mut self, key: &RegisterKey, value: &Bytes, damaged_parties: PartySet) -> bool {
+    fn review_value(
+        &mut self,
+        key: &RegisterKey,
+        value: &Bytes,
+        damaged_parties: PartySet,
+    ) -> bool {
         let is_proven = self.get_requirement(key, value) == ProofRequirement::Never
             || self.is_proven(key, value, damaged_parties);
         if is_proven {
@@ -402,7 +420,7 @@ impl Registers {
             && let Some(group) = self.unproven.unreviewed_groups.pop_first()
         {
             let (damaged_parties, mut needs_owner) =
-                (self.list_damaged_parties(context.party), false);
+                (self.list_lost_witnesses(context.party), false);
             for (key, value) in self.list_deferred_values(&group) {
                 needs_owner |= !self.review_value(&key, &value, damaged_parties);
             }
@@ -479,12 +497,14 @@ impl Registers {
             return true;
         }
         let digest = std::cell::LazyCell::new(|| Digest::from_bytes(value));
-        let has_receipt = |vote: &Vote| !vote.receipts.is_empty() && vote.receipts.contains(&digest);
+        let has_receipt =
+            |vote: &Vote| !vote.receipts.is_empty() && vote.receipts.contains(&digest);
         if instance.is_some_and(|instance| has_receipt(&instance.vote)) {
             return true;
         }
-        let voters = (instance.iter().flat_map(|instance| &instance.durable_votes))
-            .filter_map(|(&party, vote)| (is_supporting(vote) || has_receipt(vote)).then_some(party));
+        let voters = (instance.iter().flat_map(|instance| &instance.durable_votes)).filter_map(
+            |(&party, vote)| (is_supporting(vote) || has_receipt(vote)).then_some(party),
+        );
         let claimants = self.unproven.iter_statements(key).filter(|(_, statement)| {
             statement.get_value() == Some(value) && statement.get_vote().is_none_or(is_supporting)
         });

@@ -96,7 +96,12 @@ impl Registers {
     }
 
     /// Releases the deferred decisions of `value` if they have enough witnesses, and otherwise asks for those.
-    pub(super) fn review_decision(&mut self, key: &RegisterKey, value: &Bytes, damaged_parties: PartySet) {
+    pub(super) fn review_decision(
+        &mut self,
+        key: &RegisterKey,
+        value: &Bytes,
+        damaged_parties: PartySet,
+    ) {
         let (deciders, _) = self.list_known_witnesses(key, value);
         if !deciders.is_empty() {
             let name = (key.clone(), Digest::from_bytes(value));
@@ -107,7 +112,12 @@ impl Registers {
         }
     }
 
-    pub(super) fn answer_witness_query(&self, context: &mut Context, peer: PartyId, names: ValueNames) {
+    pub(super) fn answer_witness_query(
+        &self,
+        context: &mut Context,
+        peer: PartyId,
+        names: ValueNames,
+    ) {
         let reports = (names.into_iter())
             .map(|name| (self.build_witness_report(&name), name))
             // A party that cannot write is no part of a quorum that could vote without the peer.
@@ -140,7 +150,8 @@ impl Registers {
         (self.inquiries.schedule).extend(names.iter().map(|name| (repeat_at, name.clone())));
         let mut holders = PartySet::default();
         names.retain(|name| {
-            let (deciders, _) = self.list_known_witnesses(&name.0, &self.inquiries.by_name[name].value);
+            let (deciders, _) =
+                self.list_known_witnesses(&name.0, &self.inquiries.by_name[name].value);
             holders = holders | deciders;
             !deciders.is_empty()
         });
@@ -166,12 +177,15 @@ impl Registers {
             && let Some((_, name)) = self.inquiries.schedule.pop_first()
         {
             self.evaluate_inquiry(context, &name);
-            let is_open = self.has_deferred_acceptance(&name.0, &self.inquiries.by_name[&name].value);
+            let is_open =
+                self.has_deferred_acceptance(&name.0, &self.inquiries.by_name[&name].value);
             match self.inquiries.by_name.get_mut(&name).filter(|_| is_open) {
                 Some(inquiry) => {
                     // The timeout runs only while a quorum can answer.
-                    let has_quorum = context.get_responsive_parties().len() >= self.quorums.vote_count;
-                    inquiry.broadcast_at = has_quorum.then(|| inquiry.broadcast_at.unwrap_or(context.now));
+                    let has_quorum =
+                        context.get_responsive_parties().len() >= self.quorums.vote_count;
+                    inquiry.broadcast_at =
+                        has_quorum.then(|| inquiry.broadcast_at.unwrap_or(context.now));
                     (self.inquiries.schedule).insert((context.now + PULL_INTERVAL, name.clone()));
                     names.push(name);
                 }
@@ -183,7 +197,10 @@ impl Registers {
     }
 
     fn open_inquiry(&mut self, key: &RegisterKey, value: &Bytes) -> &mut Inquiry {
-        let (name, inquiries) = ((key.clone(), Digest::from_bytes(value)), &mut self.inquiries);
+        let (name, inquiries) = (
+            (key.clone(), Digest::from_bytes(value)),
+            &mut self.inquiries,
+        );
         inquiries.by_name.entry(name).or_insert_with_key(|name| {
             inquiries.new_names.push(name.clone());
             Inquiry {
@@ -205,23 +222,35 @@ impl Registers {
     fn build_witness_report(&self, (key, digest): &ValueName) -> WitnessReport {
         let is_named = |value: &Bytes| Digest::from_bytes(value) == *digest;
         match self.log.find_outcome(key) {
-            Some(entry) if matches!(entry.subject, Subject::Register(_)) && is_named(&entry.value) => {
+            Some(entry)
+                if matches!(entry.subject, Subject::Register(_)) && is_named(&entry.value) =>
+            {
                 WitnessReport::Decided
             }
             Some(_) => WitnessReport::Contradicted,
             None if self.find_accepted_value(key).is_some_and(is_named) => WitnessReport::Accepted,
-            None if self.is_source => WitnessReport::Absent,
+            None if self.is_source && !self.is_copy => WitnessReport::Absent,
             None => WitnessReport::Damaged,
         }
     }
 
     fn find_accepted_value(&self, key: &RegisterKey) -> Option<&Bytes> {
-        self.open_registers.get(key)?.instance.vote.get_accepted_value()
+        self.open_registers
+            .get(key)?
+            .instance
+            .vote
+            .get_accepted_value()
     }
 
-    fn has_enough_witnesses(&self, name: &ValueName, value: &Bytes, damaged_parties: PartySet) -> bool {
+    fn has_enough_witnesses(
+        &self,
+        name: &ValueName,
+        value: &Bytes,
+        damaged_parties: PartySet,
+    ) -> bool {
         let (mut deciders, mut acceptors) = self.list_known_witnesses(&name.0, value);
-        let reports = (self.inquiries.by_name.get(name).into_iter()).flat_map(|inquiry| &inquiry.reports);
+        let reports =
+            (self.inquiries.by_name.get(name).into_iter()).flat_map(|inquiry| &inquiry.reports);
         for (&peer, (_, report)) in reports {
             match report {
                 WitnessReport::Decided => _ = deciders.insert(peer),
@@ -246,13 +275,15 @@ impl Registers {
             .map(|(&peer, &(_, report))| (peer, report))
             .unzip();
         reports.push(self.build_witness_report(name));
-        let is_witness = |report: &&_| matches!(report, WitnessReport::Decided | WitnessReport::Accepted);
+        let is_witness =
+            |report: &&_| matches!(report, WitnessReport::Decided | WitnessReport::Accepted);
         // A party that falls silent for a moment must not let the word of one peer count.
         let has_all_reports = reports.iter().filter(is_witness).count() > 1
             && (context.responsive_peers - PartySet::from_iter(reporters)).is_empty();
         let timeout = scale_timeout(WITNESS_TIMEOUT, context.peers.len() + 1);
-        let has_timed_out = (inquiry.broadcast_at).is_some_and(|time| context.now - time >= timeout);
-        if self.has_enough_witnesses(name, &value, self.list_damaged_parties(context.party))
+        let has_timed_out =
+            (inquiry.broadcast_at).is_some_and(|time| context.now - time >= timeout);
+        if self.has_enough_witnesses(name, &value, self.list_lost_witnesses(context.party))
             || (inquiry.is_plausible
                 && (has_all_reports || has_timed_out)
                 && is_claim_unrefuted(&self.quorums, &reports))

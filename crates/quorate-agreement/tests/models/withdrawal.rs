@@ -123,12 +123,19 @@ impl Model for WithdrawalModel {
             Property::always(WITHDRAWAL, |_, state: &State| {
                 !(state.is_withdrawal_confirmed && state.is_change_decided)
             }),
-            Property::sometimes("the change is decided despite a request to withdraw it", |_, state: &State| {
-                state.is_change_decided && state.next_proposals.contains(&NextValue::Withdrawal)
-            }),
-            Property::sometimes("a withdrawal wins against the marker", |_, state: &State| {
-                state.is_withdrawal_confirmed && state.next_proposals.contains(&NextValue::Marker)
-            }),
+            Property::sometimes(
+                "the change is decided despite a request to withdraw it",
+                |_, state: &State| {
+                    state.is_change_decided && state.next_proposals.contains(&NextValue::Withdrawal)
+                },
+            ),
+            Property::sometimes(
+                "a withdrawal wins against the marker",
+                |_, state: &State| {
+                    state.is_withdrawal_confirmed
+                        && state.next_proposals.contains(&NextValue::Marker)
+                },
+            ),
         ]
     }
 }
@@ -144,7 +151,11 @@ fn model_detects_a_proposal_without_the_marker() {
         proposes_after_marker: false,
         ..RULES
     };
-    model.checker().spawn_bfs().join().assert_any_discovery(WITHDRAWAL);
+    model
+        .checker()
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(WITHDRAWAL);
 }
 
 #[test]
@@ -153,5 +164,9 @@ fn model_detects_a_copy_without_the_marker() {
         copies_after_marker: false,
         ..RULES
     };
-    model.checker().spawn_bfs().join().assert_any_discovery(WITHDRAWAL);
+    model
+        .checker()
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(WITHDRAWAL);
 }

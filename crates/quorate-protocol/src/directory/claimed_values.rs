@@ -22,7 +22,10 @@ const CONFIRMED_VARIANT: u8 = 3;
 /// Returns whether the register `key` is part of a plan or decides a roster, so that a peer's decision needs witnesses.
 pub(crate) fn needs_directory_witnesses(key: &RegisterKey) -> bool {
     is_contestable_key(key)
-        || matches!(find_job_register(key), Some(JobRegister::Closing | JobRegister::Slot { .. }))
+        || matches!(
+            find_job_register(key),
+            Some(JobRegister::Closing | JobRegister::Slot { .. })
+        )
 }
 
 fn find_job_register(key: &RegisterKey) -> Option<JobRegister> {
@@ -39,16 +42,23 @@ enum Verdict {
 
 impl Verdict {
     fn from_proof(is_proven: bool) -> Self {
-        if is_proven { Self::Proven } else { Self::Unproven }
+        if is_proven {
+            Self::Proven
+        } else {
+            Self::Unproven
+        }
     }
 }
 
 /// Returns whether the `claimed` end of a slot is the `derived` one, or was that before further approvals of its bank.
 fn matches_derived_end(mut claimed: SlotValue, derived: &SlotValue) -> bool {
     if let (SlotValue::Carried(record), SlotValue::Carried(own)) = (&mut claimed, derived)
-        && (record.approved_recipients.iter()).all(|member| own.approved_recipients.contains(member))
+        && (record.approved_recipients.iter())
+            .all(|member| own.approved_recipients.contains(member))
     {
-        record.approved_recipients.clone_from(&own.approved_recipients);
+        record
+            .approved_recipients
+            .clone_from(&own.approved_recipients);
     }
     claimed == *derived
 }
@@ -59,7 +69,9 @@ pub(crate) fn select_directory_requirement(key: &RegisterKey, value: &[u8]) -> P
         return ProofRequirement::Always;
     }
     match find_job_register(key) {
-        Some(JobRegister::Definition | JobRegister::Amendment { .. } | JobRegister::Closing) => ProofRequirement::Always,
+        Some(JobRegister::Definition | JobRegister::Amendment { .. } | JobRegister::Closing) => {
+            ProofRequirement::Always
+        }
         Some(JobRegister::Slot { position, .. }) => match value.first() {
             Some(&FRESH_VARIANT) => ProofRequirement::ExceptEndorsedReceipt,
             // A party may copy any endorsed end, so only a register with a single valid one is exempt.
@@ -87,7 +99,11 @@ impl Directory {
                     is_past_deadline = is_past_deadline || self.is_past_deadline(id, now);
                     self.verify_job_value((id, register), &value, (now, is_past_deadline))
                 }
-                _ if is_roster_key(&key) && self.members.verify_value(&self.registers, &key, &value) => Verdict::Proven,
+                _ if is_roster_key(&key)
+                    && self.members.verify_value(&self.registers, &key, &value) =>
+                {
+                    Verdict::Proven
+                }
                 _ if self.members.is_plausible_decision(&key, &value) => Verdict::Plausible,
                 _ => Verdict::Unproven,
             };
@@ -135,7 +151,9 @@ impl Directory {
                 // Only a receipt proves that the bank has sent the input.
                 Ok(SlotValue::Fresh(_)) => return Verdict::Plausible,
                 Ok(SlotValue::Confirmed { .. }) | Err(_) => false,
-                Ok(end) if position == 0 && may_end() => return self.verify_first_end(id, bank, end),
+                Ok(end) if position == 0 && may_end() => {
+                    return self.verify_first_end(id, bank, end);
+                }
                 Ok(end) => end == SlotValue::Closed && may_end(),
             },
             _ => true,
@@ -181,14 +199,38 @@ mod tests {
         let plan = build_plan();
         let record = plan.inputs.iter().flatten().next().unwrap();
         for (position, value, expected) in [
-            (0, SlotValue::Fresh(record.clone()), ProofRequirement::ExceptEndorsedReceipt),
-            (0, SlotValue::Confirmed { nonce: 1 }, ProofRequirement::Always),
-            (0, SlotValue::Carried(record.clone()), ProofRequirement::Always),
-            (0, SlotValue::Expired(record.clone()), ProofRequirement::Always),
+            (
+                0,
+                SlotValue::Fresh(record.clone()),
+                ProofRequirement::ExceptEndorsedReceipt,
+            ),
+            (
+                0,
+                SlotValue::Confirmed { nonce: 1 },
+                ProofRequirement::Always,
+            ),
+            (
+                0,
+                SlotValue::Carried(record.clone()),
+                ProofRequirement::Always,
+            ),
+            (
+                0,
+                SlotValue::Expired(record.clone()),
+                ProofRequirement::Always,
+            ),
             (0, SlotValue::Closed, ProofRequirement::Always),
             (0, SlotValue::Excluded, ProofRequirement::Always),
-            (1, SlotValue::Confirmed { nonce: 1 }, ProofRequirement::Never),
-            (1, SlotValue::Carried(record.clone()), ProofRequirement::Always),
+            (
+                1,
+                SlotValue::Confirmed { nonce: 1 },
+                ProofRequirement::Never,
+            ),
+            (
+                1,
+                SlotValue::Carried(record.clone()),
+                ProofRequirement::Always,
+            ),
             (1, SlotValue::Closed, ProofRequirement::ExceptEndorsedEnd),
         ] {
             let key = (plan.job.get_id()).to_register_key(JobRegister::Slot { bank: 0, position });

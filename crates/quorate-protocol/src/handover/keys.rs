@@ -43,7 +43,9 @@ pub(super) fn admit_values(
 ) {
     for (key, value) in registers.list_unproven_values(GROUP) {
         match key.index.kind {
-            SEAL if is_successor_ready || registers.is_sealed() => registers.admit_value(&key, &value),
+            SEAL if is_successor_ready || registers.is_sealed() => {
+                registers.admit_value(&key, &value)
+            }
             SEAL => registers.admit_plausible_value(&key, &value),
             _ if admits_nonces => registers.admit_value(&key, &value),
             _ => {}

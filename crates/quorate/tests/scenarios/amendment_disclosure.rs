@@ -159,20 +159,29 @@ async fn added_counterparties_enter_the_report_of_new_inputs() {
 #[tokio::test(start_paused = true)]
 async fn a_second_job_without_the_reported_rows_shows_further_ones() {
     let (cluster, series) = start_series(3).await;
-    assert_eq!(list_reported_ids(&cluster, &series).await, ["C99", "C98", "C97"]);
+    assert_eq!(
+        list_reported_ids(&cluster, &series).await,
+        ["C99", "C98", "C97"]
+    );
     let mut options = JobOptions {
         top: Some(3),
         min_banks: Some(4),
         ..JobOptions::default()
     };
-    let text = "counterparty_id\n".to_owned() + &String::from_iter((0..97).map(|number| format!("C{number}\n")));
+    let text = "counterparty_id\n".to_owned()
+        + &String::from_iter((0..97).map(|number| format!("C{number}\n")));
     let list = options.parse_list("list", text.as_bytes()).unwrap();
-    let parameters = options.build_report("other".parse().unwrap(), list).unwrap();
+    let parameters = options
+        .build_report("other".parse().unwrap(), list)
+        .unwrap();
     let job = cluster.create_job(&parameters).await.unwrap();
     for bank in 0..4 {
         submit_input(&cluster, &job, bank, 1).await.unwrap();
     }
-    assert_eq!(list_reported_ids(&cluster, &job).await, ["C96", "C95", "C94"]);
+    assert_eq!(
+        list_reported_ids(&cluster, &job).await,
+        ["C96", "C95", "C94"]
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -19,10 +19,16 @@ fn assert_decision_despite(max_duration_ms: u64, forge_vote: impl Fn(Ballot, u64
         cluster.nodes[forger].is_disk_full = true;
         for step in 0.. {
             let (receiver, now_ms) = (step % quorum_size, cluster.now_ms);
-            assert!(now_ms < max_duration_ms, "undecided at {party_count} parties");
+            assert!(
+                now_ms < max_duration_ms,
+                "undecided at {party_count} parties"
+            );
             let register = cluster.get_registers(receiver).open_registers.get(&key);
             let promised = register.map(|register| register.instance.vote.promised);
-            let votes = vec![(key.clone(), forge_vote(promised.unwrap_or_default(), now_ms))];
+            let votes = vec![(
+                key.clone(),
+                forge_vote(promised.unwrap_or_default(), now_ms),
+            )];
             let receivers = PartySet::from_iter([PartyId(receiver as u8)]);
             cluster.call_party(forger, |registers, context| {
                 registers.send_votes(context, receivers, votes, step % 2 == 0)
@@ -54,7 +60,10 @@ fn higher_rounds_for_single_parties_prevent_no_decision() {
 #[test]
 fn highest_plausible_ballots_prevent_no_decision() {
     assert_decision_despite(30_000, |_, now_ms| {
-        build_promise((BASE_ROUND_LIMIT + now_ms / 1000) as u32, u64::MAX - 1_000_000 + now_ms)
+        build_promise(
+            (BASE_ROUND_LIMIT + now_ms / 1000) as u32,
+            u64::MAX - 1_000_000 + now_ms,
+        )
     });
 }
 

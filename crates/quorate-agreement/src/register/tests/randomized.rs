@@ -8,9 +8,7 @@ use quorate_types::ids::{PartyId, PartySet};
 use rand::Rng;
 
 use crate::register::testing::{ABSENT, Cluster};
-use crate::register::{
-    ProofRequirement, RegisterIndex, RegisterKey, Registers, RemovalKind,
-};
+use crate::register::{ProofRequirement, RegisterIndex, RegisterKey, Registers, RemovalKind};
 
 /// The party counts and thresholds. Quorums overlap least at 4t parties.
 const SIZES: [(usize, usize); 5] = [(4, 1), (3, 1), (4, 1), (8, 2), (11, 3)];

@@ -32,8 +32,9 @@ impl Members {
             // No party reads the proposals of a decided version again.
             known.is_some() || self.verify_proposal(registers, (version, name), value)
         } else if *key == build_decision_key(version) {
-            postcard::from_bytes(value)
-                .is_ok_and(|decision| self.verify_claimed_decision(registers, version, known, &decision))
+            postcard::from_bytes(value).is_ok_and(|decision| {
+                self.verify_claimed_decision(registers, version, known, &decision)
+            })
         } else {
             let verify_signature = |(roster, signature): (Roster, LinkSignature)| {
                 *key == build_signature_key(version, signature.party)
@@ -47,15 +48,22 @@ impl Members {
 
     /// Returns whether `value` is an approved change for the register `key`. The readiness of new parties leaves no
     /// durable evidence, and a decision of release 0.4.0 follows no [`FINAL_MARKER`].
-    pub(in crate::directory) fn is_plausible_decision(&self, key: &RegisterKey, value: &[u8]) -> bool {
+    pub(in crate::directory) fn is_plausible_decision(
+        &self,
+        key: &RegisterKey,
+        value: &[u8],
+    ) -> bool {
         let is_open = |version| {
-            *key == build_decision_key(version) && self.adopted_chain.get_ancestor(version).is_none()
+            *key == build_decision_key(version)
+                && self.adopted_chain.get_ancestor(version).is_none()
         };
         is_decision_key(key)
             && self.get_next_version().is_some_and(is_open)
             && (postcard::from_bytes(value).ok())
                 .and_then(|decision| self.verify_decision(&decision))
-                .is_some_and(|roster| self.is_predecessor_retired || roster.get_epoch() == self.roster.get_epoch())
+                .is_some_and(|roster| {
+                    self.is_predecessor_retired || roster.get_epoch() == self.roster.get_epoch()
+                })
     }
 
     /// An unknown version also needs a final proposal, and a change of the parties this party's own permission.
@@ -79,7 +87,8 @@ impl Members {
                 let Signed { signer, value, .. } = &decision.proposal;
                 let next_key = build_proposal_key(version, *signer, value.position + 1);
                 self.is_permitted(&roster)
-                    && (registers.get_decision(&next_key)).is_some_and(|value| value[..] == FINAL_MARKER)
+                    && (registers.get_decision(&next_key))
+                        .is_some_and(|value| value[..] == FINAL_MARKER)
             }),
         }
     }

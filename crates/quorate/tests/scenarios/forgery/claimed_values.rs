@@ -275,7 +275,12 @@ async fn one_party_cannot_confirm_an_empty_slot() {
     let (cluster, group) = (&Cluster::start_default().await, "jdaily");
     create_open_job(cluster).await;
     for (bank, claim) in (0..).zip(CLAIMS) {
-        forge_claim(cluster, claim, (group, [SLOT_KIND, 0, bank, 0]), SlotValue::Confirmed { nonce: 1 });
+        forge_claim(
+            cluster,
+            claim,
+            (group, [SLOT_KIND, 0, bank, 0]),
+            SlotValue::Confirmed { nonce: 1 },
+        );
     }
     sleep_seconds(10).await;
     assert_eq!(count_decisions(cluster, 0, group, SLOT_KIND), 0);
@@ -308,7 +313,12 @@ async fn one_party_cannot_end_the_slot_of_a_due_job_with_a_false_input() {
         let job = job.unwrap();
         cluster.submit_inputs(&job, 1..3, 1).await;
         let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
-        forge_claim(cluster, claim, ("jdaily", [SLOT_KIND, 0, 3, 0]), SlotValue::Carried(record));
+        forge_claim(
+            cluster,
+            claim,
+            ("jdaily", [SLOT_KIND, 0, 3, 0]),
+            SlotValue::Carried(record),
+        );
         assert_eq!(cluster.wait_for_total(&job).await, 3, "{claim:?}");
     }
 }
@@ -324,7 +334,12 @@ async fn one_party_cannot_end_a_slot_without_its_carried_input() {
         };
         let series = cluster.create_job(&parameters).await.unwrap();
         cluster.submit_inputs(&series, 0..4, 1).await;
-        forge_claim(cluster, claim, ("jhourly@2", [SLOT_KIND, 0, 3, 0]), SlotValue::Closed);
+        forge_claim(
+            cluster,
+            claim,
+            ("jhourly@2", [SLOT_KIND, 0, 3, 0]),
+            SlotValue::Closed,
+        );
         let job = wait_for_occurrence(cluster, &series, 2).await;
         cluster.submit_inputs(&job, 0..3, 1).await;
         assert_eq!(cluster.wait_for_total(&job).await, 4, "{claim:?}");

@@ -179,10 +179,18 @@ async fn one_party_cannot_decide_a_change_whose_withdrawal_is_confirmed() {
     for claim in CLAIMS {
         let cluster = &Cluster::start_default().await;
         let (proposer, deadline) = (&cluster.banks[0], cluster.get_deadline());
-        proposer.propose_roster_change(&change, deadline).await.unwrap();
+        proposer
+            .propose_roster_change(&change, deadline)
+            .await
+            .unwrap();
         proposer.withdraw_roster_change(deadline).await.unwrap();
         // The forger has kept approvals that were in transit.
-        forge_claim(cluster, claim, ("m1", FIRST_INDEX), build_decision(cluster, change.clone()));
+        forge_claim(
+            cluster,
+            claim,
+            ("m1", FIRST_INDEX),
+            build_decision(cluster, change.clone()),
+        );
         sleep_seconds(40).await;
         assert_eq!(count_decisions(cluster, 0, "m1", 0), 0, "{claim:?}");
     }
