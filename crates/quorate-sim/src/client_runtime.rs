@@ -56,6 +56,7 @@ struct State {
     connections: BTreeSet<(ClientId, PartyId)>,
     tasks: BTreeMap<u64, BoxedTask>,
     ready_tasks: BTreeSet<u64>,
+    background_tasks: BTreeSet<u64>,
     events: Vec<Event>,
     processes: BTreeMap<ClientId, Process>,
     /// The key files of all members.
@@ -98,6 +99,7 @@ impl ClientRuntime {
             connections: BTreeSet::new(),
             tasks: BTreeMap::new(),
             ready_tasks: BTreeSet::new(),
+            background_tasks: BTreeSet::new(),
             events: Vec::new(),
             processes: BTreeMap::new(),
             identities,
@@ -132,14 +134,32 @@ impl ClientRuntime {
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_task_with_mode(task, false);
+    }
+
+    /// A task that `is_background` is not counted until [`Self::promote_background_tasks`].
+    pub fn spawn_task_with_mode(
+        &self,
+        task: impl Future<Output = ()> + Send + 'static,
+        is_background: bool,
+    ) {
         let id = self.allocate_id();
         let mut state = self.0.lock();
         state.tasks.insert(id, Box::pin(task));
         state.ready_tasks.insert(id);
+        state.background_tasks.extend(is_background.then_some(id));
+    }
+
+    /// Counts the existing background tasks from now on, and returns whether any was spawned.
+    pub fn promote_background_tasks(&self) -> bool {
+        !std::mem::take(&mut self.0.lock().background_tasks).is_empty()
     }
 
     pub fn get_task_count(&self) -> usize {
-        self.0.lock().tasks.len()
+        let state = self.0.lock();
+        let ids = state.tasks.keys();
+        ids.filter(|id| !state.background_tasks.contains(id))
+            .count()
     }
 
     /// Drops all tasks, which hold handles to this runtime.

@@ -6,8 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use quorate_api::plan::{Closing, Plan};
 use quorate_component::storage::BlobName;
 use quorate_engine::engine::list_snapshot_names;
+use quorate_protocol::party::Party;
 use quorate_types::ids::PartyId;
 
+use crate::channel::find_machines;
 use crate::history::{EventKind, FaultKind};
 use crate::process::{CLOCK_STEP, Machine};
 use crate::simulation::Simulation;
@@ -28,6 +30,8 @@ struct Deletion {
 pub(crate) struct Deletions {
     deletions: Vec<Deletion>,
     pub released_plans: BTreeMap<String, Plan>,
+    /// The jobs whose key epoch a party has deleted.
+    keyless_jobs: BTreeSet<String>,
 }
 
 impl Deletions {
@@ -76,10 +80,9 @@ impl Simulation {
         });
     }
 
-    /// Records an event for each deleted blob and key epoch that a retained job needs.
+    /// Records an event for each deleted blob that a retained job needs.
     pub(crate) fn report_needed_deletions(&self) {
         self.report_early_erasures();
-        self.report_deleted_key_epochs();
         let observed = &self.observer.deletions;
         let uploaded_content = &self.observer.needed_data.uploaded_content;
         let report_deletion =
@@ -117,28 +120,43 @@ impl Simulation {
         }
     }
 
-    /// Records an event for each running party that has deleted the key epoch of an unarchived job of its roster epoch.
-    pub(crate) fn report_deleted_key_epochs(&self) {
-        for (job, plan) in &self.observer.deletions.released_plans {
-            // An archived result consists of shares, and needs no keys.
-            let is_archived = (self.machines.iter().flat_map(Machine::iter_parties))
-                .any(|process| process.is_job_archived(&plan.job.get_id()));
-            let Closing::Run { key_epoch, .. } = plan.closing else {
+    /// Records an event if `party` has deleted the key epoch of a result of which fewer than 2t+1 parties have stored shares.
+    pub(crate) fn observe_key_epochs(&mut self, party: PartyId) {
+        let observed = &self.observer.deletions;
+        let has_deleted_keys = |plan: &Plan, process: &Party| {
+            matches!(plan.closing, Closing::Run { key_epoch, .. } if process.is_key_epoch_deleted(key_epoch))
+                && (plan.closing.find_roster(process.get_roster()))
+                    .is_some_and(|roster| roster.get_epoch() == process.get_roster().get_epoch())
+        };
+        let mut keyless_jobs = Vec::new();
+        for (job, plan) in &observed.released_plans {
+            let Some(process) = (self.machines[party.to_index()].iter_parties()).find(|process| {
+                !observed.keyless_jobs.contains(job) && has_deleted_keys(plan, process)
+            }) else {
                 continue;
             };
-            for (party, machine) in self.list_machines().iter().zip(&self.machines) {
-                let has_deleted_keys = machine.iter_parties().any(|process| {
-                    let roster = process.get_roster();
-                    (plan.closing.find_roster(roster))
-                        .is_some_and(|own| own.get_epoch() == roster.get_epoch())
-                        && process.is_key_epoch_deleted(key_epoch)
+            keyless_jobs.push(job.clone());
+            let (roster, digest) = (process.get_roster(), plan.compute_digest());
+            let has_quorum = |report| {
+                let name = BlobName::Result(digest.derive_report(report));
+                let holders = (find_machines(roster, roster.get_parties()).iter()).filter(|id| {
+                    self.machines[id.to_index()]
+                        .disk
+                        .written_blobs
+                        .contains(&name)
                 });
-                if has_deleted_keys && !is_archived && !self.may_expire_jobs() {
-                    let data = format!("the key epoch of job {job}");
-                    (self.clients).record_event(EventKind::NeededDataDeleted { party, data });
-                }
+                holders.count() >= roster.get_parameters().get_quorum_size()
+            };
+            let is_archived = (self.machines.iter().flat_map(Machine::iter_parties))
+                .any(|process| process.is_job_archived(&plan.job.get_id()));
+            let reports =
+                (self.oracle.0.get(job)).map_or(vec![None], |script| script.list_reports());
+            if !(self.may_expire_jobs() || is_archived && reports.into_iter().all(has_quorum)) {
+                let data = format!("the key epoch of job {job}");
+                (self.clients).record_event(EventKind::NeededDataDeleted { party, data });
             }
         }
+        self.observer.deletions.keyless_jobs.extend(keyless_jobs);
     }
 
     /// Returns the plan of the job `id`, if a party has released a share of its result.

@@ -32,6 +32,7 @@ impl Simulation {
             let machine = &mut self.machines[party.to_index()];
             machine.backup = machine.disk.image.clone();
             machine.backup_start_count = machine.start_count;
+            machine.backup_chain = machine.chain.clone();
         }
     }
 
@@ -87,6 +88,10 @@ impl Simulation {
         let partition = self.start_fault(FaultKind::Partition, rollback.survivors);
         let parties = self.roster.get_parties() - rollback.survivors;
         let restore = self.start_fault(FaultKind::RestoredMachine, parties);
+        for party in parties.iter() {
+            let machine = &mut self.machines[party.to_index()];
+            machine.chain = machine.backup_chain.clone();
+        }
         self.end_fault(restore);
         self.run_for(rollback.partition_duration);
         self.end_fault(partition);

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use quorate_api::plan::{InputRecord, Plan};
 use quorate_math::SharingParameters;
-use quorate_types::ids::{BankId, Digest, PartyId, PlanDigest};
+use quorate_types::ids::{BankId, Digest, PartyId, PartySet, PlanDigest};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::channel::find_machines;
 use crate::list_variant::ListVariant;
 
 /// Everything that the checkers know about one run.
@@ -26,13 +28,42 @@ pub struct History {
 }
 
 impl History {
-    /// Yields n and t of each roster epoch.
-    pub(crate) fn iter_parameters(&self) -> impl Iterator<Item = SharingParameters> {
-        let later = self.events.iter().filter_map(|event| match event.kind {
-            EventKind::PartiesChanged(parameters) => Some(parameters),
+    /// Yields the live epochs at the start of the run and after each change, with the time from which they are live.
+    pub(crate) fn iter_live_epochs(&self) -> impl Iterator<Item = (Duration, Vec<Epoch>)> {
+        let first = Epoch {
+            threshold: self.parameters.threshold,
+            machines: (PartySet::with_all(self.parameters.party_count).iter()).collect(),
+        };
+        let later = self.events.iter().filter_map(|event| match &event.kind {
+            EventKind::LiveEpochsChanged(epochs) => Some((event.time, epochs.clone())),
             _ => None,
         });
-        std::iter::once(self.parameters).chain(later)
+        std::iter::once((Duration::ZERO, vec![first])).chain(later)
+    }
+}
+
+/// The parties of one roster epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Its t.
+    pub threshold: usize,
+    /// The machines that run its parties, under the IDs that faults use.
+    pub machines: Vec<PartyId>,
+}
+
+impl Epoch {
+    /// Returns the epoch of `roster`.
+    pub fn from_roster(roster: &Roster) -> Self {
+        Self {
+            threshold: roster.get_parameters().threshold,
+            machines: find_machines(roster, roster.get_parties()).iter().collect(),
+        }
+    }
+
+    /// Returns whether 2t+1 of its machines are not among the `unresponsive` ones.
+    pub(crate) fn has_quorum(&self, unresponsive: PartySet) -> bool {
+        let responsive = (self.machines.iter()).filter(|&&id| !unresponsive.contains(id));
+        responsive.count() > 2 * self.threshold
     }
 }
 
@@ -60,8 +91,8 @@ impl InputSeed {
 pub enum EventKind {
     /// All parties have stopped, and start with the next compiler version. Unfinished jobs start again.
     CompilerUpgraded,
-    /// A change of the parties was proposed, which leads to these n and t.
-    PartiesChanged(SharingParameters),
+    /// A change of the parties was decided, or an epoch has retired. A job may now need a quorum of each of these epochs.
+    LiveEpochsChanged(Vec<Epoch>),
     /// A finished report of a set is running again.
     ReportRestarted {
         /// The ID of the set.

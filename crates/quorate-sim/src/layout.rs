@@ -45,6 +45,7 @@ impl Simulation {
             return;
         }
         machine.chain = chain.clone();
+        self.observe_live_epochs(&chain);
         self.observe_retirement(id);
         let machine = &mut self.machines[id.to_index()];
         for roster in chain.iter_retired_epochs() {

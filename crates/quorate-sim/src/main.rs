@@ -89,11 +89,13 @@ fn main() -> ExitCode {
                 jobs,
                 faults,
                 rollbacks,
+                party_changes,
                 ..
             } = Scenario::from_seed(seed);
             println!("{config:?}");
             jobs.iter().for_each(|job| println!("{job:?}"));
             faults.iter().for_each(|fault| println!("{fault:?}"));
+            (party_changes.iter()).for_each(|change| println!("{change:?}"));
             rollbacks
                 .iter()
                 .for_each(|rollback| println!("{rollback:?}"));

@@ -148,7 +148,6 @@ impl Simulation {
             corrupted_count: corrupted.len(),
             successor,
         };
-        self.report_deleted_key_epochs();
         let observed = &mut self.observer.needed_data;
         observed.retired_epoch_count = retired_count;
         observed.erasures.push(erasure);

@@ -12,7 +12,7 @@ use quorate_engine::engine::{self, Body, PieceKind, PoolBody, list_snapshot_name
 use quorate_evaluation::dealing::SegmentId;
 use quorate_evaluation::evaluation::TAG_BYTES;
 use quorate_math::{Field, ShareIndex, reconstruct_vector};
-use quorate_protocol::host::Role;
+use quorate_protocol::host::{Chain, Role};
 use quorate_protocol::message::Message;
 use quorate_transfer::transfer::Assembly;
 use quorate_types::ids::{ClientId, Digest, PartyId, PartySet, PlanDigest};
@@ -23,7 +23,7 @@ use crate::channel::{find_machines, find_party};
 use crate::config::PlantedBug;
 use crate::deletions::Deletions;
 use crate::event::START_TIMESTAMP;
-use crate::history::{DealingFault, Event, EventKind};
+use crate::history::{DealingFault, Epoch, Event, EventKind};
 use crate::needed_data::NeededData;
 use crate::planted::CleartextSearcher;
 use crate::simulation::Simulation;
@@ -59,6 +59,8 @@ pub struct Observer {
     reported_plans: BTreeSet<PlanDigest>,
     reported_failures: BTreeSet<String>,
     ended_jobs: BTreeSet<String>,
+    /// The number of changes of the parties and of retirements in the latest chain.
+    epoch_step_count: usize,
 }
 
 impl Simulation {
@@ -108,6 +110,17 @@ impl Simulation {
                             name => image.blobs.contains_key(&name) || is_archived(job),
                         })
                 })
+    }
+
+    /// Records the live epochs of `chain`, unless another machine has stored it or a later one.
+    pub(crate) fn observe_live_epochs(&mut self, chain: &Chain) {
+        let change_count = chain.get_roster().iter_epochs().count() - 1;
+        let step_count = change_count + chain.iter_retired_epochs().count();
+        if step_count > self.observer.epoch_step_count {
+            self.observer.epoch_step_count = step_count;
+            let epochs = (chain.iter_live_epochs()).map(|roster| Epoch::from_roster(&roster));
+            (self.clients).record_event(EventKind::LiveEpochsChanged(epochs.collect()));
+        }
     }
 
     /// Reports planted amounts in `data`, which is a `kind` of data at a party.

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::channel::find_machines;
-use crate::history::{EventKind, FaultKind};
+use crate::history::{Epoch, FaultKind};
 use crate::schedule::ScheduledFault;
 use crate::simulation::Simulation;
 use crate::workload::{NO_DEADLINE, Workload};
@@ -36,6 +36,8 @@ pub struct PartyChange {
     pub silent_banks: BankSet,
     /// Whether the change does not wait for them.
     pub drops_unapproved_inputs: bool,
+    /// The banks that may be cut off until the jobs have ended. The change and their approvals may outlast the jobs.
+    pub cut_off_banks: BankSet,
 }
 
 impl PartyChange {
@@ -107,33 +109,51 @@ pub(crate) fn draw_party_changes(
             changes.push(change);
         }
     }
-    restrict_faults(faults, &rosters);
+    let rekeyed = PartySet::from_iter(changes.iter().flat_map(|change| change.rekeyed.iter()));
+    restrict_faults(faults, &rosters, rekeyed);
+    let cut_off_machines = (faults.iter())
+        .filter(|fault| is_lasting_cut(fault))
+        .flat_map(|fault| fault.parties.iter());
+    let cut_off_banks = BankSet::from_indices(cut_off_machines.map(PartyId::to_index));
+    for change in &mut changes {
+        change.cut_off_banks = cut_off_banks.clone();
+    }
     changes
 }
 
-fn restrict_faults(faults: &mut Vec<ScheduledFault>, rosters: &[Roster]) {
+/// Returns whether `fault` cuts off machines and their banks' clients for good.
+fn is_lasting_cut(fault: &ScheduledFault) -> bool {
+    fault.end.is_none() && matches!(fault.kind, FaultKind::Partition | FaultKind::OneWayCut)
+}
+
+fn restrict_faults(faults: &mut Vec<ScheduledFault>, rosters: &[Roster], rekeyed: PartySet) {
     let parameters = || rosters.iter().map(Roster::get_parameters);
     let threshold = parameters().map(|epoch| epoch.threshold).min().unwrap_or(0);
-    let slack = parameters()
-        .map(|epoch| epoch.party_count - epoch.get_quorum_size())
-        .min()
-        .unwrap_or(0);
     let is_damaging =
         |kind| FaultKind::DAMAGING.contains(&kind) || kind == FaultKind::CorruptedMemory;
     let damaged = (faults.iter().filter(|fault| is_damaging(fault.kind)))
         .flat_map(|fault| fault.parties.iter());
     let damaged = PartySet::from_iter(PartySet::from_iter(damaged).iter().take(threshold));
-    // Whatever moves to new parties is stored as shares, of which t+1 must remain.
-    let absent_count = if damaged.is_empty() {
-        slack
-    } else {
-        slack.min(threshold - damaged.len())
+    let tolerates_absence = |roster: &Roster, absent: PartySet| {
+        let (epoch, machines) = (
+            Epoch::from_roster(roster),
+            find_machines(roster, roster.get_parties()),
+        );
+        // Whatever moves to new parties is stored as shares, of which t+1 must remain.
+        let loss_count = (absent & machines).len() + (damaged & machines).len();
+        epoch.has_quorum(absent) && (damaged.is_empty() || loss_count <= epoch.threshold)
     };
     let is_absence =
         |fault: &ScheduledFault| fault.end.is_none() && fault.kind != FaultKind::LinkCut;
-    let absent =
+    let candidates =
         (faults.iter().filter(|fault| is_absence(fault))).flat_map(|fault| fault.parties.iter());
-    let absent = PartySet::from_iter(PartySet::from_iter(absent).iter().take(absent_count));
+    let mut absent = PartySet::default();
+    for machine in PartySet::from_iter(candidates).iter() {
+        let extended = absent | PartySet::from_iter([machine]);
+        if (rosters.iter()).all(|roster| tolerates_absence(roster, extended)) {
+            absent = extended;
+        }
+    }
     for fault in faults.iter_mut() {
         let delay = fault.start * (rosters.len() as u32 - 1);
         (fault.start, fault.end) = (fault.start + delay, fault.end.map(|end| end + delay));
@@ -147,13 +167,11 @@ fn restrict_faults(faults: &mut Vec<ScheduledFault>, rosters: &[Roster]) {
             FaultKind::FastClock | FaultKind::SlowClock => {
                 fault.parties.iter().take(threshold).collect()
             }
-            kind if is_absence(fault) => {
-                // A bank that is cut off for good could not approve that its inputs move.
-                fault.kind = if kind == FaultKind::Freeze {
-                    kind
-                } else {
-                    FaultKind::Kill
-                };
+            _ if is_absence(fault) => {
+                // The jobs with an input of a bank fail until it approves with its new key (`docs/members.md`).
+                if is_lasting_cut(fault) && !(fault.parties & absent & rekeyed).is_empty() {
+                    fault.kind = FaultKind::Kill;
+                }
                 fault.parties & absent
             }
             _ => fault.parties,
@@ -175,7 +193,9 @@ impl Simulation {
             steps.push((change.clone(), roster_change));
         }
         if !steps.is_empty() {
-            (self.clients).spawn_task(self.get_workload().change_parties(steps));
+            let may_wait = (changes.iter()).any(|change| !change.cut_off_banks.is_empty());
+            (self.clients)
+                .spawn_task_with_mode(self.get_workload().change_parties(steps), may_wait);
         }
     }
 
@@ -193,7 +213,7 @@ impl Simulation {
     /// Lets `bank` approve the latest roster.
     pub fn start_approval(&mut self, bank: BankId) {
         let fingerprint = self.get_latest_roster().get_fingerprint();
-        self.get_workload().start_approval(bank, fingerprint);
+        self.get_workload().start_approval(bank, fingerprint, false);
     }
 
     /// Returns the latest roster in the chain file of any machine.
@@ -221,15 +241,19 @@ impl Simulation {
 }
 
 impl Workload {
-    fn start_approval(&self, bank: BankId, fingerprint: Digest) {
+    fn start_approval(&self, bank: BankId, fingerprint: Digest, may_be_cut_off: bool) {
         let client = self.start_client(self.roster.get_bank_member(bank).expect("the bank exists"));
-        self.runtime.spawn_task(async move {
-            let deadline = client.compute_deadline(APPROVAL_TIMEOUT);
+        let approval = async move {
+            let deadline = match may_be_cut_off {
+                true => NO_DEADLINE,
+                false => client.compute_deadline(APPROVAL_TIMEOUT),
+            };
             client
                 .approve_roster_change(fingerprint, deadline)
                 .await
                 .expect("the bank approves");
-        });
+        };
+        self.runtime.spawn_task_with_mode(approval, may_be_cut_off);
     }
 
     async fn propose_competing_change(self, proposer: MemberId, change: RosterChange) {
@@ -254,12 +278,10 @@ impl Workload {
                 .propose_roster_change(&change, NO_DEADLINE)
                 .await
                 .expect("the change is valid");
-            self.runtime
-                .record_event(EventKind::PartiesChanged(roster.get_parameters()));
             let fingerprint = roster.get_fingerprint();
             for bank in self.roster.get_banks().iter() {
                 if !script.silent_banks.contains(bank) {
-                    self.start_approval(bank, fingerprint);
+                    self.start_approval(bank, fingerprint, script.cut_off_banks.contains(bank));
                 }
             }
             proposer

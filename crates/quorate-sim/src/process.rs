@@ -42,6 +42,7 @@ pub enum ProcessEvent {
 pub struct Machine {
     pub disk: Disk,
     pub backup: DiskImage,
+    pub backup_chain: Chain,
     pub host: Option<Host>,
     /// By epoch, the open stores and endpoints of the process.
     pub roles: BTreeMap<Digest, Role>,
@@ -74,6 +75,7 @@ impl Machine {
         Self {
             disk,
             backup: DiskImage::default(),
+            backup_chain: chain.clone(),
             host: None,
             roles: BTreeMap::new(),
             chain,
@@ -195,6 +197,7 @@ impl Simulation {
                 }
                 host.handle_tick(now);
                 self.observe_dealing_faults(id);
+                self.observe_key_epochs(id);
             }
             ProcessEvent::Network(peer, signal) => _ = self.deliver_signal(id, now, peer, signal),
             ProcessEvent::Party(epoch, mut event) => {

@@ -134,8 +134,6 @@ impl Scenario {
         self.jobs.iter_mut().for_each(|job| job.delay += delay);
         Self {
             party_changes: draw_party_changes(roster, &mut self.faults, self.seed),
-            is_timed: false,
-            rollbacks: Vec::new(),
             ..self
         }
     }
@@ -224,7 +222,6 @@ impl Scenario {
                 job.shape.counterparty_count += 1000;
                 job.shape.top_count = job.shape.top_count.min(5);
             }
-            shorten_layers(&mut config, 5);
         }
         if focus == Focus::Mixed {
             add_corrections(&mut jobs, seed);
@@ -381,10 +378,14 @@ impl Scenario {
                     .for_each(|id| simulation.end_fault(id)),
             }
         }
-        let history = simulation.finish_run_except(is_expected)?;
+        let mut history = simulation.finish_run_except(is_expected)?;
         active_faults
             .into_values()
             .for_each(|id| simulation.end_fault(id));
+        // A change of the parties may have waited for the approval of a bank that was cut off.
+        if simulation.clients.promote_background_tasks() {
+            history = simulation.finish_run_except(is_expected)?;
+        }
         simulation.run_until(
             "all parties are repaired",
             REPAIR_TIMEOUT,
@@ -397,6 +398,7 @@ impl Scenario {
     fn run_rollbacks(&self) -> Result<(), RunError> {
         let mut simulation = Simulation::new(self.config.clone(), self.seed);
         (self.jobs.iter()).for_each(|job| simulation.start_job(job.clone()));
+        simulation.start_party_changes(&self.party_changes);
         simulation.run_for(self.backup_time);
         simulation.take_backup(PartySet::with_all(self.config.parameters.party_count));
         (self.rollbacks.iter()).for_each(|rollback| simulation.apply_rollback(rollback));

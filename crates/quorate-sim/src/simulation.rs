@@ -316,7 +316,7 @@ impl Simulation {
     }
 
     /// Like [`Self::finish_run`], without the violations for which `is_expected` returns true.
-    pub(crate) fn finish_run_except(
+    pub fn finish_run_except(
         &mut self,
         is_expected: &mut dyn FnMut(&Violation) -> bool,
     ) -> Result<History, RunError> {

@@ -347,8 +347,6 @@ impl Workload {
             let outcome =
                 match result.map(|result| result.inspect_err(|error| tracing::info!(%error))) {
                     Some(Ok(_)) => SubmitOutcome::Saved,
-                    // The parties may have saved the input before they refused the key.
-                    Some(Err(_)) if self.roster.get_version() > 0 => SubmitOutcome::Unknown,
                     Some(Err(error)) if error.get_exit_status() != 3 => SubmitOutcome::Refused,
                     _ => SubmitOutcome::Unknown,
                 };

@@ -225,7 +225,7 @@ fn check_refusals(history: &History) -> Vec<String> {
 mod tests {
     use quorate_math::SharingParameters;
     use quorate_sim::checker::Oracle;
-    use quorate_sim::history::{Event, FaultKind, Submission};
+    use quorate_sim::history::{Epoch, Event, FaultKind, Submission};
     use quorate_types::ids::PartyId;
 
     use super::*;
@@ -315,8 +315,8 @@ mod tests {
     }
 
     #[test]
-    fn a_change_of_the_parties_adds_5_seconds_to_the_limit_of_the_jobs_that_meet_it() {
-        for (change_seconds, end_seconds, expected_count) in [(22, 31, 0), (22, 32, 1), (15, 27, 1)]
+    fn a_change_of_the_parties_does_not_extend_the_limit_of_a_job() {
+        for (change_seconds, end_seconds, expected_count) in [(22, 26, 0), (22, 27, 1), (15, 27, 1)]
         {
             let mut recording = create_recording();
             add_job(&mut recording, "first", 0..2);
@@ -329,7 +329,10 @@ mod tests {
             );
             add_event(&mut recording, 4, EventKind::FaultEnded { id });
             add_job(&mut recording, "second", 20..end_seconds);
-            let change = EventKind::PartiesChanged(recording.history.parameters);
+            let change = EventKind::LiveEpochsChanged(vec![Epoch {
+                threshold: 1,
+                machines: vec![PartyId(0), PartyId(1), PartyId(3)],
+            }]);
             add_event(&mut recording, change_seconds, change);
             recording.history.events.sort_by_key(|event| event.time);
             assert_eq!(check_recording(recording).violations.len(), expected_count);

@@ -47,7 +47,7 @@ pub fn inspect_copies(
     else {
         return;
     };
-    let (id, run) = (job.job.get_id(), run.clone());
+    let (id, job, run) = (job.job.get_id(), job.clone(), run.clone());
     let event = EventKind::InputInspected {
         job: id.to_string(),
         bank: receipt.bank,
@@ -61,10 +61,14 @@ pub fn inspect_copies(
     run.tasks.clone().spawn(async move {
         let desk = &run.testbed.desk;
         let status = desk.get_status(&id, desk.compute_deadline(CALL_TIMEOUT));
-        if (status.await)
-            .is_ok_and(|status| !matches!(status.state, JobState::Finished | JobState::Failed))
-        {
-            run.recorder.record_event(event);
+        match status.await {
+            Ok(status) if matches!(status.state, JobState::Finished | JobState::Failed) => {}
+            Err(error) if job.is_expiry(&run, &error) => {}
+            Ok(_) => run.recorder.record_event(event),
+            Err(error) => {
+                (run.recorder).report_anomaly(format!("{id}: reading the status: {error}"));
+                run.recorder.record_event(event);
+            }
         }
     });
 }

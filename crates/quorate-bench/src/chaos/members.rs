@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorate::cluster::MemberChanges;
 use quorate_client::NetworkClient;
-use quorate_sim::history::EventKind;
+use quorate_sim::history::{Epoch, EventKind};
 use quorate_sim::members::change_roster;
 use quorate_types::ids::BankId;
 use quorate_types::roster::Roster;
@@ -77,8 +77,9 @@ async fn add_and_remove_bank(run: &Run, random: &mut impl Rng) -> anyhow::Result
     };
     let change_parties = async |changes: MemberChanges| {
         let roster = run.testbed.change_members(&changes, CALL_TIMEOUT).await?;
-        run.recorder
-            .record_event(EventKind::PartiesChanged(roster.get_parameters()));
+        // No client sees the retirement, so the previous epoch counts as live until the next change.
+        let epochs = (roster.iter_epochs().take(2)).map(|epoch| Epoch::from_roster(&epoch));
+        (run.recorder).record_event(EventKind::LiveEpochsChanged(epochs.collect()));
         eprintln!(
             "roster version {} has {} parties",
             roster.get_version(),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::programs::JobShape;
 
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// A party counts as recovering for this long after its fault. A silent link is redialed within it.
 pub const RECOVERY_TIME: Duration = Duration::from_secs(5);
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use quorate_api::refusal::Refusal;
 use quorate_client::{ClientError, NetworkClient};
 use quorate_sim::history::{EventKind, InputSeed, Submission, SubmitOutcome};
@@ -29,6 +30,8 @@ pub struct Submitter {
     job: CreatedJob,
     bank: BankId,
     seed: u64,
+    /// The input of each call so far.
+    attempted_inputs: Mutex<Vec<InputSeed>>,
 }
 
 impl Submitter {
@@ -38,6 +41,7 @@ impl Submitter {
             job,
             bank,
             seed,
+            attempted_inputs: Mutex::default(),
         }
     }
 
@@ -87,6 +91,12 @@ impl Submitter {
             )
         };
         get_keys(specification.roster_version) != get_keys(chain.get_version())
+    }
+
+    /// Returns whether more than one call has submitted `input`.
+    fn is_repeated(&self, input: InputSeed) -> bool {
+        let inputs = self.attempted_inputs.lock();
+        inputs.iter().filter(|&&other| other == input).count() > 1
     }
 
     fn report_error(&self, error: &anyhow::Error) {
@@ -175,6 +185,7 @@ impl Submitter {
             let job = job.with_restatement_consent(true);
             let values = self.job.shape.generate_values(self.bank, input);
             let values = record_list(&self.run, &job).select_amounts(&values);
+            self.attempted_inputs.lock().push(input);
             (client.submit_input(&job, values, is_replacement, deadline)).await
         });
         let outcome = match submission.await {
@@ -188,7 +199,9 @@ impl Submitter {
             }
             // A new key does not recognize the amounts that its predecessor has submitted.
             Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::AlreadySubmitted(_)))
-                if self.run.options.chaos.change_parties && self.has_new_key(client) =>
+                if self.run.options.chaos.change_parties
+                    && self.has_new_key(client)
+                    && self.is_repeated(input) =>
             {
                 SubmitOutcome::Unknown
             }

@@ -6,39 +6,49 @@ use std::time::Duration;
 
 use quorate_types::ids::PartySet;
 
-use crate::history::{EventKind, FaultKind, History};
+use crate::history::{Epoch, EventKind, FaultKind, History};
 
-/// Returns the maximal periods in which 2t+1 parties were free of faults for `recovery_time`.
+/// What can gain or lose a quorum.
+enum Change {
+    /// The parties that the fault with this ID makes unresponsive from now on.
+    Fault(u64, PartySet),
+    Epochs(Vec<Epoch>),
+}
+
+/// Returns the maximal periods in which 2t+1 parties of each live epoch were free of faults for `recovery_time`.
 pub(super) fn list_quorum_periods(
     history: &History,
     recovery_time: Duration,
 ) -> Vec<Range<Duration>> {
-    let mut changes = Vec::new();
+    let mut changes = Vec::from_iter(
+        (history.iter_live_epochs()).map(|(time, epochs)| (time, Change::Epochs(epochs))),
+    );
     for event in &history.events {
         match &event.kind {
             EventKind::FaultStarted { id, parties, .. } => {
-                changes.push((event.time, *id, parties.iter().copied().collect()));
+                let parties = parties.iter().copied().collect();
+                changes.push((event.time, Change::Fault(*id, parties)));
             }
             EventKind::FaultEnded { id } => {
-                changes.push((event.time + recovery_time, *id, PartySet::default()));
+                let change = Change::Fault(*id, PartySet::default());
+                changes.push((event.time + recovery_time, change));
             }
             _ => {}
         }
     }
-    changes.sort_by_key(|&(time, ..)| time);
+    changes.sort_by_key(|&(time, _)| time);
 
-    let slack = (history
-        .iter_parameters()
-        .map(|epoch| epoch.party_count - epoch.get_quorum_size()))
-    .fold(usize::MAX, usize::min);
-    let mut faults = BTreeMap::new();
+    let (mut faults, mut live_epochs) = (BTreeMap::new(), Vec::new());
     let mut periods = Vec::new();
-    let mut period_start = Some(Duration::ZERO);
-    for (time, id, parties) in changes {
-        faults.insert(id, parties);
+    let mut period_start = None;
+    for (time, change) in changes {
+        match change {
+            Change::Fault(id, parties) => _ = faults.insert(id, parties),
+            Change::Epochs(epochs) => live_epochs = epochs,
+        }
         faults.retain(|_, parties| !parties.is_empty());
         let unresponsive: PartySet = faults.values().flat_map(|parties| parties.iter()).collect();
-        if unresponsive.len() <= slack {
+        if (live_epochs.iter()).all(|epoch| epoch.has_quorum(unresponsive)) {
             period_start.get_or_insert(time);
         } else if let Some(start) = period_start.take() {
             periods.push(start..time);
@@ -50,6 +60,21 @@ pub(super) fn list_quorum_periods(
         .map_or(Duration::ZERO, |event| event.time);
     periods.extend(period_start.map(|start| start..run_end));
     periods
+}
+
+/// Returns the greatest t of the epochs that were live at any time of `period`.
+pub(super) fn find_max_threshold(history: &History, period: Range<Duration>) -> usize {
+    let mut max_threshold = 0;
+    for (time, epochs) in (history.iter_live_epochs()).take_while(|(time, _)| *time <= period.end) {
+        let earlier_threshold = if time <= period.start {
+            0
+        } else {
+            max_threshold
+        };
+        max_threshold =
+            (epochs.iter().map(|epoch| epoch.threshold)).fold(earlier_threshold, usize::max);
+    }
+    max_threshold
 }
 
 /// Returns the periods in which more than t parties had corrupted memory, which no promise covers.

@@ -1,15 +1,15 @@
 //! P2: a saved input is durable at 2t+1 parties, and is not lost.
 
-use super::availability::list_unlocatable_periods;
+use std::time::Duration;
+
+use quorate_types::ids::BankId;
+
+use super::availability::{find_max_threshold, list_unlocatable_periods};
 use super::job_record::Jobs;
 use super::removed_banks::collect_removals;
 use crate::history::{EventKind, History};
 
 pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
-    let threshold = history
-        .iter_parameters()
-        .map(|epoch| epoch.threshold)
-        .fold(0, usize::max);
     let mut violations = Vec::new();
     for event in &history.events {
         if let EventKind::InputInspected {
@@ -28,17 +28,21 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     let unlocatable_periods = list_unlocatable_periods(history);
     let removals = collect_removals(history);
     for (id, job) in jobs {
-        let may_be_removed = |bank: &_| {
-            removals
-                .get(bank)
-                .is_some_and(|removal| Some(removal.started_at) <= job.ended_at)
+        let may_be_removed = |bank: &BankId| {
+            removals.get(bank).is_some_and(|removal| {
+                (job.closed_at).is_none_or(|closed_at| removal.started_at <= closed_at)
+            })
         };
         let mut saved_times = job.get_saved_times();
         saved_times.retain(|bank, _| !may_be_removed(bank));
         // A restatement needs every bank of its source.
         let source = job.restatement.and_then(|(source, _)| jobs.get(source));
-        let may_lack_bank = (source.iter().flat_map(|source| &source.results))
-            .any(|(banks, _)| banks.iter().any(may_be_removed));
+        let lacks_removed_bank = |reason: &str| {
+            let mut banks =
+                (source.iter().flat_map(|source| &source.results)).flat_map(|(banks, _)| *banks);
+            let (_, missing_names) = reason.split_once("; missing: ").unwrap_or_default();
+            banks.any(|bank| may_be_removed(bank) && missing_names == bank.to_string())
+        };
         for (banks, _) in &job.results {
             let missing = saved_times.keys().filter(|bank| {
                 !banks.contains(bank)
@@ -53,10 +57,14 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
         let may_exhaust_attempts = unlocatable_periods
             .iter()
             .any(|period| Some(period.start) <= job.ended_at && job.created_at <= Some(period.end));
+        let lifetime = job.created_at.unwrap_or_default()..job.closed_at.unwrap_or(Duration::MAX);
         if let Some(reason) = job.failure
-            && saved_times.len() >= job.restatement.map_or(threshold + 2, |_| 1)
+            && saved_times.len()
+                >= job
+                    .restatement
+                    .map_or(find_max_threshold(history, lifetime) + 2, |_| 1)
             && !may_exhaust_attempts
-            && !may_lack_bank
+            && !lacks_removed_bank(reason)
             && !job.may_be_cancelled
         {
             violations.push(format!(

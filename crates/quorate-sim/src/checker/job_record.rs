@@ -38,6 +38,8 @@ pub(super) struct JobRecord<'a> {
     pub may_be_cancelled: bool,
     pub is_cancelled: bool,
     pub failure: Option<&'a str>,
+    /// When a client first learned that the plan is decided.
+    pub closed_at: Option<Duration>,
     /// When the first result or failure reached a client.
     pub ended_at: Option<Duration>,
 }
@@ -111,6 +113,16 @@ impl JobRecord<'_> {
 pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
     let (mut jobs, removals) = (Jobs::new(), collect_removals(history));
     for event in &history.events {
+        if let EventKind::PlanReported { job, .. }
+        | EventKind::StatusReceived { job, .. }
+        | EventKind::ResultReceived { job, .. }
+        | EventKind::JobFailed { job, .. } = &event.kind
+        {
+            jobs.entry(job)
+                .or_default()
+                .closed_at
+                .get_or_insert(event.time);
+        }
         match &event.kind {
             EventKind::JobCreated {
                 job,

@@ -1,14 +1,10 @@
 //! P3: while a quorum is responsive, a job takes at most 3 times its no-fault time.
 
-use std::time::Duration;
-
 use super::availability::list_quorum_periods;
 use super::job_record::Jobs;
-use crate::history::{EventKind, History};
+use crate::history::History;
 
 pub(super) const MAX_SLOWDOWN: u32 = 3;
-/// A change of the parties may add this much to a job that is due at its seal, or whose inputs it moves.
-const MAX_CHANGE_PAUSE: Duration = Duration::from_secs(5);
 
 pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
     let periods = list_quorum_periods(history, history.recovery_time);
@@ -19,15 +15,7 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
             continue;
         };
         let start_time = job.get_start_time(history.bank_count);
-        let mut limit = start_time.unwrap_or(due_at) + no_fault_time * MAX_SLOWDOWN;
-        let meets_change = history.events.iter().any(|event| {
-            matches!(event.kind, EventKind::PartiesChanged(_))
-                && due_at < event.time + MAX_CHANGE_PAUSE
-                && event.time < limit + MAX_CHANGE_PAUSE
-        });
-        if meets_change {
-            limit += MAX_CHANGE_PAUSE;
-        }
+        let limit = start_time.unwrap_or(due_at) + no_fault_time * MAX_SLOWDOWN;
         let is_promised = periods
             .iter()
             .any(|period| period.start <= due_at && limit <= period.end);

@@ -1,12 +1,13 @@
 //! The checkers on histories that are written by hand.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
 use quorate_sim::checker::{Oracle, Property, check_history};
 use quorate_sim::history::{
-    Event, EventKind, FaultKind, History, InputSeed, Submission, SubmitOutcome,
+    Epoch, Event, EventKind, FaultKind, History, InputSeed, Submission, SubmitOutcome,
 };
 use quorate_sim::list_variant::{JobLists, ListVariant};
 use quorate_types::ids::{BankId, BankSet, Digest, PartyId, PartySet, PlanDigest};
@@ -471,5 +472,101 @@ fn an_occurrence_must_have_the_newest_saved_input_within_the_maximum_age() {
             expected,
             "{occurrence} {source:?}"
         );
+    }
+}
+
+#[test]
+fn a_removal_excuses_a_missing_input_only_if_the_job_may_have_been_open() {
+    for (status_seconds, expected) in [(2, vec![Property::DurableInput]), (4, vec![])] {
+        let status = EventKind::StatusReceived {
+            job: JOB.into(),
+            requested_at: Duration::from_secs(status_seconds),
+            layer: 1,
+            committed_layer: 0,
+        };
+        let removal = EventKind::RemovalStarted { bank: BankId(3) };
+        let events = [
+            (status_seconds, status),
+            (3, removal),
+            build_result(5, 3, 3),
+        ];
+        assert_eq!(check_events(events), expected);
+    }
+}
+
+#[test]
+fn a_removal_excuses_only_the_failure_of_a_restatement_that_names_the_bank() {
+    for (reason, expected) in [
+        ("3 banks are included; missing: bank-04", vec![]),
+        (
+            "3 banks are included; missing: bank-02",
+            vec![Property::DurableInput],
+        ),
+        ("an input is lost", vec![Property::DurableInput]),
+    ] {
+        let (job, bank) = ("restatement".to_owned(), BankId(0));
+        let correction = Submission {
+            id: 1,
+            job: job.clone(),
+            bank,
+            input: InputSeed(2),
+            is_replacement: false,
+        };
+        let restatement = [
+            EventKind::OccurrenceRestated {
+                job: job.clone(),
+                source_job: JOB.into(),
+                bank,
+            },
+            EventKind::SubmitStarted(correction.clone()),
+            EventKind::SubmitEnded(correction, SubmitOutcome::Saved),
+            EventKind::RemovalStarted { bank: BankId(3) },
+            EventKind::JobFailed {
+                job,
+                reason: reason.into(),
+            },
+        ];
+        let events = (4..).zip(restatement).chain([build_result(3, 4, 4)]);
+        assert_eq!(check_events(events), expected, "{reason}");
+    }
+}
+
+/// Returns the event that the epochs with these thresholds and ranges of machines are live.
+fn build_epochs(seconds: u64, epochs: &[(usize, Range<u8>)]) -> (u64, EventKind) {
+    let epochs = epochs.iter().map(|(threshold, machines)| Epoch {
+        threshold: *threshold,
+        machines: machines.clone().map(PartyId).collect(),
+    });
+    (seconds, EventKind::LiveEpochsChanged(epochs.collect()))
+}
+
+#[test]
+fn the_time_limit_applies_while_each_live_epoch_has_a_quorum() {
+    // Machines 0 and 1 are down from second 2 on.
+    for (epochs, is_promised) in [
+        (vec![(1, 0..5)], true),
+        (vec![(1, 2..5)], true),
+        (vec![(1, 2..5), (1, 0..4)], false),
+        (vec![(2, 0..6)], false),
+    ] {
+        let changes = [build_epochs(0, &epochs), build_epochs(50, &[(1, 0..3)])];
+        let events = changes.into_iter().chain(build_outage(2, 100));
+        assert_eq!(
+            check_events(events.chain([build_result(8, 4, 4)])),
+            Vec::from_iter(is_promised.then_some(Property::Timeliness)),
+            "{epochs:?}"
+        );
+    }
+}
+
+#[test]
+fn a_higher_threshold_excuses_a_failure_only_during_its_epoch() {
+    for (change_seconds, expected) in [(2, vec![]), (4, vec![Property::DurableInput])] {
+        let failure = EventKind::JobFailed {
+            job: JOB.into(),
+            reason: "test".into(),
+        };
+        let events = [build_epochs(change_seconds, &[(2, 0..5)]), (3, failure)];
+        assert_eq!(check_submissions(3, events), expected);
     }
 }

@@ -1,6 +1,8 @@
 //! Named scenarios, seeds and checkers of the simulator.
 
 mod altered_clients;
+mod change_pauses;
+mod change_seeds;
 mod checker;
 mod chunked_filter;
 mod clocks;

@@ -4,12 +4,14 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use quorate_math::SharingParameters;
-use quorate_sim::checker::measure_job_times;
+use quorate_sim::checker::{Property, measure_job_times};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, FIRST_DEALT_SEED, FIRST_PROGRAM_SEED, JobScript, Scenario};
 use quorate_types::ids::BankSet;
 
-use crate::common::{TestResult, select_parties, start_cluster};
+use crate::common::{
+    SERIAL_REPORTS_SEED, TestResult, assert_no_late_jobs, select_parties, start_cluster,
+};
 
 const PARTY_COUNT: u8 = 4;
 const JOB_COUNT: u32 = 12;
@@ -109,20 +111,29 @@ fn a_budget_below_one_job_admits_one_job_at_a_time() -> TestResult {
     Ok(())
 }
 
-#[test]
-#[should_panic(expected = "property: Resumption")]
-#[ignore = "second tier"]
-fn jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume() {
-    for is_dealt in [false, true] {
-        let mut simulation =
-            start_cluster(build_config(is_dealt, 1), 3).expect("the cluster starts");
-        for index in 0..2 * JOB_COUNT {
+/// Runs equal jobs with one deadline, of which the budget admits one at a time.
+fn run_queued_jobs(is_dealt: bool, job_count: u32, max_job_time: Duration) {
+    assert_no_late_jobs(Property::Resumption, max_job_time, |is_late| {
+        let mut simulation = start_cluster(build_config(is_dealt, 1), 3)?;
+        for index in 0..job_count {
             simulation.start_job(build_job(&format!("job-{index}"), 20, Duration::ZERO));
         }
-        simulation
-            .finish_run()
-            .expect("the run keeps every promise");
-    }
+        simulation.finish_run_except(is_late)
+    });
+}
+
+#[test]
+#[should_panic(expected = "late jobs")]
+#[ignore = "second tier"]
+fn jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume() {
+    run_queued_jobs(false, 2 * JOB_COUNT, Duration::from_secs(45));
+}
+
+#[test]
+#[should_panic(expected = "late jobs")]
+#[ignore = "second tier"]
+fn dealt_jobs_that_queue_under_a_small_budget_start_within_the_time_to_resume() {
+    run_queued_jobs(true, 3 * JOB_COUNT, Duration::from_secs(55));
 }
 
 /// The seed has memory for one of three programs, which take 37 s one after another.
@@ -144,12 +155,35 @@ fn dropped_corrections_do_not_stall_a_report_after_its_admission() {
         .expect("the run keeps every promise");
 }
 
+fn run_serial_reports(scenario: Scenario, max_job_time: Duration) {
+    assert_no_late_jobs(Property::Resumption, max_job_time, |is_late| {
+        scenario.run_simulation_except(is_late)
+    });
+}
+
 /// The seed has memory for the preparation of one of 12 reports, which take 10 s each.
 #[test]
-#[should_panic(expected = "property: Resumption")]
+#[should_panic(expected = "late jobs: 1 ")]
 #[ignore = "second tier"]
 fn the_last_of_three_sets_under_a_small_budget_advances_within_the_time_to_resume() {
-    Scenario::from_seed(286)
+    run_serial_reports(Scenario::from_seed(286), Duration::from_secs(75));
+}
+
+#[test]
+#[should_panic(expected = "late jobs: 1 ")]
+#[ignore = "second tier"]
+fn the_last_of_three_dealt_sets_under_a_small_budget_advances_within_the_time_to_resume() {
+    run_serial_reports(
+        Scenario::from_seed(SERIAL_REPORTS_SEED),
+        Duration::from_secs(60),
+    );
+}
+
+/// The seed has memory for the preparation of one report. Its faults leave the second set with too few inputs.
+#[test]
+#[ignore = "second tier"]
+fn a_set_under_faults_and_a_small_budget_advances_within_the_time_to_resume() {
+    Scenario::from_seed(2722)
         .run_simulation()
         .expect("the run keeps every promise");
 }
@@ -167,14 +201,14 @@ fn run_two_sets(report_counts: [usize; 2], budget_bytes: usize) {
             ..build_job(id, 200, Duration::from_secs(delay_s))
         });
     }
-    simulation
-        .finish_run()
-        .expect("the run keeps every promise");
+    assert_no_late_jobs(Property::Resumption, Duration::from_secs(70), |is_late| {
+        simulation.finish_run_except(is_late)
+    });
 }
 
 /// The budget admits one preparation at a time, so the second set waits for all reports of the first.
 #[test]
-#[should_panic(expected = "property: Resumption, description: \"job second was due and had")]
+#[should_panic(expected = "late jobs: 1 {\"second\"")]
 #[ignore = "second tier"]
 fn the_second_of_two_sets_under_a_small_budget_advances_within_the_time_to_resume() {
     run_two_sets([32, 4], 16 << 10);

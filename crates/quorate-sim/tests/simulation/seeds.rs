@@ -1,13 +1,16 @@
 //! Random scenarios. `quorate-sim run` covers many more seeds.
 
+use std::time::Duration;
+
 use quorate_engine::engine::EngineConfig;
+use quorate_sim::checker::Property;
 use quorate_sim::history::{DealingFault, EventKind};
 use quorate_sim::{
     FIRST_CHUNKED_SEED, FIRST_DEALT_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario,
 };
 use rayon::prelude::*;
 
-use crate::common::{SERIAL_REPORTS_SEED, expect_only_a_late_job};
+use crate::common::{SERIAL_REPORTS_SEED, assert_no_late_jobs};
 
 fn run_seed(seed: u64) -> Vec<EventKind> {
     match Scenario::from_seed(seed).run_simulation() {
@@ -60,7 +63,6 @@ fn the_first_seeds_keep_every_promise_and_reach_the_faults_of_dealers() {
         .into_par_iter()
         .chain(FIRST_DEALT_SEED..FIRST_DEALT_SEED + 60)
         .filter(|&seed| seed != SERIAL_REPORTS_SEED);
-    expect_only_a_late_job(Scenario::from_seed(SERIAL_REPORTS_SEED));
     let events: Vec<_> = (seeds.flat_map_iter(run_seed))
         .filter(|kind| matches!(kind, EventKind::DealingFaultSeen { .. }))
         .collect();
@@ -203,8 +205,12 @@ fn masks_are_recovered_within_the_time_to_resume_under_the_default_window() {
 /// A known issue: the claim includes a dealer with a slow link, whose correction a restarted party has lost.
 /// Another party is down, so the quorum needs that correction or the dealer's own share.
 #[test]
-#[should_panic(expected = "Timeliness: job job-0 was due")]
+#[should_panic(expected = "late jobs: 1 {\"job-0\"")]
 #[ignore = "second tier"]
 fn a_short_job_whose_claim_has_a_slow_dealer_takes_at_most_three_times_its_no_fault_time() {
-    run_seed(FIRST_DEALT_SEED + 5323);
+    assert_no_late_jobs(
+        Property::Timeliness,
+        Duration::from_millis(2500),
+        |is_late| Scenario::from_seed(FIRST_DEALT_SEED + 5323).run_simulation_except(is_late),
+    );
 }
