@@ -149,9 +149,12 @@ impl Pair {
             message_count: 0,
         };
         // By the second keepalive, the simultaneous dials have been resolved.
-        while pair.get_status().round_trip_time.is_none() || !pair.get_status().is_connected {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
+        let connection = async {
+            while pair.get_status().round_trip_time.is_none() || !pair.get_status().is_connected {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, connection).await.unwrap();
         pair
     }
 
@@ -264,9 +267,12 @@ async fn a_message_in_datagrams_can_be_overtaken_and_cancelled() {
     pair.exchange_until_datagrams_arrive().await;
     let sent_bytes = pair.get_status().traffic.sent_bytes;
     pair.send_message(vec![0; 200 << 20], 1);
-    while pair.get_status().traffic.sent_bytes < sent_bytes + MESSAGE_BYTES as u64 {
-        tokio::task::yield_now().await;
-    }
+    let transmission = async {
+        while pair.get_status().traffic.sent_bytes < sent_bytes + MESSAGE_BYTES as u64 {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, transmission).await.unwrap();
     pair.exchange_messages(1).await;
     pair.endpoints[0].cancel_sends(PartySet::from_iter([RECEIVER]), 1, 0..1);
     pair.send_message(vec![7], 2);

@@ -220,6 +220,8 @@ async fn a_second_process_that_cannot_reach_the_address_is_fenced_despite_a_cut_
     let mut config = cluster.build_config(0);
     config.party_addresses[0] = config.party_addresses[3].clone();
     let duplicate = Party::start_endpoint(config, bind_listener());
+    let is_admitted = || peers[1].endpoint.get_peer_status(PartyId(0)).is_connected;
+    wait_until(|| duplicate.endpoint.is_fenced() || is_admitted()).await;
     assert_excluded(&duplicate, &mut peers[..1]).await;
     assert_excluded(&duplicate, &mut peers).await;
 }

@@ -29,7 +29,10 @@ async fn messages_take_the_latency_and_outlive_their_sender() {
     );
     let sent_at = Instant::now();
     sender.send_message(1, "last", Delivery::Control);
-    tokio::time::sleep(Duration::from_millis(20)).await;
+    // In steps, so that the sender's tasks run in between even if the process stalls.
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
     drop(sender);
     assert_eq!(receiver.receive_message().await.1, "last");
     assert!(sent_at.elapsed() >= Duration::from_millis(198));

@@ -5,7 +5,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
@@ -40,7 +40,7 @@ pub fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>, ClusterError>
                 .as_ref()
                 .is_some_and(|ports| ports.contains(&address.port()))
         })
-        .filter(|address| TcpListener::bind(address).is_ok())
+        .filter(is_address_free)
         .take(count)
         .collect();
     if let (Some(file), Some(last)) = (&cursor_file, addresses.last()) {
@@ -50,6 +50,11 @@ pub fn allocate_addresses(count: usize) -> Result<Vec<SocketAddr>, ClusterError>
         return Err(ClusterError::NoFreePorts(count));
     }
     Ok(addresses)
+}
+
+/// A party binds both the TCP and the UDP port of its address.
+fn is_address_free(address: &SocketAddr) -> bool {
+    TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
 }
 
 /// Parses the system's ephemeral range. Returns `None` if avoiding it would leave too few ports.
@@ -88,6 +93,12 @@ mod tests {
         assert_eq!(find_excluded_ports("16384\t32767\n"), Some(16_384..=32_767));
         assert_eq!(find_excluded_ports("1024\t65535\n"), None);
         assert_eq!(find_excluded_ports(""), None);
+    }
+
+    #[test]
+    fn an_address_with_a_bound_udp_port_is_not_free() {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        assert!(!is_address_free(&socket.local_addr().unwrap()));
     }
 
     #[test]

@@ -205,9 +205,11 @@ fn a_file_that_arrives_after_its_period_does_not_go_to_the_next_occurrence() {
         .stderr(Stdio::piped())
         .spawn()
         .unwrap();
-    // The pipe opens once the command has started, so its occurrence closes within the sleep.
+    // The pipe opens once the command has started, so its occurrence is at most the one that is open then.
     let mut pipe = std::fs::File::create(pipe_path).unwrap();
-    std::thread::sleep(Duration::from_secs(3));
+    let description = (cluster.run_as("bank-01", "job show frequent --json")).parse_json();
+    let arguments = format!("job result {} --wait", description["id"].as_str().unwrap());
+    (cluster.run_as(RISK_DESK, &arguments)).expect_error(1, "0 banks submitted");
     pipe.write_all(build_input(1, 5).as_bytes()).unwrap();
     drop(pipe);
     let stderr = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();

@@ -249,6 +249,8 @@ fn a_full_disk_refuses_inputs_clearly_and_loses_nothing() {
         .submit_all_inputs()
         .verify_complete_result();
     restart_with_quota(2, Some(0));
+    // The timeout then covers only the submission, and not the party's start.
+    cluster.wait_until_recovered(2);
     (open_job.submit_input(3, "--timeout 10s")).expect_error(3, "the disk is full");
     cluster
         .run_as(

@@ -11,7 +11,7 @@ use quorate_node::NodeConfig;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::command::{get_executable, wait_until};
+use crate::command::{get_executable, run_concurrently, wait_until};
 use crate::harness::{RISK_DESK, TestCluster, to_party};
 
 /// Restarts the party of `bank` with at most `file_count` open files. It ends with its `stdin`.
@@ -96,6 +96,20 @@ fn more_banks_than_descriptors_only_wait() {
     });
     drop((clients, runtime));
     job.submit_all_inputs().verify_complete_result();
+    for mut party in parties {
+        assert!(party.wait().unwrap().success());
+    }
+}
+
+#[test]
+#[ignore = "second tier"]
+fn overlapping_jobs_with_more_submissions_than_descriptors_finish() {
+    let cluster = TestCluster::start_cluster("--parties 4 --banks 30 --latency-ms 20");
+    let parties = [1, 2, 3, 4].map(|bank| restart_party(&cluster, bank, 96, Stdio::null()));
+    let jobs = ["a", "b", "c", "d", "e", "f"].map(|id| cluster.create_generated_job(id, 300, ""));
+    run_concurrently(&jobs, |job| {
+        job.submit_all_inputs().verify_complete_result()
+    });
     for mut party in parties {
         assert!(party.wait().unwrap().success());
     }

@@ -20,19 +20,33 @@ fn list_cached_files(cluster: &TestCluster, kind: &str) -> Vec<PathBuf> {
     paths.filter(|path| path.extension().is_none()).collect()
 }
 
-#[test]
-#[ignore = "second tier"]
-fn a_killed_submission_is_resumed_by_the_next_command() {
-    let cluster = TestCluster::start_cluster("--parties 3 --threshold 1 --latency-ms 1-2");
+/// Kills a submission of bank 1 and repeats it, while the parties of banks 1 and 3 are down.
+///
+/// An upload needs n-2t parties that confirm the epoch. They are no quorum, so they receive nothing else.
+fn resume_killed_submission(party_count: usize) {
+    let options = format!("--parties {party_count} --threshold 1 --latency-ms 1-2");
+    let cluster = TestCluster::start_cluster(&options);
     let job = cluster.create_generated_job("report", ROW_COUNT, "");
-    job.submit_inputs(2..=3);
-    // With one party left, all that it receives comes from the client. An upload needs n-2t parties that
-    // confirm the epoch.
+    job.submit_inputs(2..=party_count);
+    let running_banks = Vec::from_iter((2..=party_count).filter(|&bank| bank != 3));
+    wait_until("the job is prepared", || {
+        (running_banks.iter()).all(|&bank| cluster.get_metric(bank, "prepared_jobs_total") > 0.0)
+    });
     cluster.kill_banks([1, 3]);
-    (cluster.run_quorate("cluster link cluster --party 1 --bandwidth-mbit 1")).expect_success();
-    let initial_bytes = cluster.get_metric(2, "received_bytes_total");
-    let count_copies =
-        || (cluster.get_metric(2, "received_bytes_total") - initial_bytes) / INPUT_BYTES;
+    // The last 30% of the upload, in which the command must be killed, then take 3 s.
+    (cluster.run_quorate("cluster link cluster --party 1 --bandwidth-mbit 0.25")).expect_success();
+    let get_mean_metric = |name| -> f64 {
+        let values = running_banks
+            .iter()
+            .map(|&bank| cluster.get_metric(bank, name));
+        values.sum::<f64>() / running_banks.len() as f64
+    };
+    let (initial_bytes, blob_bytes) = (
+        get_mean_metric("received_bytes_total"),
+        get_mean_metric("blob_bytes"),
+    );
+    let count_copies = || (get_mean_metric("received_bytes_total") - initial_bytes) / INPUT_BYTES;
+    let has_stored_input = || get_mean_metric("blob_bytes") > blob_bytes + INPUT_BYTES;
     let start_command = || {
         let arguments = "input submit report report/bank-01.csv --config cluster/bank-01/client.toml --timeout 10m";
         build_command(cluster.get_working_directory(), arguments)
@@ -45,11 +59,8 @@ fn a_killed_submission_is_resumed_by_the_next_command() {
     first.wait().unwrap();
     assert_eq!(list_cached_files(&cluster, "uploads").len(), 1);
 
-    let blob_bytes = cluster.get_metric(2, "blob_bytes");
     let mut second = start_command();
-    wait_until("the party stores the input", || {
-        cluster.get_metric(2, "blob_bytes") > blob_bytes + INPUT_BYTES
-    });
+    wait_until("the parties store the input", has_stored_input);
     let copy_count = count_copies();
     (cluster.run_quorate("cluster link cluster --party 1 --heal")).expect_success();
     cluster.start_banks([1, 3]);
@@ -57,6 +68,18 @@ fn a_killed_submission_is_resumed_by_the_next_command() {
     assert!(copy_count < 1.5, "{copy_count}");
     assert!(list_cached_files(&cluster, "uploads").is_empty());
     job.verify_complete_result();
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_killed_submission_is_resumed_by_the_next_command() {
+    resume_killed_submission(3);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_killed_submission_is_resumed_at_two_of_four_parties() {
+    resume_killed_submission(4);
 }
 
 #[test]
