@@ -117,9 +117,12 @@ impl Instance {
         if self.vote.promised != Ballot::default() || self.vote.get_accepted_ballot().is_some() {
             return false;
         }
-        let values = iter_endorsements(self.durable_votes.values())
-            .filter(|(_, state)| !state.is_abstaining())
-            .map(|(proposal, _)| &proposal.value);
+        let values = self.durable_votes.iter().filter_map(|(party, vote)| {
+            let (proposal, state) = vote.get_endorsement()?;
+            // Only a voter can still cast the endorsement that its sync has reserved.
+            let may_count = state == EndorsementState::Cast || voters.contains(*party);
+            (may_count && !state.is_abstaining()).then_some(&proposal.value)
+        });
         let leading_count = find_most_frequent(values).map_or(0, |(_, count)| count);
         let votes = self.durable_votes.iter();
         let endorsers = votes.filter(|(_, vote)| vote.choice != Choice::Empty);

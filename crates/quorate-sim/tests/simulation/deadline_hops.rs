@@ -80,7 +80,21 @@ fn a_short_job_that_closes_at_its_deadline_takes_at_most_three_times_its_no_faul
 #[should_panic(expected = "late jobs")]
 #[ignore = "second tier"]
 fn a_short_job_with_a_partial_upload_takes_at_most_three_times_its_no_fault_time() {
-    assert_slowdowns(&compare_programs(LastInput::Partial), 36.0);
+    assert_slowdowns(&compare_programs(LastInput::Partial), 9.5);
+}
+
+/// That timer takes at least a second.
+#[test]
+fn a_partial_upload_does_not_make_the_closing_wait_for_a_ballot_timer() -> TestResult {
+    for seed in [0, 5, 19] {
+        let reference_time = measure_job_time(seed, LastInput::Absent)?;
+        let time = measure_job_time(seed, LastInput::Partial)?;
+        assert!(
+            time < reference_time + SECOND,
+            "seed={seed}: time={time:?}, reference_time={reference_time:?}"
+        );
+    }
+    Ok(())
 }
 
 /// Returns the ratio of the times with and without faults of each job of `seed`.
