@@ -38,4 +38,5 @@ mod stage_snapshots;
 mod status;
 mod submission_hops;
 mod tail;
+mod uncommitted_restart;
 mod wire_forms;

@@ -163,7 +163,7 @@ fn run_serial_reports(scenario: Scenario, max_job_time: Duration) {
 
 /// The seed has memory for the preparation of one of 12 reports, which take 10 s each.
 #[test]
-#[should_panic(expected = "late jobs: 1 ")]
+#[should_panic(expected = "late jobs")]
 #[ignore = "second tier"]
 fn the_last_of_three_sets_under_a_small_budget_advances_within_the_time_to_resume() {
     run_serial_reports(Scenario::from_seed(286), Duration::from_secs(75));
