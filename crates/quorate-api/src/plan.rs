@@ -333,7 +333,7 @@ impl Plan {
         let required_count = specification.get_required_count(self.get_suppliers().len());
         if count < required_count {
             let mut missing_banks = self.find_banks(&[Participation::Absent]);
-            if !specification.follows_roster() {
+            if is_restatement {
                 missing_banks.extend(
                     (&self.excluded_banks & &specification.suppliers)
                         .iter()

@@ -358,7 +358,7 @@ pub struct SlotStatus {
     pub may_be_sealed: bool,
     /// The number of slots of the job, which limits the amounts.
     pub slot_count: usize,
-    /// The policy of the last input, with every recipient that the bank's approvals so far can add to it.
+    /// The policy of the last input while its series can carry it, with every recipient that the bank's approvals so far can add to it.
     pub saved_policy: Option<Box<Policy>>,
     /// The last version in effect that the bank has approved, or else the one that added it.
     pub approved_version: u32,

@@ -45,7 +45,7 @@ impl Specification {
     /// stays one of all banks, so a change of the roster never permits a report that omits one.
     pub fn get_required_count(&self, supplier_count: usize) -> usize {
         match self.min_bank_count {
-            count if !self.follows_roster() => count,
+            count if self.get_restatement().is_some() => count,
             _ if self.requires_all_banks() => supplier_count,
             count => count.min(supplier_count),
         }

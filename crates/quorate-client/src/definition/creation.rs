@@ -112,7 +112,16 @@ impl JobParameters {
                 let cause = "a program names its own recipients".to_owned();
                 return Err(ClientError::InvalidOption("recipients", cause));
             }
+            // A removed member gets no result. Without any other recipient, it is refused below.
+            let is_removed = |name: &String| {
+                roster.find_by_name(name).is_none()
+                    && std::iter::successors(roster.get_parent(), Roster::get_parent)
+                        .any(|version| version.find_by_name(name).is_some())
+            };
             self.recipients = program.get_recipients().to_vec();
+            if !self.recipients.iter().all(is_removed) {
+                self.recipients.retain(|name| !is_removed(name));
+            }
         }
         let mut members =
             (self.recipients.iter().map(find_member)).collect::<Result<Vec<_>, _>>()?;

@@ -100,7 +100,10 @@ pub(crate) fn build_set(
 }
 
 /// Returns the report `name` of a set with its index. A set of one report needs no name.
-fn find_report(job: &Job, name: Option<&str>) -> Result<(u8, Arc<SetReport>), ClientError> {
+pub(crate) fn find_report(
+    job: &Job,
+    name: Option<&str>,
+) -> Result<(u8, Arc<SetReport>), ClientError> {
     let build_error =
         |cause| ClientError::InvalidOption("report", format!("job {} {cause}", job.get_id()));
     let Program::ReportSet(set) = &*job.program else {

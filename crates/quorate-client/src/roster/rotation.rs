@@ -5,12 +5,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
+use quorate_api::roster_change::RosterView;
 use quorate_transport::membership::{
     ConfigError, check_identity_replaceable, discard_next_identity, prepare_next_identity,
     promote_next_identity, read_identity_file, read_next_identity,
 };
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::{Identity, PublicKeys};
+use quorate_types::ids::Digest;
 use quorate_types::roster::{Roster, RosterChange};
 use quorate_types::time::Timestamp;
 
@@ -95,10 +97,7 @@ impl NetworkClient {
                     .pause_before_retry(deadline, "waiting for the previous epoch to retire")
                     .await?;
                 let (chain, views) = client.read_quorum_views(deadline).await?;
-                let retired_count = (views.iter())
-                    .filter(|view| view.is_predecessor_retired)
-                    .count();
-                if retired_count > client.roster.get_parameters().threshold {
+                if is_predecessor_retired(&client.roster, &views) {
                     return Ok(chain);
                 }
             }
@@ -131,6 +130,7 @@ impl NetworkClient {
         };
         let rotate_key = || async {
             self.wait_for_other_proposal(&change, deadline).await?;
+            self.wait_for_own_approval(deadline).await?;
             let roster = self.propose_roster_change(&change, deadline).await?;
             if roster.get_party(self.member).is_some() {
                 return Ok(roster);
@@ -189,6 +189,38 @@ impl NetworkClient {
         })
     }
 
+    /// Waits while the previous epoch may keep inputs of this bank that only its current key can let move.
+    async fn wait_for_own_approval(&self, deadline: Timestamp) -> Result<(), ClientError> {
+        let mut awaited_fingerprint = None;
+        loop {
+            let read_views = self
+                .follow_epochs(|client| async move { client.read_quorum_views(deadline).await });
+            let (chain, views) = match (read_views.await, awaited_fingerprint) {
+                (Err(ClientError::Timeout { .. }), Some(fingerprint)) => {
+                    return Err(build_approval_error(fingerprint));
+                }
+                (outcome, _) => outcome?,
+            };
+            // The rotation of a party's key is decided only after the retirement.
+            let first = chain
+                .get_ancestor(chain.get_epoch_version())
+                .filter(|first| {
+                    first.get_bank(self.member).is_some()
+                        && first.get_party(self.member).is_none()
+                        && first.get_member(self.member) == chain.get_member(self.member)
+                        && (views.iter()).all(|view| view.approved_version < first.get_version())
+                });
+            let Some(first) = first.filter(|_| !is_predecessor_retired(&chain, &views)) else {
+                return Ok(());
+            };
+            let fingerprint = *awaited_fingerprint.insert(first.get_fingerprint());
+            (self
+                .pause_before_retry(deadline, "waiting for the previous epoch to retire")
+                .await)
+                .map_err(|_| build_approval_error(fingerprint))?;
+        }
+    }
+
     async fn pause_before_retry(
         &self,
         deadline: Timestamp,
@@ -197,4 +229,16 @@ impl NetworkClient {
         self.run_local_step(activity, deadline, tokio::time::sleep(BUSY_RETRY_DELAY))
             .await
     }
+}
+
+/// Returns whether t+1 parties of `roster` say in their `views` that the previous epoch has retired.
+fn is_predecessor_retired(roster: &Roster, views: &[RosterView]) -> bool {
+    let retired_views = views.iter().filter(|view| view.is_predecessor_retired);
+    retired_views.count() > roster.get_parameters().threshold
+}
+
+fn build_approval_error(fingerprint: Digest) -> ClientError {
+    ClientError::PendingChange(format!(
+        "waits for the previous parties to retire, or for `quorate roster approve {fingerprint}`, since only the current key can let this bank's saved inputs move"
+    ))
 }

@@ -10,6 +10,7 @@ use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::{JobFailure, Participation};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
+use quorate_api::specification::JobInstance;
 use quorate_files::StaleInput;
 use quorate_types::ids::{BankId, BankSet, PartySet};
 use quorate_types::roster::Roster;
@@ -20,7 +21,7 @@ use crate::client::{Client, get_bank_name, get_bank_names, get_party_names};
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::output::stale_inputs::describe_stale_input;
-use crate::programs::report_set::find_own_report;
+use crate::programs::report_set::{find_own_report, find_report};
 use crate::requests::exchange::Exchange;
 use crate::state::end_times::finalize_end_times;
 use crate::state::job::{download_job, read_instance};
@@ -222,6 +223,8 @@ pub(crate) async fn find_last_result<E: Environment>(
         max_count: Some(1),
         ..JobFilter::default()
     };
+    // Without any result of `report`, the request for the newest result names the reports that exist.
+    let mut newest_id = None;
     loop {
         let activity = "finding the last result";
         match (read_page(client, filter.clone(), activity, deadline, |_| false).await?).pop() {
@@ -231,9 +234,40 @@ pub(crate) async fn find_last_result<E: Environment>(
             {
                 filter.after = Some((status.opened_at, status.id));
             }
-            status => return Ok(status.map(|status| status.id)),
+            Some(status) => {
+                match find_time_without_report(client, &status.id, report, deadline).await? {
+                    Some(time) => {
+                        filter.until = Some(time);
+                        newest_id.get_or_insert(status.id);
+                    }
+                    None => return Ok(Some(status.id)),
+                }
+            }
+            None => return Ok(newest_id),
         }
     }
+}
+
+/// If the occurrence `id` has no report `name`, returns the opening time from which its series has had that definition.
+async fn find_time_without_report<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    name: Option<&str>,
+    deadline: Timestamp,
+) -> Result<Option<Timestamp>, ClientError> {
+    if name.is_none() || id.get_occurrence().is_none() {
+        return Ok(None);
+    }
+    let (party, instance) = read_instance(client, id, false, deadline).await?;
+    let amendment = instance.get_specification().get_amendment();
+    let first = JobInstance {
+        occurrence: Some(amendment.map_or(1, |amendment| amendment.first_occurrence)),
+        ..instance.clone()
+    };
+    let job = download_job(client, party, instance, deadline).await?;
+    Ok(find_report(&job, name)
+        .is_err()
+        .then(|| first.get_opening_time()))
 }
 
 /// Returns whether the job `id` is a set whose report `name` has finished. Without `name`, that is the

@@ -132,7 +132,8 @@ pub(super) fn read_slot(
     let status = status.map(|status| {
         let record = (slot.filter(|_| status.revision_count > 0))
             .and_then(|slot| slot.find_end(Certainty::Decided).record);
-        let saved_policy = record.and_then(|record| directory.build_saved_policy(bank, record));
+        let saved_policy = (record.filter(|record| directory.may_carry_input(id, bank, record)))
+            .and_then(|record| directory.build_saved_policy(bank, record));
         let next_occurrence = job.and_then(|job| directory.find_next_occurrence(job, bank));
         let (bank, position) = (bank.to_index(), status.position);
         let key = id.to_register_key(JobRegister::Slot { bank, position });

@@ -185,3 +185,38 @@ fn the_service_unit_can_write_the_directory_of_the_key() {
         Path::new(config_path.unwrap()).parent()
     );
 }
+
+#[test]
+#[ignore = "second tier"]
+fn a_rotation_keeps_the_only_key_that_can_approve_the_move_of_an_input() {
+    let consortium = start_consortium();
+    consortium.write_file("list.csv", "counterparty_id,name\nA,Ash\n");
+    consortium.write_file("input.csv", "counterparty_id,exposure\nA,1\n");
+    let arguments = "job create open --deadline 1h --counterparties list.csv";
+    consortium.run_as(DESK, arguments).expect_success();
+    (consortium.run_as("cedar", "input submit open input.csv")).expect_success();
+    (consortium.run_quorate("key generate cedar --bank --directory next")).expect_success();
+    let command = "roster propose --remove-party cedar --rekey next/cedar.member.toml";
+    let fingerprint = propose_change(&consortium, DESK, command);
+    complete_change(&consortium, &fingerprint, &["alder", "birch", "deodar"]);
+    let roster = consortium.run_as(DESK, "roster export").expect_success();
+    consortium.write_file("next/roster.toml", roster.stdout);
+    let options = format!("--address-override deodar={}", consortium.addresses[4]);
+    (consortium.create_config("next", &fingerprint, &options)).expect_success();
+
+    wait_until("the rotation waits for the approval", || {
+        let outcome = consortium.run_quorate("key rotate --timeout 3s --config next/client.toml");
+        assert_eq!(outcome.exit_status, Some(3), "{outcome:?}");
+        outcome.stderr.contains("`quorate roster approve")
+    });
+    assert_eq!(get_version(&consortium), 1);
+
+    complete_change(&consortium, &fingerprint, &["next"]);
+    consortium.run_as("next", "key rotate").expect_success();
+    assert_eq!(get_version(&consortium), 2);
+    for bank in ["alder", "birch", "deodar"] {
+        (consortium.run_as(bank, "input submit open input.csv")).expect_success();
+    }
+    let result = consortium.run_as(DESK, "job result open --wait --format json");
+    assert_eq!(result.parse_json()["rows"][0]["total_exposure"], "4.00");
+}

@@ -151,10 +151,9 @@ impl AmendmentOptions {
             },
             deadline: self.deadline.unwrap_or(old.deadline),
             waits_for_deadline: self.wait_for_deadline.unwrap_or(old.waits_for_deadline),
-            min_bank_count: Some(
-                self.min_banks
-                    .unwrap_or(old.get_required_count(roster.get_banks().len())),
-            ),
+            min_bank_count: Some(self.min_banks.unwrap_or(old.get_required_count(
+                (&old.list_suppliers(roster.get_bank_count()) & &roster.get_banks()).len(),
+            ))),
             currency: old.currency.clone(),
             as_of: old.as_of,
             series: Some(series),

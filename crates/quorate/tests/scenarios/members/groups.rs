@@ -395,3 +395,33 @@ async fn a_restatement_keeps_the_limits_of_large_groups() {
         9 * ROW_COUNT as i128
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_last_result_of_a_report_is_found_after_an_amendment_has_removed_it() {
+    let (cluster, series) = &start_series(build_list(0..4, 2)).await;
+    let id = series.get_id().with_occurrence(None);
+    let mut finished_ids = Vec::new();
+    for name in ["old", "new"] {
+        let options = AmendmentOptions {
+            reports: Some(format!("[[report]]\nname = '{name}'\ntop = 1\n")),
+            ..AmendmentOptions::default()
+        };
+        let list = ListSource::File("list".into(), build_list(0..4, 2).into());
+        let amendment =
+            (cluster.desk).amend_series(&id, options, Some(list), cluster.get_deadline());
+        let number = amendment.await.unwrap().instance.occurrence.unwrap();
+        let job = wait_for_occurrence(cluster, series, number).await;
+        submit_amounts(cluster, 0..5, &job, vec![1; 4])
+            .await
+            .unwrap();
+        let job_id = job.get_id();
+        let result =
+            (cluster.desk).get_named_result(&job_id, Some(name), true, cluster.get_deadline());
+        result.await.unwrap();
+        finished_ids.push(job_id);
+    }
+    for (report, index) in [("old", 0), ("new", 1), ("unknown", 1)] {
+        let last_id = (cluster.desk).find_last_finished(&id, Some(report), cluster.get_deadline());
+        assert_eq!(last_id.await.unwrap(), finished_ids[index], "{report}");
+    }
+}

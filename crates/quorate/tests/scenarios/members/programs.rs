@@ -216,3 +216,52 @@ async fn a_result_names_the_removed_bank_whose_default_it_has() {
         assert_eq!(result.absent_banks, ["bank-05"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_series_of_a_program_continues_after_the_removal_of_a_bank_and_of_a_recipient() {
+    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+    change_roster(&cluster, build_addition("auditor", 1)).await;
+    let mut builder = ProgramBuilder::new(cluster.desk.get_bank_names());
+    let input = Input::new("x", [1], 0..=100).with_default(9);
+    let input = builder.declare_input(input).unwrap();
+    (builder.declare_output("y", input, ["auditor", "risk-desk"])).unwrap();
+    let options = JobOptions {
+        every: Some(PERIOD),
+        ..JobOptions::default()
+    };
+    let id: quorate_api::job_id::JobId = "hourly".parse().unwrap();
+    let parameters = options.build_program(id.clone(), builder.build_program().unwrap());
+    (cluster.desk.get_roster_status(cluster.get_deadline()).await).unwrap();
+    let series = cluster.create_job(&parameters.unwrap()).await.unwrap();
+    let digest = series.instance.get_specification().get_program_digest();
+    for bank in 0..4 {
+        let policy = Policy {
+            programs: vec![digest.to_string()],
+            ..Policy::default()
+        };
+        cluster.set_policy(bank, policy);
+    }
+    for name in ["bank-05", "auditor"] {
+        change_roster(&cluster, build_removal(name)).await;
+    }
+    let check_occurrence = async |number| {
+        let job = wait_for_occurrence(&cluster, &series, number).await;
+        for bank in &cluster.banks[..4] {
+            let submission = bank.submit_input(&job, vec![1], false, cluster.get_deadline());
+            submission.await.unwrap();
+        }
+        let result = cluster.wait_for_result(&job).await.unwrap();
+        assert_eq!(result.to_outputs().unwrap()[0].values, [1, 1, 1, 1, 9]);
+        assert_eq!(result.absent_banks, ["bank-05"]);
+    };
+    check_occurrence(2).await;
+
+    let options = quorate_client::AmendmentOptions {
+        max_input_age: Some(PERIOD),
+        ..Default::default()
+    };
+    let amendment = (cluster.desk).amend_series(&id, options, None, cluster.get_deadline());
+    let amended = amendment.await.unwrap().instance;
+    assert_eq!(amended.get_specification().get_required_count(4), 4);
+    check_occurrence(amended.occurrence.unwrap()).await;
+}

@@ -418,3 +418,16 @@ async fn a_status_omits_the_input_of_a_removed_bank_as_the_result_does() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stricter_policy_refuses_a_repetition_only_while_the_series_can_carry_its_input() {
+    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let series = start_series(&cluster, 10 * PERIOD).await;
+    cluster.set_policy(0, Policy::default());
+    assert_eq!(
+        get_refusal(cluster.submit_input(&series, 0, 100).await),
+        Refusal::EarlierPolicy(series.get_id())
+    );
+    run_occurrence(&cluster, &series, 2).await;
+    cluster.submit_input(&series, 0, 100).await.unwrap();
+}
