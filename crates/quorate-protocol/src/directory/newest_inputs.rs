@@ -68,13 +68,15 @@ impl Directory {
         )
     }
 
-    /// Returns false once the series of `id` has ended, or has a newer input of `bank` than `record`.
+    /// Returns false once the series of `id` has ended, or has an input of `bank` for a later period than `record`.
     pub(crate) fn may_carry_input(&self, id: &JobId, bank: BankId, record: &InputRecord) -> bool {
         let series = id.with_occurrence(None);
         let inputs = self.list_saved_inputs(&series);
         let newest = inputs.get(bank.to_index()).and_then(Option::as_ref);
         !self.has_series_ended(&series)
-            && newest.is_none_or(|newest| newest.occurrence <= record.occurrence)
+            && newest.is_none_or(|newest| {
+                newest.get_source_occurrence() <= record.get_source_occurrence()
+            })
     }
 
     /// Returns the outcomes of the single jobs and of each series.

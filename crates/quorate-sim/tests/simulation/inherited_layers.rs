@@ -74,3 +74,23 @@ fn a_status_without_a_quorum_shows_the_committed_layer_of_an_inherited_job() {
     assert!(status.layer > 0 || !status.has_quorum, "{status:?}");
     assert!(status.layer > 0, "the status is behind the committed layer");
 }
+
+#[test]
+#[should_panic(expected = "the archived job is behind its committed layer")]
+fn an_archived_job_keeps_its_committed_layer_until_its_result_has_moved() {
+    let mut config = ClusterConfig::new(SharingParameters::with_default_threshold(4).unwrap());
+    config.directory.archive_delay = SECOND;
+    let simulation = &mut start_cluster(config, 1).unwrap();
+    simulation.start_job(JobScript::new("job", SHAPE, BankSet::with_all(4).iter()));
+    crate::lost_content::wait_for_results(simulation, 1).unwrap();
+    simulation.run_for(20 * SECOND);
+    let expected_layer = fetch_status(simulation).unwrap().committed_layer;
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    for _ in 0..200 {
+        let status = fetch_status(simulation).unwrap();
+        assert!(
+            !status.has_quorum || status.committed_layer == expected_layer,
+            "the archived job is behind its committed layer"
+        );
+    }
+}
