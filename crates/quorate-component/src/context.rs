@@ -59,13 +59,17 @@ impl<Sink: ?Sized> Context<'_, Sink> {
         self.responsive_peers | PartySet::from_iter([self.party])
     }
 
-    /// Returns the healthy parties, or all responsive ones if most of those are suspected. That indicates
-    /// overload, which repeating work without the suspects would only increase.
-    pub fn find_timely_parties(&self) -> PartySet {
-        let responsive = self.get_responsive_parties();
-        match 2 * self.peer_view.healthy_parties.len() < responsive.len() {
+    /// Returns the healthy parties, or all responsive ones if the suspects outnumber them. That indicates
+    /// overload, which repeating work without the suspects would only increase. The `waiting_parties` are
+    /// late because they lack a dealing, so they are no evidence of overload.
+    pub fn find_timely_parties(&self, waiting_parties: PartySet) -> PartySet {
+        let (responsive, healthy) = (
+            self.get_responsive_parties(),
+            self.peer_view.healthy_parties,
+        );
+        match healthy.len() < (responsive - healthy - waiting_parties).len() {
             true => responsive,
-            false => self.peer_view.healthy_parties,
+            false => healthy,
         }
     }
 

@@ -472,7 +472,7 @@ impl Preparations {
             context.get_responsive_parties(),
         );
         if counts_slow_parties && users != responsive {
-            users = users & context.find_timely_parties();
+            users = users & context.find_timely_parties(responsive - users);
         }
         let user_count = match self.needs_packed_quorum(context, claim) {
             true => claim.offers.len(),

@@ -108,7 +108,7 @@ impl Preparations {
         // Suspicion comes and goes under load, so it only prevents the start.
         let parties = match generation {
             Some(_) => context.get_responsive_parties(),
-            None => context.find_timely_parties(),
+            None => context.find_timely_parties(PartySet::default()),
         };
         let [members, leavers] = [packed, unpacked].map(|id| {
             self.holdings

@@ -263,8 +263,11 @@ impl Epochs {
         self.current.blocked = Some((blocked_parties, peers, since));
         // A slow member cannot replace a blocked one. Suspicion outlasts its cause, so it counts only
         // while a layer is late.
+        let unprepared_parties = (job.reports).find_parties(context, own, |party| {
+            party.readiness == Readiness::Unprepared
+        });
         let members = match is_late {
-            true => members & context.find_timely_parties(),
+            true => members & context.find_timely_parties(blocked_parties | unprepared_parties),
             false => members,
         };
         !blocked_parties.is_empty()

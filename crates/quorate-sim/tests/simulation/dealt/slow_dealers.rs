@@ -137,11 +137,9 @@ fn links_that_become_slow_after_restarts_cost_about_as_much_as_kills() {
     });
 }
 
-/// A known issue: two slow dealers and the two restarted parties that wait for them leave fewer than half of the parties
-/// unsuspected. That counts as overload, so nothing replaces the dealers.
+/// Two slow dealers and the two restarted parties that wait for them leave fewer than half of the parties unsuspected.
 #[test]
 #[ignore = "second tier"]
-#[should_panic(expected = "the job waits for the slow dealers")]
 fn slow_dealers_are_replaced_although_as_many_parties_wait_for_them() {
     let is_timely = |fault| {
         let mut simulation = start_cluster(build_config(PARTY_COUNT), 0).unwrap();

@@ -291,8 +291,8 @@ impl SegmentPool {
             }
         }
         if state.consumer.limit_bytes.is_none() && consumer.attempt != state.consumer.attempt {
-            state.unhealthy_count =
-                context.parameters.party_count - context.find_timely_parties().len();
+            state.unhealthy_count = context.parameters.party_count
+                - context.find_timely_parties(PartySet::default()).len();
         }
         (state.window).select_segments(&consumer, &state.claims, &state.entries);
         state.consumer = consumer;
