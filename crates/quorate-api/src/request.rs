@@ -526,7 +526,7 @@ pub struct PartyStatus {
     pub missing_blob_count: usize,
     /// It holds everything that was decided longer ago than this.
     pub complete_age: Option<Duration>,
-    /// The number of open jobs whose dealt randomness it lacks until they change their epoch.
+    /// The number of open or running jobs whose dealt randomness it has lost in a restart, and still lacks.
     pub recovering_job_count: usize,
     /// The number of parties that the quorum of the previous roster epoch lacks, until that has retired.
     pub missing_old_party_count: usize,

@@ -92,9 +92,15 @@ async fn get_readiness(State(sender): State<EventSender>) -> Result<&'static str
             "the party is not in contact with a quorum\n",
         ));
     }
-    snapshot.party.is_ready.then_some("ok\n").ok_or((
+    if !snapshot.party.is_ready {
+        return Err((
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the party has not synced with a quorum\n",
+        ));
+    }
+    snapshot.party.has_rejoined_jobs.then_some("ok\n").ok_or((
         StatusCode::SERVICE_UNAVAILABLE,
-        "the party has not synced with a quorum\n",
+        "the party has not rejoined the running jobs\n",
     ))
 }
 

@@ -57,6 +57,8 @@ pub struct PartyConfig {
 pub struct PartyStatistics {
     /// Whether the party has synced its registers and has its keys.
     pub is_ready: bool,
+    /// Whether the party can compute the jobs that were running when it started.
+    pub has_rejoined_jobs: bool,
     /// Number of other parties that respond.
     pub responsive_peer_count: usize,
     /// Number of retained jobs whose inputs are deleted.
@@ -386,6 +388,7 @@ impl Party {
         let directory = &self.components.resources.directory;
         PartyStatistics {
             is_ready: directory.can_serve(self.router.get_responsive_peers()),
+            has_rejoined_jobs: self.components.resources.engine.count_rejoining_jobs() == Some(0),
             responsive_peer_count: self.router.get_responsive_peers().len(),
             archived_job_count: (self.components.resources.directory.get_archive()).get_job_count(),
             program_bytes: self.components.resources.directory.get_program_bytes(),

@@ -72,7 +72,7 @@ pub struct PartyHealth {
     pub active_job_count: Option<usize>,
     /// The number of blobs, input shares and results that it still has to fetch.
     pub missing_blob_count: Option<usize>,
-    /// The number of open jobs whose dealt randomness it lacks until they change their epoch.
+    /// The number of open or running jobs whose dealt randomness it has lost in a restart, and still lacks.
     pub recovering_job_count: Option<usize>,
 }
 

@@ -7,6 +7,7 @@ use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
 use super::message::Message;
+use super::progress::Progress;
 
 const MAX_SIZE_BYTES: usize = 128 << 20;
 /// What a message counts as besides its payload.
@@ -81,6 +82,28 @@ impl EarlyMessages {
                 false => (plan, ReportedState::Unknown),
             }
         })
+    }
+
+    /// Returns the plans that peers have mentioned.
+    pub(super) fn iter_mentioned_plans(&self) -> impl Iterator<Item = PlanDigest> {
+        self.entries.keys().copied()
+    }
+
+    /// Returns the peers with a recent report about `plan` that satisfies `predicate`.
+    pub(super) fn find_peers(
+        &self,
+        plan: PlanDigest,
+        predicate: impl Fn(&Progress) -> bool,
+    ) -> PartySet {
+        let is_selected = |entry: &&Entry| match &entry.message {
+            Message::Progress { jobs, .. } => jobs.iter().any(|(_, job)| predicate(job)),
+            _ => false,
+        };
+        let entries = self.entries.get(&plan).into_iter().flatten();
+        entries
+            .filter(is_selected)
+            .map(|entry| entry.sender)
+            .collect()
     }
 
     /// Returns the plans with a message that does not just report a committed result.

@@ -24,6 +24,7 @@ mod outcome;
 mod preparation;
 mod progress;
 mod prss;
+mod rejoining;
 mod resources;
 mod round;
 mod scheduler;
@@ -91,6 +92,8 @@ pub struct Engine {
     stored_jobs: StoredJobs,
     /// The plans that this party abandoned before it started.
     abandoned_plans: BTreeSet<PlanDigest>,
+    /// See [`Self::count_rejoining_jobs`].
+    rejoining_plans: Option<BTreeSet<PlanDigest>>,
 }
 
 impl Engine {
@@ -111,6 +114,7 @@ impl Engine {
             offers: Offers::default(),
             stored_jobs: StoredJobs::new(stored),
             abandoned_plans: list_abandoned_plans(stored).collect(),
+            rejoining_plans: None,
         }
     }
 

@@ -70,6 +70,8 @@ pub struct Progress {
     pub retained: Option<Position>,
     /// With dealt randomness, whether the party can continue in `attempt`.
     pub readiness: Readiness,
+    /// With dealt randomness, whether the party has been able to compute the job since it started.
+    pub has_joined: bool,
     /// The peers with which the party has a chunked transfer of the plan. It is set only in messages, and
     /// a change causes no announcement.
     pub transfer_peers: PartySet,

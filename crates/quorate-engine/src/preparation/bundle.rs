@@ -17,7 +17,7 @@ use quorate_math::{Field, PrssDealer};
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::roster::Roster;
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
@@ -76,6 +76,11 @@ pub(super) enum HeldBundle {
 }
 
 impl BundleCodec {
+    /// Returns whether [`Self::deal_bundle`] gives the same bundle after a restart.
+    pub(super) fn is_deterministic(&self) -> bool {
+        self.packing.is_none() && self.scheme.has_private_blobs()
+    }
+
     /// Draws and shares a bundle.
     pub(crate) fn deal_bundle(
         &self,
@@ -192,6 +197,9 @@ impl BundleScheme for MaskedBundles {
 }
 
 /// The scheme with dealt randomness: an encrypted share for each party.
+///
+/// Only the dealer can send a share. Like the dealing of a segment, its bundle is therefore a function of its own
+/// secret and the generation, so that it can repeat the bundle after a restart.
 pub struct DealtBundles;
 
 impl BundleScheme for DealtBundles {
@@ -207,7 +215,7 @@ impl BundleScheme for DealtBundles {
     fn share_parts(
         &self,
         codec: &BundleCodec,
-        random: &mut ChaCha20Rng,
+        _: &mut ChaCha20Rng,
     ) -> Result<(ContentId, Blobs), BundleError> {
         let (roster, identity, party, binding) =
             (&codec.roster, &codec.identity, codec.party, codec.binding);
@@ -215,13 +223,21 @@ impl BundleScheme for DealtBundles {
         let layout = &codec
             .program
             .get_dealer_layout(parameters.threshold, parameters.is_dealt);
-        let values =
-            &codec
-                .program
-                .draw_dealer_parts(parameters.threshold, parameters.is_dealt, random);
-        let seed = Zeroizing::new(random.random());
+        let create_generator = |label| {
+            let mut seed = Zeroizing::new([0; 32]);
+            (codec.keys.derive_keystream(party, label)).add_bytes(0, 0, &mut *seed);
+            ChaCha20Rng::from_seed(*seed)
+        };
+        let values = &codec.program.draw_dealer_parts(
+            parameters.threshold,
+            parameters.is_dealt,
+            &mut create_generator(Digest::from_value("quorate v5 bundle values", &binding)),
+        );
+        // The label covers the values, so that no keystream encrypts the shares of two bundles.
+        let value_digests = Vec::from_iter(values.iter().map(|part| Digest::from_bytes(part)));
+        let label = Digest::from_value("quorate v5 bundle sharing", &(binding, value_digests));
         let deal_blobs = || {
-            let random = &mut ChaCha20Rng::from_seed(*seed);
+            let random = &mut create_generator(label);
             let bundle = DealtBundle::share_values(
                 roster,
                 identity,
@@ -288,6 +304,59 @@ mod tests {
     use super::*;
 
     const ROW_COUNT: usize = 1024;
+
+    #[test]
+    fn dealt_bundle_depends_only_on_its_dealer_and_its_generation() {
+        let parameters = SharingParameters::new(4, 1).unwrap();
+        let (roster, identities) = Roster::generate_local(
+            parameters.with_dealt_randomness().unwrap(),
+            &mut ChaCha20Rng::seed_from_u64(1),
+        );
+        let (roster, identities) = (
+            Arc::new(roster),
+            Vec::from_iter(identities.into_iter().map(Arc::new)),
+        );
+        let deal_bundle = |party: u8, generation: u8, entropy_seed| {
+            let (party, identity) = (PartyId(party), &identities[usize::from(party)]);
+            let codec = BundleCodec {
+                scheme: &DealtBundles,
+                keys: Arc::new(PairwiseKeys::new(&roster, identity, party)),
+                roster: roster.clone(),
+                identity: identity.clone(),
+                party,
+                program: Arc::new(Program::Report(ReportParameters::new(64, 10))),
+                binding: Digest([generation; 32]),
+                packing: None,
+            };
+            let (offer, blobs) =
+                (codec.deal_bundle(&mut ChaCha20Rng::seed_from_u64(entropy_seed))).unwrap();
+            let shares = [2, 3].map(|receiver| {
+                let codec = BundleCodec {
+                    party: PartyId(receiver as u8),
+                    keys: Arc::new(PairwiseKeys::new(
+                        &roster,
+                        &identities[receiver],
+                        PartyId(receiver as u8),
+                    )),
+                    ..codec.clone()
+                };
+                let Ok(HeldBundle::Parts(parts)) =
+                    codec.open_bundle(&offer, blobs[receiver].1.clone())
+                else {
+                    panic!("party {receiver} has no parts");
+                };
+                let mut share = vec![0; 64];
+                parts[0].write_shares(0, &mut share);
+                (codec.party.to_share_index(), share)
+            });
+            let shares = shares.each_ref().map(|(index, share)| (*index, &share[..]));
+            (offer, reconstruct_vector(Field::Prime, 1, &shares).unwrap())
+        };
+        let expected = deal_bundle(0, 1, 1);
+        assert_eq!(deal_bundle(0, 1, 2), expected);
+        assert_ne!(deal_bundle(0, 2, 1).1, expected.1);
+        assert_ne!(deal_bundle(1, 1, 1).1, expected.1);
+    }
 
     #[test]
     fn integers_are_not_sent_and_are_the_uniform_ones_that_the_bit_planes_hold() {

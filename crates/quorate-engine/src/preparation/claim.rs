@@ -21,7 +21,7 @@ pub struct Offer {
 }
 
 impl Offer {
-    /// Returns a short name. A dealer that has restarted offers a bundle with another one.
+    /// Returns a short name. A dealer that has restarted can offer a bundle with another one.
     pub(super) fn get_fingerprint(&self) -> u64 {
         self.content.digest.to_prefix()
     }

@@ -60,6 +60,8 @@ pub(super) struct Generation {
     order_rank: Option<u64>,
     /// `None` once this party has dealt.
     entropy: Option<Entropy>,
+    /// Whether the task that deals this party's bundle runs.
+    is_dealing: bool,
     is_claimed: bool,
     /// Whether the job can run with the bundles of an earlier generation.
     pub is_optional: bool,
@@ -88,6 +90,7 @@ impl Generation {
             claim_duration: Duration::ZERO,
             priority: position.priority,
             entropy: Some(entropy),
+            is_dealing: false,
             is_claimed: false,
             is_optional: false,
             bundles: BTreeMap::new(),
@@ -244,7 +247,7 @@ impl Generation {
         self.priority
     }
 
-    /// Fetches the claimed `offers`, and drops all other bundles.
+    /// Fetches the claimed `offers`, repeats this party's own if it is lost, and drops all other bundles.
     pub(crate) fn complete_claim(
         &mut self,
         context: &mut Context,
@@ -266,6 +269,9 @@ impl Generation {
             self.add_offer(context, content, offer);
             self.locate_blob(holdings, offer);
             self.fetch_bundle(context, content, holdings, offer, priority);
+        }
+        if self.codec.is_deterministic() && self.bundles.contains_key(&context.party) {
+            self.deal_bundle(context);
         }
     }
 
@@ -324,6 +330,11 @@ impl Generation {
                 .collect(),
             is_optional: self.is_optional && !self.is_claimed,
             has_slow_dealers: self.has_slow_dealers(),
+            is_repeating_bundle: self.is_claimed
+                && self.codec.is_deterministic()
+                && own_bundle.is_some_and(|(_, state)| {
+                    self.is_dealing || matches!(state, BundleState::Opening)
+                }),
             has_packed_result: self.has_packed_result(),
         }
     }
@@ -359,8 +370,13 @@ impl Generation {
         content: &mut Content,
         output: TaskOutput,
     ) {
+        self.is_dealing &= matches!(
+            output.outcome,
+            Ok(Computed::Opened(..) | Computed::Packed(_))
+        );
+        let claimed_offer = self.bundles.get(&context.party).map(|(offer, _)| offer);
         match output.outcome {
-            Ok(Computed::Dealt(..)) if self.is_claimed => {}
+            Ok(Computed::Dealt(offer, _)) if self.is_claimed && claimed_offer != Some(&offer) => {}
             Ok(Computed::Dealt(offer, blobs)) => {
                 self.add_offer(context, content, &offer);
                 (self.blobs).insert(offer.dealer, blobs.iter().map(|(id, _)| *id).collect());
@@ -408,6 +424,7 @@ impl Generation {
 
     fn deal_bundle(&mut self, context: &mut Context) {
         if let Some(mut entropy) = self.entropy.take() {
+            self.is_dealing = true;
             let mut random = entropy.create_generator();
             // Two generations get different bundles even from a generator whose state has repeated.
             random.set_stream(self.codec.binding.to_prefix());

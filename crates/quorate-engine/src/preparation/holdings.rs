@@ -28,6 +28,8 @@ pub(super) struct Holding {
     pub is_optional: bool,
     /// Whether its due job has waited too long for the claimed bundles that it lacks.
     pub has_slow_dealers: bool,
+    /// Whether it has lost its own claimed bundle, and is dealing it again.
+    pub is_repeating_bundle: bool,
     /// Whether the generation is packed, and it has the unpacked result.
     pub has_packed_result: bool,
 }

@@ -501,13 +501,14 @@ impl Preparations {
                 | self.holdings.find_unknown(context.responsive_peers);
             // With PRSS, one of so many holders is in every quorum, so no slow link is waited for.
             let has_source = match self.scheme.has_private_blobs() {
-                true => {
-                    holders.contains(offer.dealer)
-                        && self
-                            .holdings
-                            .get_holding(offer.dealer, binding)
-                            .is_none_or(Holding::has_blobs)
-                }
+                true => match self.holdings.get_holding(offer.dealer, binding) {
+                    Some(holding) if holding.is_repeating_bundle => {
+                        responsive.contains(offer.dealer)
+                    }
+                    holding => {
+                        holders.contains(offer.dealer) && holding.is_none_or(Holding::has_blobs)
+                    }
+                },
                 false => holders.len() + quorum_size > parameters.party_count,
             };
             if !has_source {

@@ -178,6 +178,7 @@ pub(super) fn get_party_status(
     host: &HostStatus,
 ) -> ResponseBody {
     let directory = &resources.directory;
+    let rejoining_job_count = resources.engine.count_rejoining_jobs();
     ResponseBody::PartyStatus(Box::new(PartyStatus {
         is_ready: directory.can_serve(context.responsive_peers),
         responsive_peers: context.responsive_peers,
@@ -186,9 +187,10 @@ pub(super) fn get_party_status(
         missing_blob_count: runs.count_missing_blobs(context, resources)
             + usize::from(host.has_predecessor),
         complete_age: (runs.find_complete_age(context, resources))
-            .filter(|_| !host.has_predecessor),
+            .filter(|_| !host.has_predecessor && rejoining_job_count == Some(0)),
         missing_old_party_count: runs.missing_old_party_count,
-        recovering_job_count: resources.engine.open_jobs.count_recovering_jobs(context),
+        recovering_job_count: resources.engine.open_jobs.count_recovering_jobs(context)
+            + rejoining_job_count.unwrap_or(0),
         started_parties: directory.get_registers().get_started_parties(),
         has_history: directory.get_registers().has_history(),
         disk_error: host.disk_error.clone(),

@@ -169,7 +169,7 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
         }
         if let Some(count @ 1..) = party.recovering_job_count {
             text += &format!(
-                "{} still recovers the randomness of {count} open jobs.\n",
+                "{} still recovers the randomness of {count} jobs.\n",
                 party.name
             );
         }

@@ -109,6 +109,25 @@ impl DealtMode {
         attempt.map(Transition::Restart)
     }
 
+    /// Returns whether this party keeps up with the job, and has everything claimed that only a dealer could send.
+    /// A party that a smaller `committee_size` leaves out needs only the bundles.
+    fn can_compute(&self, context: &JobContext, job: &JobState) -> bool {
+        let Some(run) = job.phase.get_run() else {
+            return false;
+        };
+        let own = job.get_progress(Readiness::Ready);
+        let has_bundles = (job.grant.as_ref()).map(|grant| grant.preparation.inputs.is_some());
+        if !own.is_member {
+            return job.committee.get_serving_members().len() >= job.committee.get_size()
+                && has_bundles != Some(false);
+        }
+        self.supply.consumed_segment.is_some()
+            && !self.lacks_base()
+            && !self.pool.lacks_claimed_corrections()
+            && !own.is_lagging(job.reports.get_leading_layer(context.responsive_peers, own))
+            && (has_bundles == Some(true) || !run.executor.get_base().needs_dealers)
+    }
+
     /// Returns whether only another epoch lets this party count toward a quorum.
     fn is_blocked(&self, context: &JobContext, job: &JobState) -> bool {
         if self.handoff.get_target().is_some() {
@@ -136,7 +155,10 @@ impl RandomnessMode for DealtMode {
     ) -> Option<Transition> {
         let (handoff, pool) = (&mut self.handoff, &self.pool);
         match event {
-            ModeEvent::Tick { is_first } => return self.handle_tick(context, job, is_first),
+            ModeEvent::Tick { is_first } => {
+                job.has_joined = job.has_joined || self.can_compute(context, job);
+                return self.handle_tick(context, job, is_first);
+            }
             ModeEvent::EpochEnding => self.epochs.count_change(context, job),
             ModeEvent::RunChanged => {
                 self.epochs.reset_attempt(job);

@@ -64,6 +64,8 @@ pub struct JobState {
     pub is_admitted: bool,
     /// Whether a task verifies a peer's snapshot, so that no further copy is needed.
     pub is_verifying_snapshot: bool,
+    /// See [`Progress::has_joined`].
+    pub has_joined: bool,
 
     /// Whether the job was due long before this party started it.
     is_old: bool,
@@ -150,6 +152,7 @@ impl JobState {
             outcome: OutcomeAgreement::default(),
             is_admitted: false,
             is_verifying_snapshot: false,
+            has_joined: false,
 
             is_old: context.get_wall_time() - assignment.due_at > OLD_JOB_AGE,
             grant: None,
@@ -285,6 +288,7 @@ impl JobState {
             handoff_count: self.committee.get_own_handoff_count(),
             retained: self.commit.get_retained(),
             readiness,
+            has_joined: self.has_joined,
             transfer_peers: PartySet::default(),
         }
     }

@@ -63,7 +63,10 @@ fn a_late_preparation_claim_loses_no_committed_layer() {
     for duration_ms in (550..900).step_by(25) {
         let sweep = sweep_delays(30, |seed, delay| {
             let mut simulation = prepare_job(build_config(PARTY_COUNT), seed)?;
-            let restart = simulation.start_fault(FaultKind::Kill, select_parties([0, 3]));
+            // The job is due before its generation is replaced for party 3.
+            simulation.run_for(Duration::from_millis(5700));
+            simulation.start_fault(FaultKind::Kill, select_parties([0]));
+            let restart = simulation.start_fault(FaultKind::Kill, select_parties([3]));
             simulation.end_fault(restart);
             wait_for_first_stage(&mut simulation)?;
             simulation.run_for(Duration::from_millis(300) + delay);

@@ -1,4 +1,4 @@
-//! Known issues of rolling restarts while a job runs. A restarted party has lost shares that only their dealers can send.
+//! Rolling restarts while a job runs. A restarted party has lost shares that only their dealers can send.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -79,13 +79,14 @@ impl RollingRestart {
     }
 }
 
+/// Returns whether `/readyz` would succeed.
 fn is_ready(simulation: &Simulation, party: PartyId) -> bool {
-    (simulation.get_statistics(party)).is_some_and(|statistics| statistics.is_ready)
+    (simulation.get_statistics(party))
+        .is_some_and(|statistics| statistics.is_ready && statistics.has_rejoined_jobs)
 }
 
 #[test]
 #[ignore = "second tier"]
-#[should_panic(expected = "of a rolling restart exceeds 3 times")]
 fn a_chunked_report_continues_while_one_party_restarts_after_each_repair() {
     let restart = RollingRestart {
         party_count: 4,
@@ -99,7 +100,6 @@ fn a_chunked_report_continues_while_one_party_restarts_after_each_repair() {
 
 #[test]
 #[ignore = "second tier"]
-#[should_panic(expected = "of a rolling restart exceeds 3 times")]
 fn a_job_on_a_bare_quorum_continues_while_restarts_wait_only_for_readiness() {
     let restart = RollingRestart {
         party_count: 7,

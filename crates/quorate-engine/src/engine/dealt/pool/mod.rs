@@ -250,6 +250,14 @@ impl SegmentPool {
             || (self.state.claims.continuity).is_outdated(self.state.consumer.attempt)
     }
 
+    /// Returns whether a segment that the attempt has claimed for the current or a later stage lacks a correction.
+    pub(crate) fn lacks_claimed_corrections(&self) -> bool {
+        let state = &self.state;
+        (state.list_own_claims(state.consumer.stage_index..MAX_STAGE_COUNT))
+            .filter_map(|id| state.entries.get(&id))
+            .any(|entry| !entry.get_missing_dealers().is_empty())
+    }
+
     /// Returns whether `stage_index` has an exact forecast.
     pub(crate) fn is_forecast_exact(&self, stage_index: u32) -> bool {
         self.state.window.is_forecast_exact(stage_index)
