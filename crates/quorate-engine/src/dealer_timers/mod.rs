@@ -2,6 +2,7 @@
 
 mod replacement;
 mod slow_dealers;
+mod stopwatch;
 
 pub(crate) use self::replacement::ReplacementTimer;
 pub(crate) use self::slow_dealers::{SlowDealerBackoff, SlowDealerTimer};

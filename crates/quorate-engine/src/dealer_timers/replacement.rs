@@ -7,33 +7,34 @@ use std::time::Duration;
 
 use quorate_types::time::{Timestamp, scale_timeout};
 
+use super::stopwatch::Stopwatch;
+
 /// Exceeds a reconnect, and a restart of a dealer's process.
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 /// The delay doubles with each later attempt, so that a rolling restart causes few replacements.
 const LAST_UNDELAYED_ATTEMPT: u32 = 3;
 const MAX_DOUBLING_COUNT: u32 = 12;
 
-/// Runs while a responsive party cannot obtain the randomness of one job.
+/// Runs while a responsive party cannot obtain the randomness of one job. It pauses during a freeze of this party.
 #[derive(Default)]
 pub(crate) struct ReplacementTimer {
-    started_at: Option<Timestamp>,
+    stopwatch: Stopwatch,
 }
 
 impl ReplacementTimer {
     /// Returns whether the randomness of `attempt` is to be replaced. The timer restarts unless it
-    /// `is_unobtainable`.
+    /// `is_unobtainable`. `times` are the current one and the end of the last freeze.
     pub(crate) fn poll_expiry(
         &mut self,
-        now: Timestamp,
+        times: (Timestamp, Timestamp),
         is_unobtainable: bool,
         attempt: u32,
         party_count: usize,
     ) -> bool {
-        self.started_at = is_unobtainable.then(|| self.started_at.unwrap_or(now));
         let doubling_count =
             (attempt.saturating_sub(LAST_UNDELAYED_ATTEMPT)).min(MAX_DOUBLING_COUNT);
         let delay = scale_timeout(REPLACEMENT_DELAY, party_count) * (1 << doubling_count);
-        self.started_at.is_some_and(|time| now - time >= delay)
+        (self.stopwatch.poll_elapsed_time(times, is_unobtainable)).is_some_and(|time| time >= delay)
     }
 }
 
@@ -46,7 +47,7 @@ mod tests {
         let (mut timer, mut now) = (ReplacementTimer::default(), Timestamp(0));
         states.map(|is_unobtainable| {
             now = now + Duration::from_secs(1);
-            timer.poll_expiry(now, is_unobtainable, attempt, 16)
+            timer.poll_expiry((now, Timestamp(0)), is_unobtainable, attempt, 16)
         })
     }
 
@@ -56,6 +57,19 @@ mod tests {
             poll_states(0, [true, false, true, true]),
             [false, false, false, true]
         );
+    }
+
+    #[test]
+    fn timer_pauses_during_a_freeze_of_this_party() {
+        let mut timer = ReplacementTimer::default();
+        let results = [(0, 0), (60, 60), (61, 60)].map(|(now_s, resumed_at_s)| {
+            let times = (
+                Timestamp(now_s * 1_000_000),
+                Timestamp(resumed_at_s * 1_000_000),
+            );
+            timer.poll_expiry(times, true, 0, 16)
+        });
+        assert_eq!(results, [false, false, true]);
     }
 
     #[test]

@@ -9,7 +9,9 @@ use quorate_component::context::Context;
 use quorate_component::peers::timeouts::SLOW_DEALER_TIMEOUTS;
 use quorate_component::retry::Backoff;
 use quorate_types::ids::PartySet;
-use quorate_types::time::{Timestamp, scale_timeout};
+use quorate_types::time::scale_timeout;
+
+use super::stopwatch::Stopwatch;
 
 /// Doubles the timeout with each attempt of a job in which it has expired, so that replacements end
 /// if all links are slow.
@@ -42,8 +44,7 @@ impl SlowDealerBackoff {
 /// It pauses during a freeze of this party.
 #[derive(Default)]
 pub(crate) struct SlowDealerTimer {
-    started_at: Option<Timestamp>,
-    polled_at: Timestamp,
+    stopwatch: Stopwatch,
     is_expired: bool,
 }
 
@@ -60,12 +61,9 @@ impl SlowDealerTimer {
         let missing_dealers = missing_dealers.without_party(context.party);
         let is_replaceable = !missing_dealers.is_empty()
             && (context.get_responsive_parties() - missing_dealers).len() >= quorum_size;
-        let polled_at = std::mem::replace(&mut self.polled_at, context.now);
-        if context.peer_view.resumed_at > polled_at {
-            self.started_at = (self.started_at).map(|time| time + (context.now - polled_at));
-        }
-        self.started_at = is_replaceable.then(|| self.started_at.unwrap_or(context.now));
-        self.is_expired = (self.started_at).is_some_and(|time| context.now - time >= timeout);
+        let times = (context.now, context.peer_view.resumed_at);
+        self.is_expired = (self.stopwatch.poll_elapsed_time(times, is_replaceable))
+            .is_some_and(|time| time >= timeout);
         self.is_expired
     }
 
@@ -78,6 +76,7 @@ impl SlowDealerTimer {
 #[cfg(test)]
 mod tests {
     use quorate_types::ids::PartyId;
+    use quorate_types::time::Timestamp;
 
     use super::*;
 

@@ -52,6 +52,11 @@ impl AttemptError {
         )
     }
 
+    /// Returns whether any voter or the attempt's own randomness can have caused this.
+    pub(crate) fn is_failed_check(&self) -> bool {
+        matches!(self, Self::CheckFailed { .. } | Self::WrongMasks)
+    }
+
     /// Wraps an error of the program or its evaluator.
     pub(crate) fn from_evaluation(error: impl std::fmt::Display) -> Self {
         Self::Evaluation(error.to_string())

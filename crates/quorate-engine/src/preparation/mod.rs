@@ -303,7 +303,7 @@ impl Preparations {
             && !demand.position.priority.is_due()
             && usable.is_some_and(|(claim, _)| self.has_excluded_party(pass.context, claim));
         let is_replaced = job.replacement_timer.poll_expiry(
-            pass.context.now,
+            (pass.context.now, pass.context.peer_view.resumed_at),
             is_incomplete,
             demand.state.attempt,
             pass.context.peers.len() + 1,

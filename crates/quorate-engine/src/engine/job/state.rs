@@ -206,14 +206,7 @@ impl JobState {
     /// Returns whether the last attempt is repeated after `cause`, because a faulty party that the quorum
     /// needs can explain it.
     pub(crate) fn may_repeat_attempt(&self, context: &JobContext, cause: &AttemptError) -> bool {
-        let is_curable = match cause {
-            // The attempt's own randomness can cause these, so they are final once no party is absent.
-            AttemptError::CheckFailed { .. } | AttemptError::WrongMasks => {
-                context.responsive_peers != context.peers
-            }
-            _ => cause.is_own_fault(),
-        };
-        is_curable
+        (cause.is_own_fault() || cause.is_failed_check())
             && self.is_running()
             && self.count_retries() + 1 == MAX_RETRY_COUNT
             && may_lack_quorum(context)

@@ -257,7 +257,8 @@ impl Job {
     /// party, this opens the same values under the same masks.
     fn repeat_attempt(&mut self, context: &mut JobContext, cause: &AttemptError) {
         let (plan, attempt) = (self.state.assignment.plan, self.state.attempt);
-        if cause.is_own_fault() {
+        // A failed check may pass with an absent party in place of a faulty one, so it counts once no party is absent.
+        if cause.is_own_fault() || context.responsive_peers == context.peers {
             self.state.own_fault = Some(cause.clone());
         }
         if context.now >= self.state.paused_until {
@@ -297,6 +298,10 @@ impl Job {
         certified: CertifiedSnapshot,
     ) {
         let (plan, position) = (self.state.assignment.plan, certified.snapshot.position);
+        // The job has passed the stage in which this party was contradicted.
+        if Some(position) > self.state.commit.get_certified() {
+            self.state.own_fault = None;
+        }
         // The votes of the certificate could be sent only with a decided plan.
         self.state.assignment.decided_plan = Some(DecidedPlan::from_decided_digest(plan));
         (self.state.get_channel()).cancel_catch_up(context, position.layer);

@@ -36,8 +36,17 @@ const POSITION: Position = Position {
 
 /// Runs `test` on a decided job that has been due for a minute.
 pub(crate) fn run_test(mode: Mode, test: impl FnOnce(&mut Job, &mut JobContext)) {
+    run_test_with_parties(mode, 4, test);
+}
+
+/// Like [`run_test`], in a cluster of `party_count` parties with t=1.
+pub(super) fn run_test_with_parties(
+    mode: Mode,
+    party_count: usize,
+    test: impl FnOnce(&mut Job, &mut JobContext),
+) {
     let (random, party) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), PartyId(0));
-    let mut parameters = SharingParameters::new(4, 1).unwrap();
+    let mut parameters = SharingParameters::new(party_count, 1).unwrap();
     if mode == Mode::Dealt {
         parameters = parameters.with_dealt_randomness().unwrap();
     }
@@ -78,7 +87,7 @@ pub(crate) fn run_test(mode: Mode, test: impl FnOnce(&mut Job, &mut JobContext))
 }
 
 /// Returns a snapshot at [`POSITION`] whose certificate has no votes.
-fn build_snapshot(job: &Job, needs_dealers: bool) -> CertifiedSnapshot {
+pub(super) fn build_snapshot(job: &Job, needs_dealers: bool) -> CertifiedSnapshot {
     let mut snapshot = Snapshot::with_no_layers(POSITION.attempt);
     (snapshot.position, snapshot.needs_dealers) = (POSITION, needs_dealers);
     snapshot.checkpoint.revealed.push(Bytes::new());

@@ -34,6 +34,8 @@ pub struct OpenReport {
 #[derive(Clone, Copy)]
 pub(super) struct Observation {
     pub now: Timestamp,
+    /// When the last freeze of this process ended.
+    pub resumed_at: Timestamp,
     pub parameters: SharingParameters,
     pub party: PartyId,
     /// Includes `party`.
@@ -148,7 +150,7 @@ impl OpenEpoch {
             attempt: self.attempt,
             missing_dealers,
             requests_next: (self.timer).poll_expiry(
-                now,
+                (now, observation.resumed_at),
                 is_unobtainable,
                 self.attempt.0,
                 parameters.party_count,
@@ -212,6 +214,7 @@ mod tests {
             let (now, party) = (Timestamp(tick * 100_000), PartyId(index));
             let observation = Observation {
                 now,
+                resumed_at: Timestamp(0),
                 parameters: SharingParameters::new(4, 1).unwrap(),
                 party,
                 responsive_parties: PartySet::with_all(4 - usize::from(index < suspecting_count)),
@@ -237,6 +240,7 @@ mod tests {
             let (mut epoch, party) = (OpenEpoch::default(), PartyId(0));
             epoch.poll_report(Observation {
                 now: Timestamp(0),
+                resumed_at: Timestamp(0),
                 parameters: SharingParameters::new(4, 1).unwrap(),
                 party,
                 responsive_parties: PartySet::with_all(responsive_count),

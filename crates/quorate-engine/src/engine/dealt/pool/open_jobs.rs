@@ -165,6 +165,7 @@ fn advance_open_epoch(pool: &mut SegmentPool, context: &mut JobContext) {
         .filter_map(|id| state.entries.get(&id));
     let observation = Observation {
         now: context.now,
+        resumed_at: context.peer_view.resumed_at,
         parameters,
         party: context.party,
         responsive_parties: context.get_responsive_parties(),
