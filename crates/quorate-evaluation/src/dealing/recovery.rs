@@ -14,6 +14,8 @@ use quorate_math::{Field, SharingParameters, compute_lagrange_coefficients};
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use serde::Serialize;
 
+use super::deal_twice;
+
 const TILE_BYTES: usize = 4096;
 
 /// The recovery of one share from one set of helpers.
@@ -81,6 +83,24 @@ impl ShareRecovery {
         keys.derive_keystream(self.receiver, self.label)
             .add_bytes(0, 0, &mut piece);
         piece.into()
+    }
+
+    /// Returns [`Self::compute_piece`] and its CRC-32, or nothing if two runs differ. A wrong sum does not show which
+    /// of t+1 pieces was wrong, whereas a helper without a valid piece times out, and is replaced alone.
+    pub fn compute_checked_piece(&self, keys: &PairwiseKeys, share: &[u8]) -> Bytes {
+        let checked = deal_twice(
+            || self.compute_piece(keys, share),
+            |piece| crc32fast::hash(piece),
+        );
+        checked.map_or_else(Bytes::new, |(piece, checksum)| {
+            [&piece[..], &checksum.to_le_bytes()].concat().into()
+        })
+    }
+
+    /// Returns the piece in the output of [`Self::compute_checked_piece`], if it matches its checksum.
+    pub fn verify_piece(data: &Bytes) -> Option<Bytes> {
+        let (piece, checksum) = data.split_last_chunk()?;
+        (crc32fast::hash(piece).to_le_bytes() == *checksum).then(|| data.slice_ref(piece))
     }
 
     /// Returns the receiver's share, given the equally long `pieces` of all helpers.

@@ -104,7 +104,11 @@ impl Recoveries {
         {
             let keys = self.keys.clone();
             context.outbox.spawn_task(urgency.to_priority(), move || {
-                ResultOutput::Piece(receiver, request, recovery.compute_piece(&keys, &share))
+                ResultOutput::Piece(
+                    receiver,
+                    request,
+                    recovery.compute_checked_piece(&keys, &share),
+                )
             });
         }
     }
@@ -207,6 +211,7 @@ impl Recoveries {
         (part, helpers): (PartId, PartySet),
         piece: Bytes,
     ) -> Option<()> {
+        let piece = ShareRecovery::verify_piece(&piece)?;
         let recovery = self.find_recovery(part)?;
         let (urgency, field) = (recovery.urgency, recovery.target.sharing.format.get_field());
         let requests = &mut self.requests[urgency.get_lane_index()];

@@ -24,6 +24,8 @@ struct Node {
     snapshot: Option<(u8, Vec<u8>)>,
     /// This many derivations give a wrong element.
     fault_count: usize,
+    /// Whether a bit flips in each piece that the party sends.
+    has_faulty_pieces: bool,
     /// Whether the disk refuses every file but that of [`PLAN`], which replaces a snapshot.
     is_disk_full: bool,
 }
@@ -58,6 +60,7 @@ impl Cluster {
                 files: BTreeMap::new(),
                 snapshot: None,
                 fault_count: 0,
+                has_faulty_pieces: false,
                 is_disk_full: false,
             }
         };
@@ -165,7 +168,7 @@ impl Node {
         while let Some(event) = self.results.poll_event() {
             if let ResultEvent::DerivationNeeded(plan, _) = event {
                 let mut views = build_views(field, self.snapshot.clone().unwrap());
-                views.views[0][context.party.to_index()] ^= self.fault_count.min(255) as u8;
+                views.views[0][context.party.to_index() % 24] ^= self.fault_count.min(255) as u8;
                 self.fault_count = self.fault_count.saturating_sub(1);
                 self.results.finish_derivation(context, plan, Some(views));
             }
@@ -174,9 +177,18 @@ impl Node {
             match action {
                 Action::Send {
                     receivers,
-                    message: Message::Directory(DirectoryMessage::Results(message)),
+                    message: Message::Directory(DirectoryMessage::Results(mut message)),
                     ..
-                } => messages.push((receivers, message)),
+                } => {
+                    if let ResultMessage::Piece(.., piece) = &mut message
+                        && self.has_faulty_pieces
+                    {
+                        let (mut data, index) = (piece.to_vec(), context.party.to_index());
+                        data[index % 7] ^= 1 << (index / 7 % 8);
+                        *piece = data.into();
+                    }
+                    messages.push((receivers, message));
+                }
                 Action::Compute(task) => match (task.run)() {
                     TaskOutput::Results(output) => self.results.handle_computed(context, *output),
                     _ => unreachable!(),
@@ -210,6 +222,18 @@ fn parties_whose_every_derivation_is_wrong_get_their_shares_from_the_others() {
         cluster.run_parties(party_count);
         assert!(cluster.has_settled(1), "{field:?}, {party_count} parties");
     }
+}
+
+#[test]
+fn shares_are_checked_and_repaired_although_t_helpers_send_corrupted_pieces() {
+    let (party_count, threshold) = (31, 10);
+    let mut cluster = Cluster::new(Field::Binary, party_count, threshold);
+    (cluster.nodes.iter_mut().skip(1).step_by(3)).for_each(|node| node.has_faulty_pieces = true);
+    cluster.require_result(&Vec::from_iter(
+        (0..party_count).map(|index| u8::from(index > 0)),
+    ));
+    cluster.run_parties(party_count);
+    assert!(cluster.has_settled(1));
 }
 
 #[test]

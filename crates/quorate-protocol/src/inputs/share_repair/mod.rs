@@ -258,6 +258,7 @@ impl ShareRepair {
         let (key, origin) = ((id.part, id.index), (peer, id.helpers));
         if let Some(missing) = self.missing_parts.get(&id.part)
             && let requests = &mut self.requests[missing.urgency.get_lane_index()]
+            && let Some(piece) = ShareRecovery::verify_piece(&piece)
             && let Some(pieces) = requests.add_piece(context.now, &key, origin, piece)
             && let Some(recovery) =
                 id.to_recovery(&self.keys, missing.part.get_field(), context.party)
@@ -454,7 +455,7 @@ impl ChunkId {
         let share = part.decrypt_range(keys, correction, range);
         let recovery = self.to_recovery(keys, part.get_field(), receiver);
         recovery
-            .map(|recovery| recovery.compute_piece(keys, &share))
+            .map(|recovery| recovery.compute_checked_piece(keys, &share))
             .unwrap_or_default()
     }
 

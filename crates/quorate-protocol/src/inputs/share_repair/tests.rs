@@ -22,7 +22,10 @@ use crate::message::{DirectoryMessage, Message};
 
 const RECEIVER: PartyId = PartyId(0);
 const SHARE_BYTES: usize = 1_000_000;
-const PIECE_BYTES: usize = 6 * SHARE_BYTES;
+const CHECKSUM_BYTES: usize = 4;
+const PIECE_BYTES: usize = 6
+    * (SHARE_BYTES
+        + CHECKSUM_BYTES * SHARE_BYTES.div_ceil(quorate_component::retry::CHUNK_BYTES as usize));
 const ID: PartId = PartId {
     header: Digest([1; 32]),
     index: 0,
@@ -141,7 +144,10 @@ fn repair_share(
                 if sent_bytes + size_bytes < piece.len() {
                     queue.push_front((id, piece, sent_bytes + size_bytes));
                 } else if faulty_helper == Some(peer) {
-                    repair.handle_piece(context, peer, id, vec![0; piece.len()].into());
+                    // The fault precedes the checksum.
+                    let mut piece = vec![0; piece.len() - CHECKSUM_BYTES];
+                    piece.extend(crc32fast::hash(&piece).to_le_bytes());
+                    repair.handle_piece(context, peer, id, piece.into());
                 } else {
                     repair.handle_piece(context, peer, id, piece);
                 }
