@@ -161,6 +161,11 @@ impl MemoryBudget {
         }
     }
 
+    /// Returns whether a preparation of `size_bytes` is admitted only as the first one.
+    pub(crate) fn exceeds_preparation_limit(&self, size_bytes: usize) -> bool {
+        size_bytes > self.get_share_bytes(PREPARATION_PERCENT)
+    }
+
     /// Returns whether `job` needs a preparation and has no memory for it.
     pub(crate) fn is_preparation_waiting(&self, job: JobDigest) -> bool {
         self.preparations.get(&job) == Some(&None)

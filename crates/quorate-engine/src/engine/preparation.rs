@@ -75,6 +75,12 @@ impl Engine {
         demands: &mut Vec<Demand>,
         input_bytes: usize,
     ) {
+        // Only a job that a bank has accepted may exceed the limit, since every bank's policy may refuse it.
+        demands.retain(|demand| {
+            demand.has_inputs
+                || demand.position.priority.is_due()
+                || !(self.resources.memory).exceeds_preparation_limit(demand.program.size_bytes)
+        });
         demands.sort_by_key(|demand| demand.position);
         let sizes = (demands.iter()).map(|demand| (demand.position, demand.program.size_bytes));
         let memory = &mut self.resources.memory;

@@ -10,6 +10,7 @@ mod input_holders;
 mod job_order;
 mod open_jobs;
 mod overload;
+mod oversized_preparation;
 mod packed_preparation;
 mod restarts_during_job;
 mod slow_bank;
