@@ -177,9 +177,12 @@ impl CorrectionExchange {
         let mut requests = Vec::new();
         for (&id, entry) in &mut pool.entries {
             let last_part = &entry.parts[entry.active_part_count - 1];
+            // A claim names only responsive dealers.
             let has_enough_dealers = entry.dealers.is_none()
                 && !pool.window.is_claimable(id)
-                && entry.list_holdings()[entry.active_part_count - 1].len()
+                && (entry.list_holdings()[entry.active_part_count - 1]
+                    & context.get_responsive_parties())
+                .len()
                     >= last_part.dealer_count;
             let is_needed = (pool.consumer.is_admitted
                 && pool.window.get_segments().contains(&id)
@@ -560,6 +563,24 @@ mod tests {
                 panic!("expected exactly one request");
             };
             assert_eq!(dealers, receivers);
+        });
+    }
+
+    #[test]
+    fn an_open_job_asks_for_a_spare_correction_once_one_of_its_dealers_is_unresponsive() {
+        run_pool_test(|pool, context| {
+            pool.consumer.limit_bytes = Some(usize::MAX);
+            (pool.window).select_segments(&pool.consumer, &pool.claims, &pool.entries);
+            pool.insert_entry(SEGMENT).parts[0].received_dealers = PartySet::with_all(3);
+            let exchange = CorrectionExchange::default();
+            exchange.request_corrections(pool, context);
+            assert!(take_messages(context).is_empty());
+            context.responsive_peers = context.peers.without_party(PartyId(1));
+            exchange.request_corrections(pool, context);
+            let [(receivers, PoolBody::QueryCorrection(_))] = take_messages(context)[..] else {
+                panic!("expected exactly one query");
+            };
+            assert_eq!(receivers, PartySet::from_iter([PartyId(3)]));
         });
     }
 
