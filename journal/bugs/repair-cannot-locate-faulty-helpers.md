@@ -6,12 +6,12 @@
 
 **Cause.** The pieces are padded, so a wrong sum implicates all t+1 helpers, and the next set was random. At 31 parties one set in 300 has no faulty helper, and at 100 practically none.
 
-**Fix.** A helper computes each piece twice and appends its CRC-32, like a dealer. A corrupted piece is not sent or not accepted, so its helper times out and is replaced alone. The repair of inputs does the same.
+**Fix.** A helper computes each piece twice and appends its CRC-32, like a dealer. The receiver replaces only the helper whose piece lacks a valid one. The repair of inputs does the same.
 
-**Rejected.** Group testing gains nothing while almost every set of t+1 is bad. Pieces that the receiver can decode with errors need a fresh shared polynomial for each recovery.
+**Rejected.** Ignoring the piece until its timeout: a party that had begun with only t+1 holders then did not use one that returned. Group testing gains nothing while almost every set of t+1 is bad. Pieces that the receiver can decode with errors need a fresh shared polynomial for each recovery.
 
-**Not covered.** A fault that changes both runs alike, such as one in a share that stays in memory, still leads to a random draw. So does the recovery of a running job's masks, where a timeout would
-take longer than the next draw, and the job can be computed again.
+**Not covered.** A fault that changes both runs alike, such as one in a share that stays in memory, still leads to a random draw. So does the recovery of a running job's masks, which is on the job's
+critical path and falls back to an epoch.
 
 **Test.** `shares_are_checked_and_repaired_although_t_helpers_send_corrupted_pieces`.
 

@@ -86,7 +86,7 @@ impl ShareRecovery {
     }
 
     /// Returns [`Self::compute_piece`] and its CRC-32, or nothing if two runs differ. A wrong sum does not show which
-    /// of t+1 pieces was wrong, whereas a helper without a valid piece times out, and is replaced alone.
+    /// of t+1 pieces was wrong, whereas a helper without a valid checksum is replaced alone.
     pub fn compute_checked_piece(&self, keys: &PairwiseKeys, share: &[u8]) -> Bytes {
         let checked = deal_twice(
             || self.compute_piece(keys, share),

@@ -312,8 +312,7 @@ impl Results {
                 .for_each(|request| self.serve_request(context, peer, request)),
             ResultMessage::Cancel(part, helpers) => cancel_piece(context, peer, part, helpers),
             ResultMessage::Piece(part, helpers, piece) => {
-                self.recoveries
-                    .add_piece(context, peer, (part, helpers), piece);
+                self.add_piece(context, peer, (part, helpers), &piece);
             }
         }
     }

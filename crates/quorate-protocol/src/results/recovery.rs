@@ -211,7 +211,6 @@ impl Recoveries {
         (part, helpers): (PartId, PartySet),
         piece: Bytes,
     ) -> Option<()> {
-        let piece = ShareRecovery::verify_piece(&piece)?;
         let recovery = self.find_recovery(part)?;
         let (urgency, field) = (recovery.urgency, recovery.target.sharing.format.get_field());
         let requests = &mut self.requests[urgency.get_lane_index()];
@@ -223,6 +222,26 @@ impl Recoveries {
             ResultOutput::Part(part, helpers, data)
         });
         Some(())
+    }
+
+    /// Withdraws the requests of `plan` that wait for `helper`, whose piece was corrupted. Returns whether there were any.
+    pub(super) fn reject_helper(
+        &mut self,
+        context: &mut Context,
+        plan: PlanDigest,
+        helper: PartyId,
+    ) -> bool {
+        let cancelled = self
+            .requests
+            .each_mut()
+            .map(|table| {
+                table.demote_sources(context.now, PartySet::from_iter([helper]));
+                table.cancel_requests(|part, helpers| part.plan == plan && helpers.contains(helper))
+            })
+            .concat();
+        let was_awaited = !cancelled.is_empty();
+        self.withdraw_requests(context, cancelled);
+        was_awaited
     }
 
     /// Returns the target and all its chunks if `part` was the last.

@@ -4,10 +4,11 @@ use std::cmp::Reverse;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use quorate_evaluation::dealing::ShareRecovery;
 use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 
-use super::message::{ResultMessage, ResultOutput};
+use super::message::{PartId, ResultMessage, ResultOutput};
 use super::recovery::Target;
 use super::shares::{OutputShares, RunSummary, Sharing};
 use super::survey::Survey;
@@ -59,6 +60,8 @@ pub(super) struct ActiveResult {
     pub progressed_at: Timestamp,
     /// Whether a tag has been wrong.
     has_mismatched: bool,
+    /// The helpers whose pieces have not matched their checksums.
+    faulty_helpers: PartySet,
     backoff: Backoff,
     /// The end of the pause after a failed write or check.
     pub resumes_at: Timestamp,
@@ -93,6 +96,9 @@ impl ActiveResult {
         if is_tag_only && helpers.len() <= threshold {
             helpers =
                 helpers | (self.survey.find_deriving_peers(sharing) & context.responsive_peers);
+        }
+        if (helpers - self.faulty_helpers).len() > threshold {
+            helpers = helpers - self.faulty_helpers;
         }
         // Avoiding only the last helpers could alternate between two sets that both have a faulty one.
         if self.has_mismatched {
@@ -307,7 +313,9 @@ impl Results {
                 .paused_urgency
                 .is_none_or(|paused| step_urgency < paused)
         {
-            if !is_recovering && active.survey.holders.poll_query(context, threshold) {
+            if (!is_recovering || !active.faulty_helpers.is_empty())
+                && active.survey.holders.poll_query(context, threshold)
+            {
                 pass.queries.push((plan, requirement.is_final));
                 if active.derivation == Derivation::Ended {
                     active.derivation = Derivation::Allowed;
@@ -348,6 +356,27 @@ impl Results {
         active.unchecked_shares = (!has_file).then_some(shares);
         self.changed_plans.insert(plan);
         self.events.push_back(ResultEvent::SharesChanged(plan));
+    }
+
+    /// Applies a piece of `sender`, or replaces that helper if the piece does not match its checksum.
+    pub(super) fn add_piece(
+        &mut self,
+        context: &mut Context,
+        sender: PartyId,
+        request: (PartId, PartySet),
+        data: &Bytes,
+    ) -> Option<()> {
+        if let Some(piece) = ShareRecovery::verify_piece(data) {
+            return self.recoveries.add_piece(context, sender, request, piece);
+        }
+        let plan = request.0.plan;
+        let active = self.window.get_mut(&plan)?;
+        active.faulty_helpers.insert(sender);
+        if self.recoveries.reject_helper(context, plan, sender) {
+            tracing::warn!(?plan, %sender, "a piece of a result does not match its checksum");
+            active.resumes_at = context.now + active.backoff.record_failure(INPUT_RETRY_DELAYS);
+        }
+        Some(())
     }
 
     /// Applies all `chunks` of a recovery.

@@ -237,8 +237,13 @@ fn jobs_are_prepared_although_dealers_die_or_are_restored() -> TestResult {
 #[test]
 #[ignore = "second tier"]
 fn only_the_earliest_deadline_is_prepared_if_the_budget_holds_one_preparation() -> TestResult {
+    let mut reference = start_job(build_delayed_job("job", LATE_DELAY), 9)?;
+    wait_for_preparations(&mut reference, 11)?;
+    let size_bytes =
+        sum_statistics(&reference, |engine| engine.budgeted_bytes as u64) as usize / PARTY_COUNT;
     let mut config = build_config();
-    config.engine.memory_budget_bytes = 1;
+    // Preparations get half of the budget.
+    config.engine.memory_budget_bytes = size_bytes * 5 / 2;
     let mut simulation = start_cluster(config, 9)?;
     simulation.start_job(build_delayed_job("later", 4 * LATE_DELAY));
     simulation.start_job(JobScript {

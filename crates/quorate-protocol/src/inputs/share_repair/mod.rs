@@ -255,10 +255,12 @@ impl ShareRepair {
         id: ChunkId,
         piece: Bytes,
     ) {
+        let Some(piece) = ShareRecovery::verify_piece(&piece) else {
+            return self.reject_helper(context, peer, id.part);
+        };
         let (key, origin) = ((id.part, id.index), (peer, id.helpers));
         if let Some(missing) = self.missing_parts.get(&id.part)
             && let requests = &mut self.requests[missing.urgency.get_lane_index()]
-            && let Some(piece) = ShareRecovery::verify_piece(&piece)
             && let Some(pieces) = requests.add_piece(context.now, &key, origin, piece)
             && let Some(recovery) =
                 id.to_recovery(&self.keys, missing.part.get_field(), context.party)
@@ -271,6 +273,22 @@ impl ShareRepair {
                     InputOutput::ShareRepair(RepairOutput::Chunk(id, chunk))
                 });
         }
+    }
+
+    /// Replaces `helper`, whose piece of the part `id` has not matched its checksum.
+    fn reject_helper(&mut self, context: &mut Context, helper: PartyId, id: PartId) {
+        let Some(missing) = self.missing_parts.get_mut(&id) else {
+            return;
+        };
+        if !std::mem::replace(&mut missing.has_mismatched, true) {
+            tracing::warn!(%helper, "a piece of an input share does not match its checksum");
+        }
+        for requests in &mut self.requests {
+            requests.demote_sources(context.now, PartySet::from_iter([helper]));
+        }
+        self.cancel_requests(context, |part, helpers| {
+            part == id && helpers.contains(helper)
+        });
     }
 
     /// Returns a restored correction with its digest.

@@ -144,9 +144,10 @@ fn repair_share(
                 if sent_bytes + size_bytes < piece.len() {
                     queue.push_front((id, piece, sent_bytes + size_bytes));
                 } else if faulty_helper == Some(peer) {
-                    // The fault precedes the checksum.
+                    // The faults of party 1 precede the checksum.
                     let mut piece = vec![0; piece.len() - CHECKSUM_BYTES];
-                    piece.extend(crc32fast::hash(&piece).to_le_bytes());
+                    let checksum = crc32fast::hash(&piece) ^ u32::from(peer != PartyId(1));
+                    piece.extend(checksum.to_le_bytes());
                     repair.handle_piece(context, peer, id, piece.into());
                 } else {
                     repair.handle_piece(context, peer, id, piece);
@@ -191,6 +192,12 @@ fn a_slow_or_silent_helper_is_replaced() {
 fn a_helper_with_wrong_pieces_is_replaced() {
     let (_, size_bytes) = repair_share(Urgency::Needed(0), Some(PartyId(1)), |_, _| 20_000_000);
     assert_eq!(size_bytes, 2 * PIECE_BYTES);
+}
+
+#[test]
+fn a_helper_with_a_wrong_checksum_is_replaced_before_the_share_is_complete() {
+    let (_, size_bytes) = repair_share(Urgency::Needed(0), Some(PartyId(2)), |_, _| 20_000_000);
+    assert!(size_bytes < PIECE_BYTES * 3 / 2, "size_bytes={size_bytes}");
 }
 
 /// Returns the second in which the part with each index is first requested at 100 parties.

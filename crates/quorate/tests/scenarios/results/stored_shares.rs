@@ -122,7 +122,12 @@ async fn a_job_keeps_its_snapshot_and_inputs_until_a_quorum_has_stored_its_share
 
 #[tokio::test(start_paused = true)]
 async fn a_faulty_helper_gives_no_party_a_wrong_share() {
-    for is_dealt in [false, true] {
+    // The second error is the polynomial of CRC-32, so only the tag detects it.
+    let errors = [[1, 0, 0, 0, 0], [0x41, 0x06, 0x71, 0xdb, 0x01]];
+    for (is_dealt, error) in errors
+        .into_iter()
+        .flat_map(|error| [(false, error), (true, error)])
+    {
         let cluster = &start_cluster((4, 1), is_dealt).await;
         run_job(cluster).await;
         let expected = read_shares(cluster, 0).unwrap();
@@ -135,7 +140,12 @@ async fn a_faulty_helper_gives_no_party_a_wrong_share() {
             ) = &mut packet
                 && sender.to_index() == 1
             {
-                *piece = [&[0; 4], &piece[4..]].concat().into();
+                let error = error.into_iter().chain(std::iter::repeat(0));
+                *piece = piece
+                    .iter()
+                    .zip(error)
+                    .map(|(byte, error)| byte ^ error)
+                    .collect();
             }
             vec![packet]
         };
