@@ -237,23 +237,22 @@ fn jobs_are_prepared_although_dealers_die_or_are_restored() -> TestResult {
 #[test]
 #[ignore = "second tier"]
 fn only_the_earliest_deadline_is_prepared_if_the_budget_holds_one_preparation() -> TestResult {
-    let mut reference = start_job(build_delayed_job("job", LATE_DELAY), 9)?;
-    wait_for_preparations(&mut reference, 11)?;
-    let size_bytes =
-        sum_statistics(&reference, |engine| engine.budgeted_bytes as u64) as usize / PARTY_COUNT;
     let mut config = build_config();
-    // Preparations get half of the budget.
-    config.engine.memory_budget_bytes = size_bytes * 5 / 2;
+    config.engine.memory_budget_bytes = 1;
     let mut simulation = start_cluster(config, 9)?;
-    simulation.start_job(build_delayed_job("later", 4 * LATE_DELAY));
-    simulation.start_job(JobScript {
+    let earlier_job = JobScript {
         delay: LATE_DELAY / 2,
         deadline: 2 * LATE_DELAY,
         ..build_delayed_job("job", LATE_DELAY)
-    });
+    };
+    for mut job in [build_delayed_job("later", 4 * LATE_DELAY), earlier_job] {
+        // A preparation that exceeds the budget starts with the first input.
+        job.submissions[0].delay = Duration::ZERO;
+        simulation.start_job(job);
+    }
     // The second job takes the memory of the first, which is prepared again afterwards.
     wait_for_preparations(&mut simulation, 22)?;
-    assert_eq!(count_submissions(&simulation), 0);
+    assert_eq!(count_submissions(&simulation), 2);
     finish_job(&mut simulation)?;
     assert_eq!(count_preparations(&simulation), 33);
     Ok(())

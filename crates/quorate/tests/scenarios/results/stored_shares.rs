@@ -132,6 +132,8 @@ async fn a_faulty_helper_gives_no_party_a_wrong_share() {
         run_job(cluster).await;
         let expected = read_shares(cluster, 0).unwrap();
         cluster.stop_parties([3]);
+        // A packet in flight is edited repeatedly.
+        let corrupted_pieces = std::cell::RefCell::new(Vec::new());
         let corrupt_piece = |mut packet: Packet| {
             if let Packet::Message(
                 sender,
@@ -139,6 +141,7 @@ async fn a_faulty_helper_gives_no_party_a_wrong_share() {
                 Message::Directory(DirectoryMessage::Results(ResultMessage::Piece(.., piece))),
             ) = &mut packet
                 && sender.to_index() == 1
+                && !corrupted_pieces.borrow().contains(piece)
             {
                 let error = error.into_iter().chain(std::iter::repeat(0));
                 *piece = piece
@@ -146,6 +149,7 @@ async fn a_faulty_helper_gives_no_party_a_wrong_share() {
                     .zip(error)
                     .map(|(byte, error)| byte ^ error)
                     .collect();
+                corrupted_pieces.borrow_mut().push(piece.clone());
             }
             vec![packet]
         };
