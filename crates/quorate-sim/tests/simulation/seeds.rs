@@ -1,16 +1,13 @@
 //! Random scenarios. `quorate-sim run` covers many more seeds.
 
-use std::time::Duration;
-
 use quorate_engine::engine::EngineConfig;
-use quorate_sim::checker::Property;
 use quorate_sim::history::{DealingFault, EventKind};
 use quorate_sim::{
     FIRST_CHUNKED_SEED, FIRST_DEALT_SEED, FIRST_MANY_BANKS_SEED, FIRST_PROGRAM_SEED, Scenario,
 };
 use rayon::prelude::*;
 
-use crate::common::{SERIAL_REPORTS_SEED, assert_no_late_jobs};
+use crate::common::SERIAL_REPORTS_SEED;
 
 fn run_seed(seed: u64) -> Vec<EventKind> {
     match Scenario::from_seed(seed).run_simulation() {
