@@ -6,6 +6,7 @@ use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyEvent;
 use quorate_transport::{InboundFrame, PartyEvent as TransportEvent};
 use quorate_types::ids::{Digest, PartyId};
+use quorate_types::roster::Roster;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::ProcessState;
@@ -18,6 +19,8 @@ pub(crate) enum Event {
     /// A frame of a handover, from this party of the link.
     Handover((LinkId, PartyId), LinkFrame, InboundFrame),
     Chain(ChainUpdate),
+    /// A client has passed this certified roster.
+    UploadedRoster(Roster),
     /// The outcome of a [`crate::store_task::StoreTask`] is available.
     StoreTaskEnded,
     /// Whether the peers have confirmed the [`crate::first_start::FirstStart`] of the epoch.

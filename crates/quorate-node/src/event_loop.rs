@@ -164,6 +164,7 @@ impl EventLoop {
                 self.host.handle_link_frame(now, sender, message)
             }
             Event::Chain(update) => self.host.handle_chain_update(update),
+            Event::UploadedRoster(roster) => self.host.handle_uploaded_roster(roster),
             Event::StoreTaskEnded => self.update_layout(),
             Event::Inspect(reply) => drop(reply.send(self.get_process_state())),
             Event::Shutdown => return ControlFlow::Break(()),

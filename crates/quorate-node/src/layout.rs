@@ -304,8 +304,7 @@ impl Layout {
             admit_own_client(&self.files, &chain);
             let key = self.files.identities[0].get_signing_key().clone();
             let sender = self.sender.clone();
-            let handle_chain =
-                move |roster| sender.send_event(Event::Chain(Chain::new(roster).build_update(0)));
+            let handle_chain = move |roster| sender.send_event(Event::UploadedRoster(roster));
             self.chain_receiver = Some(ChainReceiver::start_receiving(
                 listener,
                 key.clone(),

@@ -171,6 +171,12 @@ impl Registers {
             | PartySet::from_iter(self.is_copy.then_some(party))
     }
 
+    /// Returns whether more than 2t parties are known to have lost their state, so that no sync can end.
+    /// `party` is this party.
+    pub fn lacks_sources(&self, party: PartyId) -> bool {
+        self.list_damaged_parties(party).len() >= self.quorums.vote_count
+    }
+
     /// Ends the sync if the answers of the peers outside `excluded_peers` are enough.
     pub(super) fn finish_sync_without(&mut self, excluded_peers: PartySet) {
         let Some(sync) = &self.sync else {

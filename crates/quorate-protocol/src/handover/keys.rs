@@ -54,7 +54,7 @@ pub(super) fn admit_values(
 }
 
 /// Returns the register that decides the nonce of the first store of the successor's `party`, or that it has none.
-pub(super) fn build_nonce_key(party: PartyId) -> RegisterKey {
+pub(crate) fn build_nonce_key(party: PartyId) -> RegisterKey {
     let (kind, fields) = (NONCE, [party.0.into(), 0, 0]);
     RegisterKey::new(GROUP, RegisterIndex { kind, fields })
 }

@@ -3,6 +3,7 @@
 //! The caller keeps one store and one endpoint per [`Role`], and one connection per [`HandoverLink`] and remote
 //! party. After [`HostAction::UpdateLayout`] it opens, closes and erases those to match.
 
+mod abandoned_chains;
 mod activation;
 mod chain;
 mod links;
@@ -85,6 +86,8 @@ pub struct Host {
     has_run_party: bool,
     /// The first version of an epoch whose store has proven that no later epoch had a store on another disk.
     unsealed_version: Option<u32>,
+    /// When the party of each epoch was last in contact with its quorum, if that was recently.
+    contact_times: BTreeMap<Digest, Timestamp>,
     next_fetch_at: Timestamp,
     fetch_count: usize,
 }
@@ -108,6 +111,7 @@ impl Host {
             actions: VecDeque::new(),
             has_run_party: false,
             unsealed_version: None,
+            contact_times: BTreeMap::new(),
             next_fetch_at: Timestamp::default(),
             fetch_count: 0,
         };
@@ -252,7 +256,9 @@ impl Host {
 
     /// Applies the answer to a [`HostAction::FetchChain`].
     pub fn handle_chain_update(&mut self, update: ChainUpdate) {
-        if self.chain.apply_update(update) {
+        let mut chain = self.chain.clone();
+        if chain.apply_update(update) && !self.is_contradicted(&chain) {
+            self.chain = chain;
             self.update_roles();
         }
     }
@@ -261,6 +267,8 @@ impl Host {
     pub fn handle_tick(&mut self, now: Timestamp) {
         let (mut has_changed, mut earlier_bytes, mut is_in_contact) = (false, 0, false);
         let has_several_parties = self.iter_parties().count() > 1;
+        // The log of a new party can have the retirement of an abandoned chain too.
+        let previous_chain = has_several_parties.then(|| self.chain.clone());
         for hosted in &mut self.epochs {
             let Some(party) = &mut hosted.party else {
                 continue;
@@ -288,7 +296,12 @@ impl Host {
                 && party.is_in_contact()
                 && !party.has_outdated_roster();
         }
-        if has_changed {
+        self.update_contact_times(now);
+        if let Some(chain) =
+            previous_chain.filter(|_| has_changed && self.is_contradicted(&self.chain))
+        {
+            self.chain = chain;
+        } else if has_changed {
             self.update_roles();
         }
         if is_in_contact {

@@ -9,7 +9,7 @@ use super::Party;
 use super::components::Components;
 use crate::context::Context;
 use crate::directory::{Command, Members};
-use crate::handover::keys::build_retirement_key;
+use crate::handover::keys::{build_nonce_key, build_retirement_key};
 use crate::handover::{Envelope, HandoverMessage, HandoverTarget};
 use crate::resharing::ResharingOutput;
 
@@ -155,6 +155,19 @@ impl Party {
     pub(crate) fn has_decided_retirement(&self) -> bool {
         let registers = self.components.resources.directory.get_registers();
         registers.get_decision(&build_retirement_key()).is_some()
+    }
+
+    /// Returns whether the nonce of a party of `successor` is undecided. No party signs the retirement until all are decided.
+    pub(crate) fn has_open_nonces(&self, successor: &Roster) -> bool {
+        let registers = self.components.resources.directory.get_registers();
+        (successor.get_parties().iter())
+            .any(|party| registers.get_decision(&build_nonce_key(party)).is_none())
+    }
+
+    /// Returns whether so many disks are damaged that the epoch continues only after an accepted loss of data.
+    pub(crate) fn lacks_intact_disks(&self) -> bool {
+        let registers = self.components.resources.directory.get_registers();
+        registers.lacks_sources(self.party)
     }
 
     /// Returns whether the party has recovered its records, and they have the retirement of the previous epoch.

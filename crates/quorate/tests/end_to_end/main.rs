@@ -3,6 +3,7 @@
 // The helpers are test code too, but `allow-unwrap-in-tests` covers only `#[test]` functions.
 #![allow(clippy::unwrap_used)]
 
+mod abandoned_changes;
 mod audit_export;
 mod audit_files;
 mod banks;

@@ -14,7 +14,7 @@ use crate::harness::{RISK_DESK, TestCluster};
 use crate::members::REFUSED_KEY;
 
 /// Returns a running consortium with the finished job `report`, and with a copy of each first roster file.
-fn start_with_report() -> Consortium {
+pub fn start_with_report() -> Consortium {
     let mut consortium = Consortium::create_members();
     consortium.start_parties();
     create_job(&consortium, "report");
@@ -29,7 +29,7 @@ fn run_at_banks(consortium: &Consortium, script: &str) {
 }
 
 /// Runs `script` in the state directories of all parties, which are stopped meanwhile, and starts those of `banks`.
-fn restart_after(consortium: &mut Consortium, script: &str, banks: &[&str]) {
+pub fn restart_after(consortium: &mut Consortium, script: &str, banks: &[&str]) {
     for party in consortium.list_started_parties() {
         consortium.kill_party(&party);
     }
@@ -42,7 +42,7 @@ fn back_up_data(consortium: &mut Consortium, banks: &[&str]) {
     (consortium.run_as(DESK, "cluster status --wait")).expect_success();
 }
 
-fn apply_change(consortium: &Consortium, options: &str, approvers: &[&str]) {
+pub fn apply_change(consortium: &Consortium, options: &str, approvers: &[&str]) {
     let output = (consortium.run_as(DESK, &format!("roster propose {options}"))).expect_success();
     let fingerprint = output.stdout.split_whitespace().last().unwrap();
     run_concurrently(approvers, |bank| {
@@ -58,7 +58,7 @@ fn remove_last_party(consortium: &mut Consortium) {
     wait_for_erasure(consortium, &STATE_DIRECTORIES);
 }
 
-fn wait_for_erasure(consortium: &Consortium, state_directories: &[&str]) {
+pub fn wait_for_erasure(consortium: &Consortium, state_directories: &[&str]) {
     wait_until("the first stores are erased", || {
         let has_log = |name: &&str| consortium.get_path(name).join("data/records.log").exists();
         !state_directories.iter().any(has_log)

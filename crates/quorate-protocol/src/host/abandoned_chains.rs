@@ -1,0 +1,57 @@
+//! Keeps the changes of an abandoned chain from ending an epoch that is in use.
+//!
+//! A cluster that restores all its files, as to return to an earlier release, abandons its later changes. Their
+//! signatures stay valid, and a member that joined through them has no earlier files to restore.
+
+use std::time::Duration;
+
+use quorate_component::peers::timeouts::SUSPICION_DURATION;
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+
+use super::{Chain, Host};
+use crate::party::Party;
+
+/// A quorum counts as running for this long after the last contact, so that a pause of its parties does not end its epoch.
+const CONTACT_LIFETIME: Duration = SUSPICION_DURATION.saturating_mul(2);
+
+impl Host {
+    /// Applies the certified `roster` that a client has uploaded. It changes the parties only if the live epochs
+    /// have lost their records. Otherwise those records decide such a change, and the parties have it to fetch.
+    pub fn handle_uploaded_roster(&mut self, roster: Roster) {
+        let has_lost_records = self.iter_parties().next().is_some()
+            && self.iter_parties().all(Party::lacks_intact_disks);
+        if roster.get_epoch_version() <= self.chain.get_roster().get_version() || has_lost_records {
+            self.handle_chain_update(Chain::new(roster).build_update(0));
+        } else {
+            tracing::warn!(
+                uploaded_version = roster.get_version(),
+                "ignoring a change of the parties that a client has uploaded; if the cluster was restored to before that change, the client needs a current roster.toml"
+            );
+        }
+    }
+
+    pub(super) fn update_contact_times(&mut self, now: Timestamp) {
+        (self.contact_times).retain(|_, &mut time| now - time < CONTACT_LIFETIME);
+        for hosted in &self.epochs {
+            if hosted.party.as_ref().is_some_and(Party::is_in_contact) {
+                self.contact_times.insert(hosted.epoch, now);
+            }
+        }
+    }
+
+    /// Returns whether `chain` retires an epoch whose running quorum has not signed that.
+    pub(super) fn is_contradicted(&self, chain: &Chain) -> bool {
+        // A party that has missed the change starts only with the retirement, and the new quorum may need it.
+        let may_wait = self.iter_pending_roles().next().is_none()
+            && chain.get_roster().get_epoch() == self.chain.get_roster().get_epoch();
+        self.iter_parties().any(|party| {
+            let epoch = party.get_roster().get_epoch();
+            let successors =
+                (chain.get_roster().iter_epochs()).take_while(|later| later.get_epoch() != epoch);
+            (party.is_in_contact() || (may_wait && self.contact_times.contains_key(&epoch)))
+                && (chain.iter_retired_epochs()).any(|retired| retired.get_epoch() == epoch)
+                && (successors.last()).is_some_and(|successor| party.has_open_nonces(&successor))
+        })
+    }
+}
