@@ -22,6 +22,11 @@ use crate::tls::ConnectionKind;
 
 /// A link is below the size of a register's value, plus its signatures.
 const MAX_LINK_BYTES: u32 = 2 << 20;
+/// A roster keeps only the signatures of its last link and of those that start an epoch. This bounds the size of the
+/// links up to the next signed one, which are unverified until it arrives.
+const MAX_UNVERIFIED_BYTES: usize = 2 * MAX_LINK_BYTES as usize;
+/// The same bound for their number.
+const MAX_UNVERIFIED_LINK_COUNT: usize = 4096;
 /// Bounds the memory of the links in transit.
 const MAX_CONCURRENT_UPLOAD_COUNT: usize = 4;
 
@@ -94,19 +99,29 @@ impl Service for ReceiverState {
                 return;
             };
             // Each step names the version that the next link must extend.
-            let mut roster = state.roster.clone();
-            while let Ok(later) = apply_handshake_timeout(async {
-                stream.write_u32_le(roster.get_version()).await?;
-                stream.flush().await?;
-                let mut data = vec![0; stream.read_u32_le().await?.min(MAX_LINK_BYTES) as usize];
-                stream.read_exact(&mut data).await?;
-                (postcard::from_bytes::<RosterLink>(&data).ok())
-                    .and_then(|link| roster.extend_chain(vec![link]).ok())
-                    .ok_or(ConnectionError::Violation("the link is invalid"))
-            })
-            .await
+            let (mut roster, mut links, mut size_bytes) = (state.roster.clone(), Vec::new(), 0);
+            while size_bytes <= MAX_UNVERIFIED_BYTES
+                && links.len() < MAX_UNVERIFIED_LINK_COUNT
+                && let Ok(data) = apply_handshake_timeout(async {
+                    (stream.write_u32_le(roster.get_version() + links.len() as u32)).await?;
+                    stream.flush().await?;
+                    let mut data =
+                        vec![0; stream.read_u32_le().await?.min(MAX_LINK_BYTES) as usize];
+                    stream.read_exact(&mut data).await?;
+                    Ok(data)
+                })
+                .await
+                && let Ok(link) = postcard::from_bytes::<RosterLink>(&data)
             {
-                roster = later;
+                let is_signed = !link.signatures.is_empty();
+                links.push(link);
+                size_bytes += data.len();
+                if is_signed {
+                    let Ok(later) = roster.extend_chain(std::mem::take(&mut links)) else {
+                        break;
+                    };
+                    (roster, size_bytes) = (later, 0);
+                }
             }
             if roster != state.roster {
                 (state.handle_chain)(roster);

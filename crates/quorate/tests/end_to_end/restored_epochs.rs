@@ -393,6 +393,28 @@ fn restored_hosts_take_the_roster_from_their_backups_and_from_a_client() {
 
 #[test]
 #[ignore = "second tier"]
+fn a_client_passes_several_lost_changes_to_restored_parties() {
+    let consortium = &mut start_with_report();
+    back_up_data(consortium, &BANKS);
+    consortium.run_as(DESK, "key rotate").expect_success();
+    remove_last_party(consortium);
+    consortium.run_as(DESK, "key rotate").expect_success();
+    consortium.run_as(DESK, "key rotate").expect_success();
+
+    restart_after(consortium, "rm -r data party.state*; mv backup data", &[]);
+    run_at_banks(consortium, "cp first.roster roster.toml");
+    BANKS.iter().for_each(|bank| consortium.start_party(bank));
+    wait_until("a party has the changes", || {
+        consortium.run_quorate(&format!(
+            "job list --config {DESK}/client.toml --timeout 2s"
+        ));
+        consortium.get_path("alder/data/epochs/2").exists()
+    });
+    assert!(consortium.get_path("alder/data/records.log").exists());
+}
+
+#[test]
+#[ignore = "second tier"]
 fn a_party_whose_new_store_hangs_keeps_running_the_previous_epoch() {
     let cluster = TestCluster::start_cluster("--parties 5");
     // Opening a pipe that has no writer blocks.
