@@ -67,6 +67,7 @@ impl PartyStores {
                 state_slots::clear_region(&file, owner, 0).and_then(|()| file.sync_data())
             };
             (files::open_private_file(state_path).and_then(clear_region)).with_path(state_path)?;
+            state_slots::mark_first_region(state_path, owner.member)?;
         }
         state_slots::remove_separate_file(state_path, owner)
     }

@@ -112,6 +112,7 @@ impl RecordStore {
         }
         let state = derive_start_state(loaded, log.get_position());
         state_file.write_all_slots(state).with_path(state_path)?;
+        state_slots::mark_first_region(state_path, owner.member)?;
         if unlogged_copies.is_empty() {
             state_file.remove_copies().with_path(state_path)?;
         }

@@ -9,14 +9,15 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use quorate_component::storage::WriteError;
 use quorate_types::ids::Digest;
 
 use super::data_stamp::DataStamp;
-use super::error::{StorageError, WithPath};
-use super::frame;
+use super::error::{StorageError, WithPath, to_write_error};
 use super::owner::{StoreId, StoreOwner};
 use super::record_log::AppendedCommit;
 use super::state_file::{MAX_PENDING_COMMIT_COUNT, PartyState};
+use super::{files, frame};
 
 /// Each slot has a page of its own.
 pub(super) const SLOT_SIZE_BYTES: usize = 4096;
@@ -154,4 +155,30 @@ pub(super) fn clear_region(file: &File, owner: StoreOwner, first_offset: usize) 
         }
     }
     Ok(())
+}
+
+/// Writes a header to the first region of the state file at `path`, if only the second one is in use. Releases up to
+/// 0.4.0 read only the first, and would truncate a file in which they find no later version.
+pub(super) fn mark_first_region(path: &Path, member: Digest) -> Result<(), StorageError> {
+    let content = read_content(path)?;
+    let has_header = |offset: usize| {
+        let mut slot = content.get(offset..).unwrap_or_default();
+        matches!(frame::decode_header(&mut slot, member, path), Ok(Some(_)))
+    };
+    let is_used = |offset| has_header(offset) || has_header(offset + SLOT_SIZE_BYTES);
+    if is_used(0) || !is_used(REGION_SIZE_BYTES) {
+        return Ok(());
+    }
+    let (header, _) = frame::encode_header(member);
+    (files::open_private_file(path))
+        .and_then(|file| {
+            file.write_all_at(&header, 0)
+                .and_then(|()| file.sync_data())
+        })
+        .or_else(|error| match to_write_error(&error) {
+            // The party must start all the same, and the next start repeats the write.
+            WriteError::DiskFull => Ok(()),
+            _ => Err(error),
+        })
+        .with_path(path)
 }

@@ -100,6 +100,24 @@ fn moving_or_deleting_the_one_state_file_applies_to_all_live_epochs() {
 }
 
 #[test]
+fn the_state_file_starts_with_its_version_while_only_the_second_region_is_in_use() {
+    for has_first_store in [false, true] {
+        let disk = Disk::new();
+        let path = &disk.config.state_file;
+        if !has_first_store {
+            fs::remove_file(path).unwrap();
+        }
+        write_stores(&disk, &[1], "a");
+        erase_store(&disk.config, build_owner(0)).unwrap();
+        let content = fs::read(path).unwrap();
+        let header = frame::decode_header(&mut &content[..], OWNER, path).unwrap();
+        assert_eq!(header.map(|(version, _)| version), Some(FORMAT_VERSION));
+        write_stores(&disk, &[2], "b");
+        assert_eq!(read_conditions(&disk, [1, 2]), [Intact; 2]);
+    }
+}
+
+#[test]
 fn a_separate_state_file_of_release_0_4_0_applies_once_and_not_from_a_backup() {
     let disk = Disk::new();
     write_stores(&disk, &[1], "a");
