@@ -139,6 +139,9 @@ pub enum Refusal {
         "job {0} is closed, and its input with these amounts keeps the bank's earlier policy, which accepts more; save the current one with --carry-if-late, or submit to a later occurrence"
     )]
     EarlierPolicy(JobId),
+    /// Every party has denied having the record of this archived job.
+    #[error("the record of job {0} is lost: no party still holds it")]
+    LostRecord(JobId),
 }
 
 impl Refusal {

@@ -290,7 +290,10 @@ fn is_final(error: &ClientError) -> bool {
         error,
         ClientError::JobFailed(..)
             | ClientError::Refused(
-                Refusal::NotRecipient(_) | Refusal::DeletedJob(_) | Refusal::Specification(_)
+                Refusal::NotRecipient(_)
+                    | Refusal::DeletedJob(_)
+                    | Refusal::LostRecord(_)
+                    | Refusal::Specification(_)
             )
     )
 }

@@ -168,9 +168,7 @@ impl Directory {
             content.load_blob(context, record.digest, CLIENT_PRIORITY);
         }
         match self.loads.is_awaited(record.digest) {
-            true if content.is_lost(record.digest) => Err(Refusal::InvalidRequest(format!(
-                "the record of job {id} is lost: no party still holds it"
-            ))),
+            true if content.is_lost(record.digest) => Err(Refusal::LostRecord(id)),
             is_awaited => Ok(!is_awaited),
         }
     }

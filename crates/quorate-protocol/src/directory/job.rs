@@ -175,11 +175,10 @@ impl Job {
         })
     }
 
-    /// Stores and references the record of a job that runs, ahead of its result. A backup can copy the blobs any time
+    /// Stores and references the record of a job that will be archived, ahead of any result. A backup can copy the blobs any time
     /// before the log, whose archive entry has then replaced the registers that the record derives from.
     pub(super) fn store_record(&mut self, context: &mut Context, content: &mut Content) {
-        let is_run = matches!(self.get_decided_closing(), Some(Closing::Run { .. }));
-        if is_run
+        if (self.get_decided_closing()).is_some_and(|closing| !closing.is_end_of_series())
             && self.report.is_none()
             && let Some(record) = self.build_record()
         {

@@ -1,5 +1,6 @@
 //! Backups of running parties that begin after the release of a result, and end after the archiving of its job.
 
+use quorate_client::ExportOptions;
 use quorate_component::storage::{ACCEPTED_LOSS_KEY, BlobName, UNCHECKED_FILES_KEY};
 
 use super::INPUT_DELETION_SECONDS;
@@ -106,4 +107,47 @@ async fn the_reports_of_an_occurrence_survive_backups_in_both_orders() {
         assert_eq!(rows, expected, "{early_entries:?}");
         cluster.stop_parties(0..4);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_job_survives_backups_that_copy_the_content_before_the_log() {
+    let cluster = &Cluster::start_with(4, 1, Default::default()).await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    let (desk, id) = (&cluster.desk, job.instance.get_id());
+    desk.cancel_job(&id, cluster.get_deadline()).await.unwrap();
+    back_up_and_restore(cluster, &[Entry::Checkpoints, Entry::Content]).await;
+    desk.get_job(&id, cluster.get_deadline()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_names_a_lost_record_and_has_the_other_results() {
+    let cluster = &Cluster::start_with(4, 1, Default::default()).await;
+    let mut backups = Vec::new();
+    for id in ["early", "late"] {
+        backups =
+            Vec::from_iter((cluster.lock_world().nodes.iter()).map(|node| node.blobs.clone()));
+        let job = cluster.create_job(&build_parameters(id)).await.unwrap();
+        cluster.submit_inputs(&job, 0..4, 1).await;
+        sleep_seconds(INPUT_DELETION_SECONDS).await;
+    }
+    cluster.stop_parties(0..4);
+    for (node, blobs) in cluster.lock_world().nodes.iter_mut().zip(backups) {
+        node.blobs = blobs;
+    }
+    cluster.start_parties(0..4);
+    let options = ExportOptions {
+        since: "1970-01-01T00:00:00Z".to_owned(),
+        until: None,
+        series: None,
+    };
+    let timeout = std::time::Duration::from_secs(120);
+    let mut export = cluster.desk.start_export(&options, timeout).await.unwrap();
+    let text = export.read_lines().await.unwrap().unwrap();
+    let parse_line = |line| serde_json::from_str::<serde_json::Value>(line).unwrap();
+    let lines = Vec::from_iter(text.lines().map(parse_line));
+    assert_eq!(
+        lines[1]["statement"]["no_result"]["cause"],
+        "the record of job late is lost: no party still holds it"
+    );
+    assert_eq!(lines[2]["statement"]["result"]["job_id"], "early");
 }
