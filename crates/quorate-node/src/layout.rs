@@ -1,7 +1,7 @@
 //! Keeps the stores, endpoints and files of the process equal to what its [`Host`] needs.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -62,6 +62,8 @@ pub(crate) struct Layout {
     task: Option<(Receiver<StoreOutcome>, DiskState)>,
     /// The last erasure, if it has kept a store.
     incomplete_erasure: Option<Erasure>,
+    /// See [`StoreTask::intact_versions`].
+    intact_versions: BTreeSet<u32>,
     space_probe: SpaceProbe,
 }
 
@@ -88,6 +90,7 @@ impl Layout {
             disk_state: DiskState::default(),
             task: None,
             incomplete_erasure: None,
+            intact_versions: BTreeSet::new(),
             space_probe: SpaceProbe::default(),
         }
     }
@@ -194,9 +197,12 @@ impl Layout {
     /// Asks `party` for what follows `roster`, in the background.
     pub(crate) fn start_fetch(&self, roster: Roster, party: PartyId) {
         let identities = &self.files.identities;
-        let identity = identities
-            .iter()
-            .find(|identity| roster.find_by_keys(&identity.get_public_keys()).is_some());
+        // The key that was valid last gets the longest part of the chain.
+        let identity =
+            std::iter::successors(Some(roster.clone()), Roster::get_parent).find_map(|version| {
+                (identities.iter())
+                    .find(|identity| version.find_by_keys(&identity.get_public_keys()).is_some())
+            });
         let config = self
             .files
             .build_transport(&roster, identity.unwrap_or(&identities[0]));
@@ -350,13 +356,16 @@ impl Layout {
                 .iter()
                 .map(|role| role.roster.get_epoch_version()),
         );
-        let has_role = host.iter_roles().next().is_some();
-        let erasure = match host.has_recovered_retirement() {
+        let has_role = (host.iter_roles())
+            .any(|role| role.roster.get_epoch() == chain.get_roster().get_epoch());
+        // A removed party has no epoch to recover.
+        let erasure = match host.has_recovered_retirement() || !has_role {
             true if has_all_shares => Some(Erasure::AllStores),
-            true => Some(Erasure::ExceptRestoredStores)
-                .filter(|&erasure| self.incomplete_erasure != Some(erasure)),
+            true => Some(Erasure::ExceptRestoredStores).filter(|&erasure| {
+                self.incomplete_erasure != Some(erasure) || !closed_stores.is_empty()
+            }),
             false if self.incomplete_erasure.is_some() => None,
-            false if has_role && self.closed_stores.is_empty() => Some(Erasure::OnlyIfReplaced),
+            false if self.closed_stores.is_empty() => Some(Erasure::OnlyIfReplaced),
             false => Some(Erasure::ExceptRestoredStores),
         };
         let state = DiskState {
@@ -373,6 +382,7 @@ impl Layout {
                 && state.chain_files != self.disk_state.chain_files)
                 .then_some(versions),
             erasure: erasure.filter(|_| self.is_erasure_pending(chain)),
+            intact_versions: self.intact_versions.clone(),
             opened_roles,
         };
         if !task.is_empty() {
@@ -397,6 +407,7 @@ impl Layout {
         if outcome.is_erased || outcome.has_kept_restored_store {
             self.incomplete_erasure = state.erasure.filter(|_| !outcome.is_erased);
         }
+        self.intact_versions.extend(outcome.intact_versions);
         if let Some((epoch_version, stored)) = outcome.retired_store {
             host.inspect_store(epoch_version, &stored);
         }

@@ -1,6 +1,7 @@
 //! The disk operations that follow a change of the chain. They run on a thread of their own, because a
 //! party whose disk hangs must still serve what it has.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::mpsc::{self, Receiver};
 
@@ -23,6 +24,9 @@ pub(crate) struct StoreTask {
     /// Unless the chain is stored already, the epoch versions of the open stores.
     pub chain_versions: Option<Vec<u32>>,
     pub erasure: Option<Erasure>,
+    /// The first versions of the retired epochs whose stores an earlier task has found intact, and kept. A later
+    /// store may since have taken their region of the state file.
+    pub intact_versions: BTreeSet<u32>,
     pub opened_roles: Vec<Role>,
 }
 
@@ -42,6 +46,8 @@ pub(crate) struct StoreOutcome {
     pub is_chain_stored: bool,
     pub is_erased: bool,
     pub has_kept_restored_store: bool,
+    /// The additions to [`StoreTask::intact_versions`].
+    pub intact_versions: Vec<u32>,
     pub opened_stores: Vec<(Role, Storage, StoredState)>,
     /// The records of a retired store that the process has not opened, with the first version of its epoch.
     pub retired_store: Option<(u32, StoredState)>,
@@ -75,7 +81,7 @@ impl StoreTask {
         };
         for store in self.closed_stores.drain(..) {
             drop(store);
-            tracing::info!("the previous epoch has retired, and its store is erased");
+            tracing::info!("the previous epoch has retired, and its store is closed");
         }
         // The erasure comes first, since it frees the space that a new store may need.
         outcome.other_error = self.update_files(&mut outcome).err();
@@ -122,7 +128,8 @@ impl StoreTask {
         };
         // On a full volume, the stores go before the chain. A start without both is one with a damaged disk.
         let chain_outcome = store_chain();
-        let erasure_outcome = (self.erasure).map(|erasure| self.erase_stores(&name, erasure));
+        let erasure_outcome = (self.erasure)
+            .map(|erasure| self.erase_stores(&name, erasure, &mut outcome.intact_versions));
         chain_outcome.or_else(|_| store_chain())?;
         outcome.is_chain_stored = true;
         match erasure_outcome.transpose()? {
@@ -137,12 +144,21 @@ impl StoreTask {
     }
 
     /// Returns whether no retired store of the member `name` is left.
-    fn erase_stores(&self, name: &str, erasure: Erasure) -> Result<bool, StorageError> {
-        let erase_store = |owner| {
-            if (erasure != Erasure::AllStores && self.stores.has_restored_blobs(owner)?)
+    fn erase_stores(
+        &self,
+        name: &str,
+        erasure: Erasure,
+        intact_versions: &mut Vec<u32>,
+    ) -> Result<bool, StorageError> {
+        let erase_store = |(version, owner)| {
+            let is_restored = erasure != Erasure::AllStores
+                && !self.intact_versions.contains(&version)
+                && self.stores.has_restored_blobs(owner)?;
+            if is_restored
                 || (erasure == Erasure::OnlyIfReplaced
                     && self.stores.has_unreplaced_blobs(owner)?)
             {
+                intact_versions.extend((!is_restored).then_some(version));
                 tracing::warn!(
                     "the restored store of a retired epoch is kept until this party has recovered all inputs and results in an epoch that took it over; a removed party keeps it until data_directory is deleted"
                 );
@@ -150,8 +166,12 @@ impl StoreTask {
             }
             self.stores.erase_store(owner).map(|()| true)
         };
-        let owners = (self.chain.iter_retired_epochs())
-            .filter_map(|roster| StoreOwner::find_by_name(&roster, name));
+        let owners = (self.chain.iter_retired_epochs()).filter_map(|roster| {
+            Some((
+                roster.get_epoch_version(),
+                StoreOwner::find_by_name(&roster, name)?,
+            ))
+        });
         let outcomes = Vec::from_iter(owners.map(erase_store));
         (outcomes.into_iter()).try_fold(true, |is_erased, outcome| Ok(outcome? && is_erased))
     }

@@ -131,9 +131,11 @@ impl Chain {
             _ => (0, None),
         };
         let version = proof_version.max(last_valid.get_version() + 1);
+        // A chain that was read from a file has no signatures on most changes of the members, but on each of the parties.
+        let roster = self.roster.get_ancestor(version).unwrap_or(last_valid);
         Self {
             retirement,
-            ..Self::new(self.roster.get_ancestor(version).unwrap_or(last_valid))
+            ..Self::new(roster.get_certified_ancestor())
         }
     }
 
@@ -192,6 +194,37 @@ mod tests {
 
     use super::*;
 
+    /// Returns the version after `parent`, signed by all its parties, whose keys are among `identities`.
+    fn certify_change(parent: &Roster, change: RosterChange, identities: &[Identity]) -> Roster {
+        let roster = parent.apply_change(change).unwrap();
+        let signatures = identities.iter().filter_map(|identity| {
+            let party = parent.find_party_by_keys(&identity.get_public_keys())?;
+            Some(parent.sign_successor(identity, party, roster.get_fingerprint()))
+        });
+        let signatures = signatures.collect();
+        roster.with_signatures(signatures).unwrap()
+    }
+
+    #[test]
+    fn a_removed_key_gets_no_chain_that_ends_without_signatures() {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (first, identities) =
+            Roster::generate_local(SharingParameters::new(4, 1).unwrap(), random);
+        let mut changes = [(); 3].map(|()| RosterChange::default());
+        changes[0].removed_parties = ["bank-04".to_owned()].into();
+        changes[1].removed_members = ["bank-04".to_owned()].into();
+        let keys = Identity::generate_keys(random).get_public_keys();
+        changes[2].added_clients = [("auditor".to_owned(), keys)].into();
+        let last = (changes.into_iter()).fold(first.clone(), |parent, change| {
+            certify_change(&parent, change, &identities)
+        });
+        let (mut loaded, mut removed) = (Chain::new(first.clone()), Chain::new(first));
+        assert!(loaded.apply_update(Chain::new(last).build_update(0)));
+        let restricted = loaded.restrict_to(&identities[3].get_public_keys());
+        assert!(removed.apply_update(restricted.build_update(0)));
+        assert_eq!(removed.roster.get_version(), 1);
+    }
+
     #[test]
     fn a_change_of_the_parties_is_effective_only_after_its_own_seal() {
         let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
@@ -204,13 +237,7 @@ mod tests {
                 removed_parties: [name.to_owned()].into(),
                 ..RosterChange::default()
             };
-            let roster = parent.apply_change(change).unwrap();
-            let signatures = parent.get_parties().iter().map(|party| {
-                let identity = &identities[party.to_index()];
-                parent.sign_successor(identity, party, roster.get_fingerprint())
-            });
-            let signatures = signatures.collect();
-            let roster = roster.with_signatures(signatures).unwrap();
+            let roster = certify_change(&parent, change, &identities);
             assert!(chain.advance_to(&roster, None, None));
             assert_eq!(chain.get_effective_roster(), parent);
             assert!(chain.record_seal());
@@ -221,7 +248,7 @@ mod tests {
     #[test]
     fn a_replaced_key_gets_only_the_versions_that_prove_its_replacement_and_retirement() {
         let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (mut roster, identities) =
+        let (mut roster, mut identities) =
             Roster::generate_local(SharingParameters::new(4, 1).unwrap(), random);
         for name in [
             "risk-desk",
@@ -231,15 +258,16 @@ mod tests {
             "bank-03",
             "risk-desk",
         ] {
-            let keys = Identity::generate_keys(random).get_public_keys();
+            let identity = Identity::generate_keys(random);
             let change = RosterChange {
-                replaced_keys: [(name.to_owned(), keys)].into(),
+                replaced_keys: [(name.to_owned(), identity.get_public_keys())].into(),
                 ..RosterChange::default()
             };
-            roster = roster.apply_change(change).unwrap();
+            roster = certify_change(&roster, change, &identities);
+            identities.push(identity);
         }
         let chain = Chain::new(roster);
-        let versions = (identities.iter()).map(|identity| {
+        let versions = (identities[..5].iter()).map(|identity| {
             chain
                 .restrict_to(&identity.get_public_keys())
                 .roster

@@ -42,6 +42,7 @@ mod party_changes;
 mod privacy;
 mod programs;
 mod refused_requests;
+mod removed_parties;
 mod report_sets;
 mod resources;
 mod restored_epochs;

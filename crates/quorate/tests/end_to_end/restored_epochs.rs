@@ -43,7 +43,17 @@ fn back_up_data(consortium: &mut Consortium, banks: &[&str]) {
 }
 
 pub fn apply_change(consortium: &Consortium, options: &str, approvers: &[&str]) {
-    let output = (consortium.run_as(DESK, &format!("roster propose {options}"))).expect_success();
+    let proposal = (DESK, &*format!("roster propose {options}"));
+    approve_proposal(consortium, proposal, approvers);
+}
+
+/// Runs a `command` that prints the fingerprint of its proposal, and waits until that is in effect.
+pub fn approve_proposal(
+    consortium: &Consortium,
+    (proposer, command): (&str, &str),
+    approvers: &[&str],
+) {
+    let output = consortium.run_as(proposer, command).expect_success();
     let fingerprint = output.stdout.split_whitespace().last().unwrap();
     run_concurrently(approvers, |bank| {
         (consortium.run_as(bank, &format!("roster approve {fingerprint}"))).expect_success();
