@@ -20,4 +20,5 @@ A random value in each change would give a repeated change another epoch, but `r
 A party that misses the last nonce decision erases its old store up to 10 s later.
 
 **Limit.** A party that keeps its store from an abandoned epoch, and joins an equal one, brings that log with it. An old party that restarts or is cut off during that change then still takes its retirement.
-That is a rollback of all other machines, so the manual tells such a member to delete its files.
+Alone, it cannot tell that from having missed a real change, after which a removed party must erase its store on one peer's certificate. Waiting for old peers fails once they are gone.
+Keeping the store until the new epoch is recovered would not help either, since the abandoned epoch can be complete. It is a [known issue](../../docs/known-issues.md), and the manual tells such a member to delete its files.

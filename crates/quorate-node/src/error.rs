@@ -32,7 +32,7 @@ pub enum NodeError {
     },
     /// Accepting a loss of data would discard what other banks may have restored of a retired epoch.
     #[error(
-        "this party has no data from after the end of the change of the parties at roster version {successor_version}, and other banks may have backups of the retired epoch. If a bank has a later backup, run the command there. {}. If no bank has a backup to continue from, pass --discard-retired-epochs",
+        "this party has no data from after the end of the change of the parties at roster version {successor_version}, and other banks may have backups of the retired epoch. If a bank has a later backup, run the command there. {}. If no bank has a backup to continue from, or the parties have discarded that epoch before, pass --discard-retired-epochs",
         format_recovery_steps(*successor_version, chain_path)
     )]
     MissingRetirement {

@@ -72,3 +72,24 @@ fn a_repeated_change_moves_all_results_although_its_added_party_has_the_abandone
     verify_result(consortium, "report", 1);
     verify_result(consortium, "later", 2);
 }
+
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "the intact store is erased")]
+fn a_party_without_its_quorum_keeps_its_store_despite_an_abandoned_retirement() {
+    let consortium = &mut abandon_changes(|consortium| {
+        add_party(consortium);
+        let roster = consortium.run_as(DESK, "roster export").expect_success();
+        consortium.write_file("abandoned.toml", roster.stdout);
+    });
+    restart_after(consortium, "", &[]);
+    run_script(consortium, "alder", "cp ../abandoned.toml roster.toml");
+    consortium.start_party("elm");
+    consortium.start_party("alder");
+    let path = consortium.get_path("alder/data/records.log");
+    wait_until("alder has handled the retirement", || {
+        let log = consortium.read_file("alder/party.log");
+        !path.exists() || log.contains("the restored store of a retired epoch is kept")
+    });
+    assert!(path.exists(), "the intact store is erased");
+}
