@@ -126,7 +126,10 @@ pub(crate) async fn submit_with_options<E: Environment>(
         };
         values = None;
         match outcome {
-            Ok(receipt) if is_replacement && is_job_closed => closed_receipt = Some(receipt),
+            // The receipt of a late input says that it is carried, unless a later slot has replaced it.
+            Ok(receipt) if is_job_closed && (is_replacement || job.missed_occurrence.is_some()) => {
+                closed_receipt = Some(receipt)
+            }
             Ok(receipt) => return Ok(receipt),
             Err(ClientError::Refused(Refusal::EarlierPolicy(_))) => closed_receipt = None,
             Err(ClientError::Refused(Refusal::JobClosed(_))) => {

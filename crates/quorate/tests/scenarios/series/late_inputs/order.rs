@@ -65,3 +65,26 @@ async fn a_party_refuses_a_late_input_that_is_older_than_the_saved_or_carried_on
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_file_that_a_later_occurrence_has_replaced_is_not_confirmed() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, 100 * PERIOD).await;
+    wait_for_occurrence(cluster, &series, 2).await;
+    submit_late(cluster, &series, 200, false).await.unwrap();
+    wait_for_occurrence(cluster, &series, 3).await;
+    let receipt = submit_late(cluster, &series, 200, false).await.unwrap();
+    assert_eq!(receipt.job.occurrence, Some(2));
+    submit_late(cluster, &series, 300, true).await.unwrap();
+    for occurrence in [3, 4] {
+        wait_for_occurrence(cluster, &series, occurrence).await;
+        assert_eq!(
+            get_refusal(submit_late(cluster, &series, 200, false).await),
+            Refusal::AlreadySubmitted(series.get_id().with_occurrence(Some(3)))
+        );
+        // The replacement can be repeated.
+        let receipt = submit_late(cluster, &series, 300, true).await.unwrap();
+        assert_eq!(receipt.job.occurrence, Some(3));
+    }
+    assert_eq!(run_occurrence(cluster, &series, 4).await, (303, true));
+}
