@@ -206,3 +206,31 @@ def test_an_export_keeps_the_focus(page, cluster, ended_series):
         routes[0].continue_()
         expect(page.locator("#export")).to_have_text("Export CSV")
         expect(page.locator("#export")).to_be_focused()
+
+
+def test_a_stale_input_that_lacks_rows_beyond_the_top_is_named(page, cluster, clients):
+    def add_stale_input(route):
+        stale_input = {"bank": "bank-02", "saved_at": "2027-01-06T17:00:00Z", "age_seconds": 60}
+        fields = {
+            "stale_banks": ["bank-02"],
+            "stale_inputs": [stale_input | {"missing_row_count": 2}],
+        }
+        route.fulfill(json=route.fetch().json() | fields)
+
+    finish_occurrence(clients, "shown-lacking")
+    page.route(re.compile(r"/result\?"), add_stale_input)
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, "shown-lacking@1")
+        expect(page.locator("#qualifiers")).to_contain_text("bank-02 lacks 2 of all rows")
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_job_without_a_decided_end_time_has_no_job_time(page, cluster, clients):
+    finish_occurrence(clients, "shown-undecided")
+    override_status(page, "shown-undecided@1", {"finished_at": None})
+    with cluster.start_server(RISK_DESK) as server:
+        open_job(page, server, "shown-undecided@1")
+        row = page.locator("#jobs tr.selected")
+        expect(row).to_contain_text("finished")
+        expect(row).not_to_contain_text("NaN")
+        page.unroute_all(behavior="ignoreErrors")

@@ -44,7 +44,7 @@ function createLayerCell(job, largestLayer) {
 }
 
 function formatJobTime(job) {
-  if (!job.due_at || job.state !== "finished") return "–";
+  if (!job.due_at || !job.finished_at || job.state !== "finished") return "–";
   return `${(Math.max(0, Date.parse(job.finished_at) - Date.parse(job.due_at)) / 1000).toFixed(2)} s`;
 }
 

@@ -136,13 +136,18 @@ function describeSkippedIds(subject, skippingBanks, possiblySkippingBanks) {
 }
 
 /** Returns a sentence for each stale input that lacks rows of `result`, or one for many stale inputs. */
-function describeMissingRows({ stale_banks: staleBanks, rows = [] }) {
+function describeMissingRows({ stale_banks: staleBanks, stale_inputs: staleInputs = [], rows = [] }) {
   const describeRows = (subject, isLacking) => {
     const ranks = rows.filter((row) => row.missing_banks?.some(isLacking)).map((row) => row.rank);
-    return ranks.length > 0 && `${subject} lacks the rows with the ranks ${ranks.join(", ")}.`;
+    const counts = staleInputs.filter(({ bank }) => isLacking(bank)).map((input) => input.missing_row_count ?? 0);
+    const count = Math.max(0, ...counts);
+    return [
+      ranks.length > 0 && `${subject} lacks the rows with the ranks ${ranks.join(", ")}.`,
+      count > ranks.length && `${subject} lacks ${count} of all rows, which may keep them out of the report.`,
+    ];
   };
-  if (staleBanks.length > MAX_LISTED_BANK_COUNT) return [describeRows("At least one stale input", () => true)];
-  return staleBanks.map((bank) => describeRows(`The input of ${bank}`, (other) => other === bank));
+  if (staleBanks.length > MAX_LISTED_BANK_COUNT) return describeRows("At least one stale input", () => true);
+  return staleBanks.flatMap((bank) => describeRows(`The input of ${bank}`, (other) => other === bank));
 }
 
 /** Returns what the totals are, beyond the exact sums of fresh inputs from all banks. */
