@@ -55,3 +55,5 @@ LibreOffice 7.4 keeps XlsxWriter's zeros when it saves a file again, but calcula
 a calculation therefore read such amounts as 0. The proof must now be in the column of the amounts, or be a control total.
 
 Formulas are still parsed for their references, because a sum over other rows is evidence of a subtotal.
+
+A narrower evaluator that only refuses has since [returned](bugs/outdated-lookups-accepted.md).

@@ -17,8 +17,7 @@ from the saved numbers of its row and of the first rows, and so are the formulas
 - A unit or a sign in unknown words. `Tuhandetes` above the header is, byte for byte, a title with a bank's name, and a column with two unknown words is any category. What does not depend on the
   language is detected: factors such as `'000` and `x 1000`, `+` and `-`, unknown values under the heading of a sign, and sums that close the groups.
 - An unknown footer of a list, or an unknown word for a missing group. Both are valid IDs.
-- An outdated formula whose operands are in another workbook. The file does not have them. Lookups, conditions, text and references to other sheets are in the file, but would take a spreadsheet's
-  whole calculation, in which any difference from the real one refuses an ordinary file. That was not attempted.
+- Some [outdated formulas](outdated-lookups-accepted.md).
 
 **Tests.** `a_doubled_export_with_row_numbers_is_refused`, `a_saved_value_that_contradicts_its_operands_is_refused`.
 

@@ -18,3 +18,13 @@ fn a_unit_in_unknown_words_is_refused() {
     let amounts = read_amounts("Tuhandetes\ncounterparty_id,exposure\nA,5\n", json!({}));
     assert_ne!(amounts, "[A 5.00]", "the unit is lost");
 }
+
+/// The key has been changed to 25, for which a spreadsheet computes 7. The reader computes no approximate lookup.
+#[test]
+#[should_panic(expected = "the outdated value counts")]
+fn an_outdated_value_of_any_function_is_refused() {
+    let rows = "A|=LOOKUP(C2,{0,20},{5,7})->5|25";
+    let bytes = build_workbook(&[&format!("counterparty_id|exposure|key\n{rows}")]);
+    let amounts = read_amounts(bytes, json!({}));
+    assert_ne!(amounts, "[A 5.00]", "the outdated value counts");
+}

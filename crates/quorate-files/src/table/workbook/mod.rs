@@ -4,10 +4,13 @@
 //! library reads the format.
 
 mod arrays;
+mod evaluator;
 mod format_labels;
 mod formula;
+mod functions;
 mod number_format;
 mod operand_totals;
+mod operands;
 mod package;
 mod references;
 mod rows;
@@ -71,6 +74,7 @@ pub(super) fn read_sheets<const N: usize>(
         }
         if is_readable(sheet) {
             let table = SheetTable {
+                package: &package,
                 workbook,
                 sheet,
                 sheet_text,

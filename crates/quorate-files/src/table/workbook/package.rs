@@ -25,11 +25,12 @@ const MAX_SHEET_COUNT: usize = 256;
 const LIBRARY_CALCULATION_ID: &str = "124519";
 
 /// Inflates parts within one budget, because the sizes that an archive declares may be false.
+#[derive(Clone)]
 pub(super) struct Package<'a> {
     archive: ZipArchive<Cursor<&'a [u8]>>,
     /// The index in `archive` of each normalized path.
     part_indices: HashMap<String, usize>,
-    inflated_bytes: usize,
+    pub(super) inflated_bytes: usize,
     limit_bytes: usize,
 }
 
@@ -89,11 +90,19 @@ pub(super) struct Workbook {
     pub(super) styles: Styles,
     pub(super) calculation: Calculation,
     pub(super) has_1904_epoch: bool,
+    /// Whether formulas may be circular.
+    pub(super) is_iterative: bool,
     /// The formula of each defined name, by lower-case name and by the index of the sheet that is its scope.
     names: HashMap<(String, Option<usize>), String>,
 }
 
 impl Workbook {
+    /// Returns the index in [`Self::sheets`] of the sheet `name`.
+    pub(super) fn find_sheet_index(&self, name: &str) -> Option<usize> {
+        let name = name.to_lowercase();
+        (self.sheets.iter()).position(|sheet| sheet.lower_case_name == name)
+    }
+
     /// Returns the formula that `name` stands for in `sheet`.
     pub(super) fn find_name(&self, name: &str, sheet: &SheetEntry) -> Option<&str> {
         if self.names.is_empty()
@@ -111,6 +120,8 @@ impl Workbook {
 pub(super) struct SharedStrings {
     text: Zeroizing<String>,
     end_offsets: Vec<u32>,
+    /// The ascending indices of the strings that had padding.
+    padded_indices: Vec<u32>,
 }
 
 struct Relationship {
@@ -198,7 +209,10 @@ impl<'a> Package<'a> {
                         .names
                         .insert((name, element.parse_attribute("localSheetId")?), formula);
                 }
-                "calcPr" => workbook.calculation = Calculation::parse_element(&element)?,
+                "calcPr" => {
+                    workbook.calculation = Calculation::parse_element(&element)?;
+                    workbook.is_iterative = element.parse_flag("iterate")? == Some(true);
+                }
                 "sheet" => {
                     sheet_count += 1;
                     check_limit("the number of sheets", sheet_count, MAX_SHEET_COUNT)?;
@@ -305,10 +319,17 @@ impl SharedStrings {
         let (mut strings, mut reader) = (Self::default(), XmlReader::new(text));
         while reader.find_element("si")?.is_some() {
             let string = reader.read_rich_text()?;
+            if trim_padding(&string).len() < string.len() {
+                (strings.padded_indices).push(strings.end_offsets.len() as u32);
+            }
             strings.text.push_str(trim_padding(&string));
             strings.end_offsets.push(strings.text.len() as u32);
         }
         Ok(strings)
+    }
+
+    pub(super) fn is_padded(&self, index: usize) -> bool {
+        self.padded_indices.binary_search(&(index as u32)).is_ok()
     }
 
     pub(super) fn get_string(&self, index: usize) -> Option<&str> {

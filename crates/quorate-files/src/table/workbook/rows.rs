@@ -5,12 +5,14 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 
+use super::evaluator::CurrentRow;
 use super::format_labels::AmountFormats;
 use super::formula::{Aggregation, find_column_dependency, parse_corners};
 use super::operand_totals::{SummedRows, find_operand_total};
-use super::package::{SheetEntry, Workbook};
+use super::operands::OperandSheets;
+use super::package::{Package, SheetEntry, Workbook};
 use super::references::{FormulaResolver, format_position};
-use super::saved_values::find_outdated_cell;
+use super::saved_values::SavedValueCheck;
 use super::sheet::{Origin, SheetCell, SheetReader};
 use super::surplus::SurplusCheck;
 use super::xml::XmlReader;
@@ -101,6 +103,7 @@ fn read_merged_ranges<'a, const N: usize>(
 
 /// A sheet whose header has been read.
 pub(super) struct SheetTable<'a, const N: usize> {
+    pub(super) package: &'a Package<'a>,
     pub(super) workbook: &'a Workbook,
     pub(super) sheet: &'a SheetEntry,
     pub(super) sheet_text: &'a str,
@@ -129,7 +132,12 @@ impl<const N: usize> SheetTable<'_, N> {
         let mut group_spellings = HashMap::default();
         let amount_position = (self.schema.columns.iter())
             .position(|column| column.column_type == ColumnType::Summand);
-        let (mut value_resolver, mut outdated_cell) = (FormulaResolver::new(self.workbook), None);
+        let mut saved_values =
+            SavedValueCheck::new(OperandSheets::new(self.workbook, self.package));
+        let sheet_index = (self.workbook.sheets.iter())
+            .take_while(|sheet| !std::ptr::eq(*sheet, self.sheet))
+            .count();
+        let mut outdated_cell = None;
         let number_position = self.schema.find_number_column();
         let (mut has_nonzero_amount_formula, mut zero_amount_formula_line) = (false, None);
         let mut summed_rows = SummedRows::new(self.header.line, self.header.indices[0]);
@@ -198,18 +206,21 @@ impl<const N: usize> SheetTable<'_, N> {
             {
                 formats.add_amount(line, amount, self.workbook.styles.get_labels(style_index));
             }
-            if let Some(cell) = number_position.and_then(|position| selected[position])
-                && cell.formula.is_some()
-                && outdated_cell.is_none()
-                && !self.schema.has_control_total
-            {
-                let (row, position) = (
-                    (&cells[..], &reader.first_numbers),
-                    (cell.column_index, line),
-                );
-                outdated_cell = find_outdated_cell(&mut value_resolver, self.sheet, row, position)
-                    .map_err(|kind| kind.attach_line(line))?
-                    .map(|index| (index, line));
+            if outdated_cell.is_none() {
+                let row = CurrentRow {
+                    sheet_index,
+                    line,
+                    cells: &cells,
+                    blank_indices: &reader.blank_indices,
+                    first_numbers: &reader.first_numbers,
+                };
+                // A control total confirms the amounts, but not their IDs.
+                outdated_cell = (0..N)
+                    .filter(|&position| {
+                        !self.schema.has_control_total || Some(position) != number_position
+                    })
+                    .find_map(|position| saved_values.find_outdated_cell(&row, selected[position]?))
+                    .map(|reference| (reference, line));
             }
             let mut values: [Value; N] = std::array::from_fn(|_| Value::default());
             for (position, column) in self.schema.columns.iter().enumerate() {
@@ -276,9 +287,8 @@ impl<const N: usize> SheetTable<'_, N> {
         {
             return Err(FileErrorKind::ZeroFormulas.attach_line(line));
         }
-        if let Some(position) = outdated_cell {
-            let kind = FileErrorKind::OutdatedFormula(format_position(position));
-            return Err(kind.attach_line(position.1));
+        if let Some((reference, line)) = outdated_cell {
+            return Err(FileErrorKind::OutdatedFormula(reference).attach_line(line));
         }
         match zero_formula_error {
             Some(error) if !has_nonzero_formula => Err(error),

@@ -48,6 +48,8 @@ pub(super) struct SheetCell<'a> {
     /// The trimmed value as it is saved.
     pub(super) text: Cow<'a, str>,
     value_type: ValueType<'a>,
+    /// Whether the cell is saved as text, and [`Self::text`] is all of it.
+    pub(super) is_exact_text: bool,
     /// The style of a number.
     pub(super) style_index: Option<usize>,
     pub(super) origin: Origin,
@@ -197,6 +199,8 @@ pub(super) struct SheetReader<'a> {
     arrays: ArrayRanges,
     /// The numbers that have been read in the first rows, where a sheet has parameters such as a rate.
     pub(super) first_numbers: HashMap<Position, f64>,
+    /// The columns in which the current row has only padding or empty text.
+    pub(super) blank_indices: Vec<usize>,
 }
 
 impl<'a> SheetReader<'a> {
@@ -219,6 +223,7 @@ impl<'a> SheetReader<'a> {
             shared_formulas: HashMap::default(),
             arrays: ArrayRanges::default(),
             first_numbers: HashMap::default(),
+            blank_indices: Vec::new(),
         })
     }
 
@@ -227,7 +232,21 @@ impl<'a> SheetReader<'a> {
         &mut self,
         cells: &mut Vec<SheetCell<'a>>,
     ) -> Result<Option<usize>, FileErrorKind> {
+        loop {
+            let line = self.read_any_row(cells)?;
+            if line.is_none() || !cells.is_empty() {
+                return Ok(line);
+            }
+        }
+    }
+
+    /// Like [`Self::read_row`], but also stops at a row that has only [`Self::blank_indices`].
+    pub(super) fn read_any_row(
+        &mut self,
+        cells: &mut Vec<SheetCell<'a>>,
+    ) -> Result<Option<usize>, FileErrorKind> {
         cells.clear();
+        self.blank_indices.clear();
         while self.has_more_rows
             && let Some(row) = self.reader.find_child(&["row"])?
         {
@@ -258,9 +277,11 @@ impl<'a> SheetReader<'a> {
                 }
                 if !cell.text.is_empty() || cell.origin == Origin::UncalculatedFormula {
                     cells.push(cell);
+                } else if !cell.is_typed_number() {
+                    self.blank_indices.push(index);
                 }
             }
-            if !cells.is_empty() {
+            if !cells.is_empty() || !self.blank_indices.is_empty() {
                 return Ok(Some(self.line));
             }
         }
@@ -299,7 +320,8 @@ impl<'a> SheetReader<'a> {
                 }
             }
         }
-        if trim_padding(&text).len() < text.len() {
+        let mut is_padded = trim_padding(&text).len() < text.len();
+        if is_padded {
             text = trim_padding(&text).to_owned().into();
         }
         let type_name = element.get_attribute("t")?;
@@ -313,10 +335,9 @@ impl<'a> SheetReader<'a> {
             }
             Some("e") => ValueType::Error,
             Some("s") if !text.is_empty() => {
-                let string = text
-                    .parse()
-                    .ok()
-                    .and_then(|index| self.workbook.strings.get_string(index));
+                let (index, strings) = (text.parse().ok(), &self.workbook.strings);
+                is_padded = index.is_some_and(|index| strings.is_padded(index));
+                let string = index.and_then(|index| strings.get_string(index));
                 text = string
                     .ok_or_else(|| build_workbook_error("a shared string is missing"))?
                     .into();
@@ -363,6 +384,8 @@ impl<'a> SheetReader<'a> {
             column_index,
             text,
             value_type,
+            is_exact_text: !is_padded
+                && matches!(type_name.as_deref(), Some("s" | "str" | "inlineStr")),
             style_index,
             origin,
             formula,
