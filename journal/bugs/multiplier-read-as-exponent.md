@@ -6,7 +6,7 @@
 
 **Cause.** Each cell was read by itself, as a factor or else as an exponent.
 
-**Fix.** A column with both kinds is refused. One with only 0, 3, 6 and 9 stays a column of exponents, as SDMX's `UNIT_MULT` is, and the manual now says so.
+**Fix.** A column with both kinds is refused. One with only 0, 3, 6 and 9 stays a column of exponents, as SDMX's `UNIT_MULT` is, and the manual now says so. A model's second reading found that a `multiplier` with only 3 still counted as 1,000, so the headings `multiplier` and `factor` have no exponents.
 
 **Tests.** `a_column_of_scales_has_either_factors_or_exponents`.
 

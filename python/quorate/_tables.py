@@ -260,7 +260,7 @@ def _convert_list_series(series: Any) -> Any:
 
 
 def _list_columns(frame: Any) -> Columns:
-    """Returns the columns, and the named levels of a pandas index that are no copy of one."""
+    """Returns the columns, and the named or textual levels of a pandas index, without copies."""
     if not get_axes(frame):
         require_column_values(frame)
         return [(str(label), iter_values(frame[label])) for label in frame.columns]
@@ -271,9 +271,12 @@ def _list_columns(frame: Any) -> Columns:
         )
     columns: Columns = [(str(label), iter_values(column)) for label, column in frame.items()]
     for level, name in enumerate(frame.index.names):
-        if name is None:
-            continue
         labels = frame.index.get_level_values(level)
+        if name is None:
+            # The keys of `pd.concat` may be currencies or signs. A CSV export has them first, too.
+            if labels.inferred_type in ("string", "categorical"):
+                columns.insert(0, ("", iter_values(labels)))
+            continue
         namesakes = (column for label, column in frame.items() if _has_name(label, str(name)))
         if not any(_has_equal_cells(column, labels) for column in namesakes):
             columns.append((str(name), iter_values(labels)))

@@ -11,6 +11,7 @@ import tomllib
 import urllib.error
 import urllib.parse
 import urllib.request
+import zipfile
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from enum import Enum
@@ -23,6 +24,7 @@ import quorate
 
 BANK = "bank-01"
 IDS = ["A", "B", "C"]
+JOB_TERMS = {"currency": "EUR", "as_of": "2027-01-06T17:00:00Z"}
 JOB_NUMBERS = itertools.count()
 Side = Enum("Side", "LONG SHORT")
 
@@ -39,10 +41,14 @@ class Table:
     columns: dict = field(default_factory=dict)
     encoding: str = "utf-8"
     options: dict = field(default_factory=dict)
+    # The values of an index without a name.
+    index: tuple = ()
+    # If present, the file is a workbook whose amounts refer to these cells of another sheet.
+    operands: tuple = ()
 
 
 SIGN, UNIT, CURRENCY = "states a sign", "states (a|the) unit", "expected EUR"
-COPIES, SUBTOTAL = "occurs 2 times", "subtotal"
+COPIES, SUBTOTAL, DAY = "occurs 2 times", "subtotal", "as_of .* does not match"
 TABLES = {
     "clean": Table(None),
     "business units": Table(None, columns={"unit": ["1000", "MM", "FX"]}),
@@ -62,6 +68,18 @@ TABLES = {
     "currency in the heading": Table(CURRENCY, heading="Amount (JPY)"),
     "currency in the title": Table(CURRENCY, title="All amounts in JPY"),
     "currency in a column": Table(CURRENCY, columns={"currency": ["JPY"] * 3}),
+    "rare currency in the heading": Table(CURRENCY, heading="Amount (KZT)"),
+    "currency in a longer title": Table(CURRENCY, title="Exposure by counterparty in USD"),
+    "own currency column": Table(CURRENCY, columns={"amount_currency": ["JPY"] * 3}),
+    "currency in the index": Table(CURRENCY, index=("JPY",) * 3),
+    "sign in the index": Table(SIGN, index=("long", "short", "short")),
+    "desks in the index": Table(None, index=("FX", "USD", "Retail")),
+    "multiple of a unit": Table(UNIT, title="Amounts in 100 millions"),
+    "precision in the title": Table(None, title="Amounts rounded to cents"),
+    "other day in the title": Table(DAY, title="As of: 5 January 2027"),
+    "same day in the title": Table(None, title="Exposures as of 6 January 2027"),
+    "calculated formulas": Table(None, amounts=(100,) * 3, operands=(100,) * 3),
+    "outdated formulas": Table("not the result of its formula", operands=(100, 45, 70)),
     "sign beside a closed position": Table(
         SIGN, amounts=(100, 40, 0), columns={"side": ["long", "short", "flat"]}
     ),
@@ -88,7 +106,7 @@ def is_file(table):
 
 
 def is_frame(table):
-    return not table.title and table.encoding == "utf-8"
+    return not table.title and not table.operands and table.encoding == "utf-8"
 
 
 def has_numbers(table):
@@ -96,7 +114,7 @@ def has_numbers(table):
 
 
 def is_series(table):
-    return is_frame(table) and not table.columns
+    return is_frame(table) and not table.columns and not table.index
 
 
 def is_pairs(table):
@@ -132,6 +150,10 @@ CASES = [
     for form in forms
     for name, table in TABLES.items()
     if can_read(table) and FORMS[form](table)
+    # A list outlasts the day of a job.
+    if not (table.cause == DAY and reader in ("limit", "list column"))
+    # A program's request has its list as text.
+    if not (table.operands and (reader, form) == ("list column", "HTTP file"))
 ]
 
 
@@ -155,10 +177,46 @@ def build_frame(reader, table):
     amounts = table.amounts[:1] * 3 if reader == "scalar" else table.amounts
     keys = {"input": "amount"} if reader == "positional" else {"counterparty_id": list(table.ids)}
     loans = {"loan": 1} if reader == "scalar" else {}
-    return pd.DataFrame({**keys, table.heading: amounts, **loans, **table.columns})
+    columns = {**keys, table.heading: amounts, **loans, **table.columns}
+    return pd.DataFrame(columns, index=list(table.index) or None)
+
+
+def encode_workbook(frame, table):
+    def format_cell(heading, value, line):
+        if isinstance(value, str):
+            return f'<c t="inlineStr"><is><t>{value}</t></is></c>'
+        formula = f"<f>operands!A{line}</f>" if heading == table.heading else ""
+        return f"<c>{formula}<v>{value}</v></c>"
+
+    def format_relationships(*targets):
+        items = (
+            f'<Relationship Id="{name}" Type="{kind}" Target="{name}"/>' for kind, name in targets
+        )
+        return f"<Relationships>{''.join(items)}</Relationships>"
+
+    lines = enumerate([frame.columns, *frame.itertuples(index=False)])
+    sheets = {
+        "table": [map(format_cell, frame.columns, row, itertools.repeat(i)) for i, row in lines],
+        "operands": [format_cell(None, operand, 0) for operand in table.operands],
+    }
+    content = io.BytesIO()
+    with zipfile.ZipFile(content, "w") as archive:
+        archive.writestr("_rels/.rels", format_relationships(("officeDocument", "book")))
+        targets = (("worksheet", name) for name in sheets)
+        archive.writestr("_rels/book.rels", format_relationships(*targets))
+        entries = "".join(f'<sheet name="{name}" id="{name}"/>' for name in sheets)
+        archive.writestr("book", f"<workbook><sheets>{entries}</sheets></workbook>")
+        for name, rows in sheets.items():
+            text = "".join(f"<row>{''.join(cells)}</row>" for cells in rows)
+            archive.writestr(name, f"<worksheet><sheetData>{text}</sheetData></worksheet>")
+    return content.getvalue()
 
 
 def encode_file(frame, table):
+    if table.operands:
+        return encode_workbook(frame, table)
+    if table.index:
+        frame = frame.reset_index(names=[""])
     text = io.StringIO()
     rows = [[table.title], frame.columns, *frame.itertuples(index=False)]
     csv.writer(text, delimiter=";").writerows(rows)
@@ -209,7 +267,7 @@ class Interfaces:
     def create_job(self, reader, form, table):
         job_id, frame = f"job-{next(JOB_NUMBERS)}", build_frame(reader, table)
         content = frame if form == "Python frame" else encode_file(frame, table)
-        desk, options = self.clients[RISK_DESK], {"currency": "EUR"}
+        desk, options = self.clients[RISK_DESK], dict(JOB_TERMS)
         reports = f'[[report]]\nname = "breaches"\nabove = "{table.heading}"\n'
         program = build_program("list column", self.cluster.banks)
         if form == "command line":
@@ -256,7 +314,8 @@ class Interfaces:
         elif form == "Python frame":
             submit(job_id, frame, **options)
         elif form == "Python Series":
-            series = frame.set_index(["counterparty_id", *table.columns])[table.heading]
+            levels = ["counterparty_id", *table.columns]
+            series = frame.set_index(levels, append=bool(table.index))[table.heading]
             submit(job_id, series, **options)
         elif form == "Python pairs":
             submit(job_id, pairs, **options)
@@ -265,7 +324,7 @@ class Interfaces:
             submit(job_id, ids | {"amount": frame[table.heading]}, **options)
 
     def create_target(self, reader, job_id):
-        desk, options = self.clients[RISK_DESK], {"currency": "EUR", "deadline": "1h"}
+        desk, options = self.clients[RISK_DESK], JOB_TERMS | {"deadline": "1h"}
         if reader == "report":
             desk.create_report(job_id, IDS, **options)
         else:

@@ -20,6 +20,10 @@ const ZONES: [(&str, i8); 8] = [
 /// Further words before a label that is about the amounts, and not about rates or ratings.
 const SUBJECTS: &str = "data positions balances credit";
 
+/// `Counterparty data` and `Currency values` may be older than the amounts, unlike `Counterparty exposures`.
+const REFERENCE_SUBJECTS: &str = "counterparty credit currency ccy base";
+const AMOUNT_SUBJECTS: &str = "exposure exposures amounts positions balances report";
+
 /// The most words of a date with its time and offset.
 const MAX_DATE_WORD_COUNT: usize = 6;
 
@@ -40,6 +44,11 @@ pub(crate) fn split_title(
             .all(|word| is_subject(word) || contains_word(SUBJECTS, word))
     };
     let subject_count = label_words.iter().take_while(is_about_amounts).count();
+    let lower_case = text.to_lowercase();
+    let has_word = |words| iter_words(&lower_case).any(|word| contains_word(words, word));
+    if has_word(REFERENCE_SUBJECTS) && !has_word(AMOUNT_SUBJECTS) {
+        return None;
+    }
     // The name of a month can be the last word before the first digit.
     let (name, end) = (0..=subject_count).find_map(|start| {
         (start..=label_words.len()).rev().take(2).find_map(|end| {

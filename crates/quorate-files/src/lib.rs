@@ -23,6 +23,8 @@ mod list_options;
 mod net_table;
 mod options;
 mod output;
+#[cfg(test)]
+mod parse_counts;
 mod program_input;
 mod program_list;
 mod program_result;

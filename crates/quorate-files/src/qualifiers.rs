@@ -77,6 +77,9 @@ const QUALIFIER_COLUMNS: [Column; 2] = [CURRENCY_COLUMN, AS_OF_COLUMN];
 /// The ID, the amount and each alias of a qualifier.
 const ALIAS_COLUMN_COUNT: usize = 2 + CURRENCY_COLUMN.aliases.len() + AS_OF_COLUMN.aliases.len();
 
+/// The most spellings of an as-of time that are cached.
+const MAX_SPELLING_COUNT: usize = 32;
+
 const SECONDS_PER_DAY: i64 = 86_400;
 
 /// The one value of a currency or as-of column.
@@ -93,6 +96,8 @@ struct Qualifier {
     title_offset: Option<Offset>,
     /// The first line that has a value, and its text.
     first_value: Option<(usize, String)>,
+    /// Other spellings of that time, which need not be parsed again.
+    equal_texts: Vec<String>,
 }
 
 /// The currency and the as-of time of a file, in each of their columns. Empty cells state nothing.
@@ -306,6 +311,7 @@ impl Qualifier {
             is_in_amount_heading: false,
             title_offset: None,
             first_value: None,
+            equal_texts: Vec::new(),
         }
     }
 
@@ -324,7 +330,12 @@ impl Qualifier {
                 first.len() == 1 && first == other
             })
         };
-        if is_same_text(first_text, text) || !self.is_currency && is_same_time() {
+        if is_same_text(first_text, text) || self.equal_texts.iter().any(|other| other == text) {
+            return Ok(());
+        }
+        if !self.is_currency && is_same_time() {
+            self.equal_texts.truncate(MAX_SPELLING_COUNT - 1);
+            self.equal_texts.push(text.to_owned());
             return Ok(());
         }
         Err(FileErrorKind::MixedValues {
@@ -455,6 +466,8 @@ fn parse_days(text: &str, offset: Offset) -> Vec<StatedTime> {
 
 /// Returns every reading of `text`. A time without an offset is in UTC.
 fn parse_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
+    #[cfg(test)]
+    crate::parse_counts::count_parse();
     let times = parse_dated_times(text, is_midnight_a_day);
     if !times.is_empty() {
         return times;

@@ -248,7 +248,7 @@ impl Scale {
                         scale.0 >= 3 && (is_introduced || is_unit || is_after_currency)
                     })
                 })
-                .filter(|_| !is_code)
+                .filter(|scale| !is_code && (scale.0 >= 0 || !is_precision(&tokens, index)))
                 .and_then(|scale| {
                     let is_introduced = (tokens[..index.saturating_sub(1)].iter())
                         .rfind(|token| !is_currency(token.text))
@@ -274,6 +274,23 @@ impl fmt::Display for Scale {
         let factor = format_amount(10i128.pow(self.get_place_count().into()));
         formatter.write_str(factor.trim_end_matches(".00"))
     }
+}
+
+/// Returns whether the word for hundredths at `index` is a precision, as in `rounded to cents` and `euros and cents`.
+fn is_precision(tokens: &[Token], index: usize) -> bool {
+    let has_rounding = (tokens.iter())
+        .any(|token| contains_word("rounded rounding accurate exact gerundet genau", token.text));
+    let previous = tokens[..index].iter().rfind(|token| {
+        !is_currency(token.text) && !contains_word("the whole full den volle ganze", token.text)
+    });
+    previous.is_some_and(|token| {
+        contains_word(
+            "nearest with without including incl excluding excl",
+            token.text,
+        ) || has_rounding && contains_word("to auf", token.text)
+            || contains_word("and und", token.text)
+                && (tokens[..index].iter().nth_back(1)).is_some_and(|token| is_currency(token.text))
+    })
 }
 
 /// Returns `text` in lower case, with `1e3` and `10^3` written as `1000`.
@@ -347,6 +364,8 @@ pub(crate) struct Token<'a> {
 
 /// Splits lower-case `text`, and omits the words that link a scale to its currency.
 pub(crate) fn split_tokens(text: &str) -> Vec<Token<'_>> {
+    #[cfg(test)]
+    crate::parse_counts::count_parse();
     let (mut tokens, mut offset) = (Vec::new(), 0);
     let (mut follows_quantity, mut is_in_brackets) = (false, false);
     while let Some(first) = text[offset..].chars().next() {

@@ -209,8 +209,13 @@ fn is_introduced(before: &[Token]) -> bool {
         contains_word("in en", token.text) || contains_word(CURRENCY_HEADINGS, token.text)
     };
     let is_predicate = |token: &&Token| contains_word(PREDICATES, token.text);
-    tokens.next().is_some_and(is_introduction)
+    let introduction = tokens.next();
+    introduction.is_some_and(is_introduction)
         && match tokens.next() {
+            // `Counterparty currency: USD` is an attribute, unlike `Exposure by counterparty in USD`.
+            Some(token) if token.text == "counterparty" && !token.ends_phrase => {
+                introduction.is_some_and(|token| token.text == "in")
+            }
             Some(token) if is_predicate(&token) => {
                 let words = Vec::from_iter(tokens.filter(|token| !is_predicate(token)));
                 words.first().is_none_or(|token| token.ends_phrase)

@@ -85,10 +85,10 @@ impl Statement {
             matches_column(subject, heading) || matches_column(subject, &format!("{heading}s"))
         };
         let mut statement = Self::from_title(line, text);
-        if let Some((subject, rest)) = text.split_once(' ')
-            && statement.currencies.is_empty()
-            && is_heading(subject)
-        {
+        let is_modifier = |word: &&str| contains_word("all credit", &word.to_lowercase());
+        let mut words = text.split(' ').skip_while(is_modifier);
+        if statement.currencies.is_empty() && words.next().is_some_and(is_heading) {
+            let rest = Vec::from_iter(words).join(" ");
             (statement.currencies, statement.is_partial) =
                 list_stated_currencies(&format!("amounts {rest}"));
         }

@@ -5,8 +5,8 @@ use super::other_columns::{OtherColumn, OtherColumns};
 use super::signs::{check_sign_column, refuse_format_sign};
 use super::statements::{Notes, Scope, Statement, list_statements};
 use super::units::{
-    UnitReader, UnitSource, check_scale_column, has_instrument_currencies, list_own_currencies,
-    list_unit_currencies,
+    UnitReader, UnitSource, check_scale_column, has_instrument_currencies, list_index_currencies,
+    list_own_currencies, list_unit_currencies,
 };
 use crate::amount::{DecimalParser, Rounding, get_text_sign};
 use crate::error::{FileErrorKind, LineError};
@@ -90,6 +90,11 @@ impl<'a> TermChecks<'a> {
                 .filter(|column| !(has_currency && has_instrument_currencies(column)))
                 .flat_map(|column| list_unit_currencies(column, heading));
             qualifiers.add_stated_currencies(unit_currencies);
+            // An index precedes the table. Cells after it may belong to a table of rates.
+            let first_index = summary.column_indices.iter().flatten().min();
+            let index_columns = (columns.iter().take(first_index.copied().unwrap_or(0)))
+                .filter(|_| !has_currency && !has_heading);
+            qualifiers.add_stated_currencies(index_columns.flat_map(list_index_currencies));
         }
         Ok(unit_source)
     }

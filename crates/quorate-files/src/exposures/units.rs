@@ -2,10 +2,13 @@
 //!
 //! A title may be about another column, so the reader never multiplies by itself.
 
+use foldhash::HashMap;
+
 use super::other_columns::{ColumnValue, OtherColumn};
 use super::statements::{Scope, Statement};
 use crate::amount::{DecimalParser, Rounding};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
+use crate::format_currencies::find_currency_code;
 use crate::group_ids::is_placeholder;
 use crate::options::InputOptions;
 use crate::scale::{AMOUNT_WORDS, Scale, ScaleCell};
@@ -21,6 +24,12 @@ const SCALE_HEADINGS: &str = "unit units uom scale scaling multiplier mult facto
 
 /// The headings under which a number may also be a code, a quantity or the size of a bond.
 const QUANTITY_HEADINGS: [&str; 3] = ["unit", "units", "denomination"];
+
+/// The headings under which `3` is a factor. `UNIT_MULT` and `scale` have exponents.
+const FACTOR_HEADINGS: [&str; 4] = ["multiplier", "multiplikator", "factor", "faktor"];
+
+/// The most distinct cells whose scale is cached.
+const MAX_CACHED_CELL_COUNT: usize = 1024;
 
 /// Where a file states the scale that the option `scale` applies.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +54,8 @@ pub(super) struct UnitReader {
     has_unstated_row: bool,
     /// Whether the numbers in that column are exponents, once it has had a number.
     has_exponents: Option<bool>,
+    /// The outcome of [`Self::read_scale`] by cell, with the conditions under which it holds.
+    cached_scales: HashMap<String, ([bool; 3], Option<Scale>)>,
     /// The first cell of that column with each currency.
     pub(super) currencies: Vec<StatedCurrency>,
 }
@@ -58,6 +69,7 @@ impl UnitReader {
             row_scales: Vec::new(),
             has_unstated_row: false,
             has_exponents: None,
+            cached_scales: HashMap::default(),
             currencies: Vec::new(),
         };
         if reader.scale.is_some() && reader.reads_column() {
@@ -89,6 +101,32 @@ impl UnitReader {
             self.has_unstated_row = true;
             return Ok(Some(self.get_file_scale()));
         }
+        let get_conditions = |parser: &DecimalParser| {
+            [
+                cell.is_number,
+                final_parser.is_some(),
+                parser.has_proven_mark(),
+            ]
+        };
+        if let Some(&(conditions, scale)) = self.cached_scales.get(cell.text)
+            && conditions == get_conditions(&self.parser)
+        {
+            return Ok(scale);
+        }
+        let scale = self.parse_scale(line, cell, final_parser)?;
+        if self.cached_scales.len() == MAX_CACHED_CELL_COUNT {
+            self.cached_scales.clear();
+        }
+        (self.cached_scales).insert(cell.text.to_owned(), (get_conditions(&self.parser), scale));
+        Ok(scale)
+    }
+
+    fn parse_scale(
+        &mut self,
+        line: usize,
+        cell: Cell<'_>,
+        final_parser: Option<&DecimalParser>,
+    ) -> Result<Option<Scale>, FileErrorKind> {
         self.parser.record_mark(line, cell);
         if let Some(currency) = StatedCurrency::from_unit(line, cell.text)
             && self
@@ -102,7 +140,16 @@ impl UnitReader {
         let parser = parser.unwrap_or(&self.parser);
         match ScaleCell::classify_cell(cell, parser) {
             ScaleCell::Unit(scale) => {
-                if let Some(is_exponent) = ScaleCell::is_exponent(cell, parser)
+                let is_exponent = ScaleCell::is_exponent(cell, parser);
+                let heading = self.heading.as_deref().unwrap_or_default();
+                if is_exponent == Some(true)
+                    && FACTOR_HEADINGS
+                        .iter()
+                        .any(|name| matches_column(heading, name))
+                {
+                    return Err(FileErrorKind::UnknownScale(truncate_cell(cell.text)));
+                }
+                if let Some(is_exponent) = is_exponent
                     && *self.has_exponents.get_or_insert(is_exponent) != is_exponent
                 {
                     return Err(FileErrorKind::MixedScales(truncate_cell(cell.text)));
@@ -308,6 +355,19 @@ pub(super) fn list_own_currencies(
         .filter(|value| {
             value.is_significant() && is_own_currency_heading(&column.heading, amount_heading)
         })
+        .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
+        .collect()
+}
+
+/// Returns the currencies in `column`, if it has no heading and a currency for each amount, as an
+/// unnamed index of a data frame may.
+pub(super) fn list_index_currencies(column: &OtherColumn) -> Vec<StatedCurrency> {
+    let values = column.values.iter().filter(|value| value.row_count > 0);
+    let row_count: usize = values.clone().map(|value| value.row_count).sum();
+    let has_only_codes = column.heading.is_empty()
+        && row_count + column.further_row_count == column.table_row_count
+        && (values.clone()).all(|value| find_currency_code(&value.text.to_lowercase()).is_some());
+    (values.filter(|_| has_only_codes))
         .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
         .collect()
 }

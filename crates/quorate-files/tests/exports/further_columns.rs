@@ -110,11 +110,7 @@ fn the_as_of_date_above_the_header_must_be_that_of_the_job() {
         ("Rates as of 2027-01-05", amounts),
         ("Report date,2027-01-07", amounts),
     ];
-    assert_cases(&cases, |title| {
-        let text = format!("{title}\ncounterparty_id,exposure\nA,5\n");
-        assert_eq!(read_amounts(&text, json!({"column": "as_of="})), amounts);
-        read_amounts(&text, json!({}))
-    });
+    assert_dismissible_titles("as_of", &cases);
 }
 
 #[test]
@@ -257,12 +253,7 @@ fn a_currency_column_that_is_named_after_the_amounts_describes_them() {
         ("EAD,unit\nA,1,EUR\nB,2,KZT", "KZT"),
         ("EAD,unit\nA,1,AMD\nB,2,PEN", "[A 1.00, B 2.00]"),
     ];
-    assert_cases(&cases, |text| {
-        read_amounts(
-            format!("counterparty_id,{text}"),
-            json!({"column": "exposure=EAD"}),
-        )
-    });
+    assert_option_cases(json!({"column": "exposure=EAD"}), &cases);
     let text = "counterparty_id,EAD,EAD_CCY\nA,1,JPY";
     assert_eq!(
         read_amounts(text, json!({"column": "exposure=EAD,currency="})),

@@ -18,6 +18,7 @@ mod misreads;
 mod open_misreads;
 mod ordinary_exports;
 mod other_readers;
+mod outdated_values;
 mod pairs;
 mod program_files;
 mod qualifiers;
@@ -90,10 +91,42 @@ fn assert_cases(cases: &[(&str, &str)], read_input: impl Fn(&str) -> String) {
 
 /// Each input is the text after `counterparty_id,`.
 #[track_caller]
-fn assert_csv_cases(cases: &[(&str, &str)]) {
+fn assert_option_cases(options: Value, cases: &[(&str, &str)]) {
     assert_cases(cases, |text| {
-        read_amounts(format!("counterparty_id,{text}"), json!({}))
+        read_amounts(format!("counterparty_id,{text}"), options.clone())
     });
+}
+
+/// Each input is the rows above a table with the amount 5.
+#[track_caller]
+fn assert_title_cases(options: Value, cases: &[(&str, &str)]) {
+    assert_cases(cases, |title| {
+        read_amounts(
+            format!("{title}\ncounterparty_id,exposure\nA,5\n"),
+            options.clone(),
+        )
+    });
+}
+
+#[track_caller]
+fn assert_csv_cases(cases: &[(&str, &str)]) {
+    assert_option_cases(json!({}), cases);
+}
+
+/// Each input is the rows below `header`.
+#[track_caller]
+fn assert_row_cases(header: &str, options: Value, cases: &[(&str, &str)]) {
+    assert_cases(cases, |rows| {
+        read_amounts(format!("{header}\n{rows}\n"), options.clone())
+    });
+}
+
+/// Like [`assert_title_cases`], and `--column NAME=` with the name `column` must dismiss each title.
+#[track_caller]
+fn assert_dismissible_titles(column: &str, cases: &[(&str, &str)]) {
+    assert_title_cases(json!({}), cases);
+    let accepted = Vec::from_iter(cases.iter().map(|(title, _)| (*title, "[A 5.00]")));
+    assert_title_cases(json!({"column": format!("{column}=")}), &accepted);
 }
 
 /// Each input is the text of a sheet after `counterparty_id|`.

@@ -4,25 +4,6 @@ use quorate_files::MemoryCell;
 
 use super::*;
 
-/// Each input is the text after `counterparty_id,`.
-#[track_caller]
-fn assert_option_cases(options: Value, cases: &[(&str, &str)]) {
-    assert_cases(cases, |text| {
-        read_amounts(format!("counterparty_id,{text}"), options.clone())
-    });
-}
-
-/// Each input is the rows above a table with the amount 5.
-#[track_caller]
-fn assert_title_cases(options: Value, cases: &[(&str, &str)]) {
-    assert_cases(cases, |title| {
-        read_amounts(
-            format!("{title}\ncounterparty_id,exposure\nA,5\n"),
-            options.clone(),
-        )
-    });
-}
-
 #[test]
 fn a_dash_in_place_of_the_cents_is_no_minus_sign() {
     let refusal = "may stand for zero cents or for a minus sign";
@@ -254,10 +235,11 @@ fn a_multiplier_is_a_number_with_the_decimal_mark_of_its_file() {
         ("A;5;-1000 EUR", "is not a unit"),
         ("A;5;000", "[A 5000.00]"),
     ];
-    assert_cases(&cases, |rows| {
-        let text = format!("counterparty_id;exposure;multiplier\n{rows}\n");
-        read_amounts(text, options.clone())
-    });
+    assert_row_cases(
+        "counterparty_id;exposure;multiplier",
+        options.clone(),
+        &cases,
+    );
     let columns = [
         ("counterparty_id", "A"),
         ("exposure", "5"),
@@ -303,10 +285,8 @@ fn a_scale_answers_only_the_unit_that_it_applies() {
         ("A,5,1", "unit"),
         ("A,5,kEUR\nB,7,EUR m", "[A 5000.00, B 7000000.00]"),
     ];
-    assert_cases(&cases, |rows| {
-        let text = format!("In thousands\ncounterparty_id,exposure,unit\n{rows}\n");
-        read_amounts(text, json!({"column": "scale=unit"}))
-    });
+    let header = "In thousands\ncounterparty_id,exposure,unit";
+    assert_row_cases(header, json!({"column": "scale=unit"}), &cases);
     assert_option_cases(
         json!({"column": "scale=unit"}),
         &[("exposure,unit,multiplier\nA,5,EUR,1000\n", "multiplier")],

@@ -101,6 +101,10 @@ fn a_list_that_states_the_currency_of_its_limits_may_have_other_currencies() {
             "differs from",
         ),
         (
+            "All credit limits in USD\ncounterparty_id,limit\nA,5",
+            CURRENCY_REFUSAL,
+        ),
+        (
             "Limits in USD\ncounterparty_id,limit\nA,5",
             CURRENCY_REFUSAL,
         ),
@@ -186,5 +190,47 @@ fn a_title_states_its_day_currency_or_unit_among_other_words() {
             format!("{title}\ncounterparty_id,exposure\nA,1\n"),
             json!({}),
         )
+    });
+}
+
+#[test]
+fn a_precision_is_no_unit() {
+    let titles = "Amounts rounded to cents|All amounts in euros and cents|Rounded to the nearest cent|\
+        Amounts in EUR (rounded to whole cents)|EUR without cents|Beträge auf volle Cent gerundet";
+    let cases = Vec::from_iter(titles.split('|').map(|title| (title, AMOUNTS)));
+    assert_cases(&cases, read_titled_amounts);
+    let titles = "Amounts in whole cents|Amounts converted to cents|In cents (rounded to whole cents)|\
+        Amounts in euro cents|Amounts rounded and in cents";
+    let cases = Vec::from_iter(titles.split('|').map(|title| (title, "--scale 0.01 ")));
+    assert_cases(&cases, read_titled_amounts);
+}
+
+#[test]
+fn a_title_about_reference_data_states_nothing_about_the_amounts() {
+    let cases = [
+        ("Counterparty data as of 2026-12-31", AMOUNTS),
+        ("Currency values as of 2027-01-05", AMOUNTS),
+        ("Counterparty currency: USD", AMOUNTS),
+        (
+            "Counterparty credit exposures as of 2027-01-05",
+            "2027-01-05",
+        ),
+        ("As of: 2027-01-05 Currency: EUR", "2027-01-05"),
+    ];
+    assert_cases(&cases, read_titled_amounts);
+}
+
+#[test]
+fn an_index_without_a_heading_may_have_the_currencies() {
+    let cases = [
+        ("\nUSD,A,5\nJPY,B,7", "differs from"),
+        ("\nUSD,A,5", CURRENCY_REFUSAL),
+        ("\nEUR,A,5", AMOUNTS),
+        ("\nlong,A,5\nshort,B,7", "states a sign"),
+        ("\nUSD,A,2\nRetail,A,3", AMOUNTS),
+        (",currency\nUSD,A,5,EUR", AMOUNTS),
+    ];
+    assert_cases(&cases, |text| {
+        read_amounts(format!(",counterparty_id,exposure{text}\n"), json!({}))
     });
 }

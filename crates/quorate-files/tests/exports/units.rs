@@ -220,7 +220,11 @@ fn a_column_of_scales_has_either_factors_or_exponents() {
         ("1000\nB,0,0", "[A 1000.00]"),
     ];
     assert_cases(&cases, |rows| {
-        let text = format!("counterparty_id,exposure,multiplier\nA,1,{rows}\n");
+        let text = format!("counterparty_id,exposure,UNIT_MULT\nA,1,{rows}\n");
+        read_amounts(text, json!({"column": "scale=UNIT_MULT"}))
+    });
+    assert_cases(&[("3", "is not a unit"), ("0", "is not a unit")], |cell| {
+        let text = format!("counterparty_id,exposure,multiplier\nA,1,{cell}\n");
         read_amounts(text, json!({"column": "scale=multiplier"}))
     });
 }

@@ -250,8 +250,8 @@ fn run_with_input<T>(
         let _turn = ParsingTurn::wait_for_turn();
         Ok(InputFile::parse_bytes(&file_name, bytes, options)?)
     };
-    let file =
-        read_with_progress_timeout(compute_timeout().unwrap_or(PROGRESS_TIMEOUT), parse_file)?;
+    // Parsing waits for nothing, so all of its time is progress.
+    let file = read_with_progress_timeout(compute_timeout().unwrap_or(Duration::MAX), parse_file)?;
     let connection = SubmissionOptions {
         config: connection.config.clone(),
         timeout: compute_timeout(),
