@@ -6,7 +6,15 @@
 
 **Cause.** The retirement needs 2t'+1 complete parties, of which a later quorum has only t' if n >= 3t+2. A moved input is a sharing of degree t', whereas an ordinary one under PRSS needs one holder.
 
-**Fix.** None yet. Waiting for more holders would let absent parties block the retirement. Under PRSS, the new parties could turn a moved input into a masked one before they count as complete; that was not tried.
+**Fix.** None yet.
+
+**Tried in the model.** A retirement that waits for n'-t' holders leaves t'+1 in every quorum. But with n' >= 3t'+2 a tolerated outage leaves fewer, so the epoch never retires, and the change that would remove the absent parties waits for that.
+`retirement_that_needs_spare_holders_is_blocked_by_a_tolerated_outage` shows it. The wait alone would not help the job either: the input's register has decided a sharing of which the quorum has t' shares.
+
+**What a fix needs.** The quorum consists of t' holders and of parties that have received nothing. Shares alone therefore cannot work, by P5: the holders must also keep something that only the absent parties can decrypt. Neither design below was built.
+
+- Under PRSS, the new parties turn a moved input into a masked one before they count as complete. That does not cover results, which have this limit also without a change if their job was archived during the outage.
+- The holders compute each absent party's share under pads from their pairwise keys with it, and store that. It covers both, at n'-(2t'+1) further shares per holder.
 
 **Tests.** `a_bare_quorum_with_the_parties_that_missed_a_change_runs_a_job_with_moved_inputs` is an expected failure.
 

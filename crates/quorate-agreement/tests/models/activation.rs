@@ -24,10 +24,15 @@ enum Defect {
     VotePrecedesNonceDecision,
     RetirementLeavesNoncesOpen,
     RetirementPrecedesDecision,
+    /// The retirement waits for n-t holders, so that every later quorum has t+1.
+    RetirementNeedsSpareHolders,
     /// The seal needs 2t+1 decided nonces, whichever stores they belong to.
     NoncesPrecedeSeal,
     /// No store starts intact after the retirement.
     AbsentPartyIsDamaged,
+    /// Until the retirement, only the store with the decided nonce starts intact.
+    FirstStoreNeedsNonce,
+    FirstStorePrecedesNonceDecision,
     SealedStoreProvesFirstStore,
     StateFileIsIgnored,
 }
@@ -215,6 +220,14 @@ impl Protocol for ActivationModel {
                 && self.is_provably_first(get_store(party))
                 && !has_defect(Defect::AbsentPartyIsDamaged)
         };
+        let may_copy_log = |party: usize| {
+            !state.is_retired
+                && state.cluster.parties[party].is_damaged
+                && self.is_provably_first(get_store(party))
+                && !has_defect(Defect::AbsentPartyIsDamaged)
+                && !has_defect(Defect::FirstStoreNeedsNonce)
+                && !has_defect(Defect::SuccessorListsNonces)
+        };
         match step {
             Step::DeleteDirectory { .. } => Self::get_cluster_step(step)
                 .is_some_and(|step| state.cluster.is_enabled(&self.limits, step)),
@@ -271,11 +284,16 @@ impl Protocol for ActivationModel {
                 };
                 is_permitted && state.cluster.is_enabled(&self.limits, step)
             }
-            // The proposal of a lost store can still win.
+            // The proposal of a lost store can still win, and "none" is decided before the retirement.
             Step::DecideNonce {
                 party,
                 nonce: Nonce::Used,
-            } => get_store(party).nonce == Nonce::Undecided && get_store(party).has_failed,
+            } => {
+                get_store(party).nonce == Nonce::Undecided
+                    && (get_store(party).has_failed
+                        || state.cluster.registers[0].decision.is_some()
+                            && !has_defect(Defect::RetirementLeavesNoncesOpen))
+            }
             Step::DecideNonce { party, .. } => {
                 get_store(party).nonce == Nonce::Undecided
                     || has_defect(Defect::NonceIsOverwritten)
@@ -283,7 +301,11 @@ impl Protocol for ActivationModel {
             }
             Step::StartIntact { party } => match get_store(party).nonce {
                 Nonce::Restored => has_defect(Defect::RestoredStoreStartsIntact),
-                nonce => nonce == Nonce::Current,
+                Nonce::Current => true,
+                Nonce::Used => may_copy_log(party),
+                Nonce::Undecided => {
+                    may_copy_log(party) && has_defect(Defect::FirstStorePrecedesNonceDecision)
+                }
             },
             Step::StartDamaged { party } => {
                 let own = &state.cluster.parties[party];
@@ -291,16 +313,17 @@ impl Protocol for ActivationModel {
                     && own.is_damaged
                     && !own.is_syncing
                     && !may_start_empty(party)
+                    && !may_copy_log(party)
             }
             Step::Retire => {
                 let register = &state.cluster.registers[0];
+                let holder_count = (state.cluster).count_parties(|party| party.held_inputs[0] != 0);
                 !state.is_retired
+                    && (holder_count + self.limits.threshold >= self.limits.party_count
+                        || !has_defect(Defect::RetirementNeedsSpareHolders))
                     && (register.decision.is_some()
                         || has_defect(Defect::RetirementPrecedesDecision)
-                            && state
-                                .cluster
-                                .count_parties(|party| party.held_inputs[0] != 0)
-                                >= self.limits.quorums.vote_count)
+                            && holder_count >= self.limits.quorums.vote_count)
             }
         }
     }
@@ -327,10 +350,16 @@ impl Protocol for ActivationModel {
                 own.is_damaged = false;
                 cluster.start_incarnation(party);
             }
-            Step::DecideNonce { party, nonce } => cluster.parties[party].extension.nonce = nonce,
+            Step::DecideNonce { party, nonce } => {
+                let store = &mut cluster.parties[party].extension;
+                store.nonce = nonce;
+                store.has_failed |= nonce == Nonce::Used && !self.is_provably_first(store);
+            }
             Step::StartIntact { party } => {
                 let own = &mut cluster.parties[party];
-                own.extension.nonce = Nonce::Used;
+                if own.extension.nonce != Nonce::Undecided {
+                    own.extension.nonce = Nonce::Used;
+                }
                 state.has_undetected_loss |= own.extension.has_lost_votes;
                 cluster.start_voting(&self.limits, party);
             }
@@ -430,6 +459,48 @@ fn absent_parties_that_count_as_damaged_block_the_sync() {
         assert!(state.is_retired);
         assert_eq!(model.can_finish(&state, &[0, 1, 2], &steps), expected);
     }
+}
+
+/// The nonces of three of 8 parties are decided as "none", and three others stop before the retirement.
+#[test]
+fn first_stores_that_need_their_nonces_block_the_retirement() {
+    for (defect, expected) in [(None, true), (Some(Defect::FirstStoreNeedsNonce), false)] {
+        let model = ActivationModel {
+            defect,
+            ..ActivationModel::new(Limits::new(8, 0, 0), 1)
+        };
+        let (mut state, steps) = (model.create_state(), model.list_steps());
+        let is_early = |step: &Step| match *step {
+            Step::DecideNonce { party, nonce } => party < 5 || nonce == Nonce::Used,
+            Step::StartIntact { party } => party < 5,
+            Step::StartDamaged { .. } | Step::Retire => false,
+            _ => true,
+        };
+        model.run_steps(&mut state, steps.iter().copied().filter(is_early));
+        assert_eq!(state.cluster.parties[7].extension.nonce, Nonce::Used);
+        assert_eq!(model.can_finish(&state, &[0, 1, 2], &steps), expected);
+    }
+}
+
+#[test]
+fn retirement_that_needs_spare_holders_is_blocked_by_a_tolerated_outage() {
+    for (defect, expected) in [
+        (None, true),
+        (Some(Defect::RetirementNeedsSpareHolders), false),
+    ] {
+        let model = ActivationModel {
+            defect,
+            ..ActivationModel::new(Limits::new(8, 0, 0), 1)
+        };
+        let (state, steps) = (model.create_state(), model.list_steps());
+        assert_eq!(model.can_finish(&state, &[0, 1, 2], &steps), expected);
+    }
+}
+
+#[test]
+fn first_store_that_starts_before_its_nonce_decision_hides_a_lost_disk() {
+    let defect = Defect::FirstStorePrecedesNonceDecision;
+    assert_defect(Limits::new(3, 0, 1), defect, FIRST_STORE);
 }
 
 #[test]

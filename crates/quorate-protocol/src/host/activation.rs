@@ -2,7 +2,8 @@
 //!
 //! An empty store cannot tell whether it is its party's first one or replaces a lost one. It therefore draws
 //! a nonce, and the previous epoch decides one nonce per party. The store with that nonce starts from the
-//! previous epoch's log, and any other one as a damaged disk. None votes before it knows the decision.
+//! previous epoch's log, as does one that is provably the first. Any other one starts as a damaged disk. None votes
+//! before it knows the decision, which could otherwise admit a later store.
 //!
 //! After the retirement no log is left to copy. A store that is provably the first one then syncs as an intact
 //! disk, since it has forgotten no vote.
@@ -314,7 +315,8 @@ impl Activation {
             self.start_write(vec![StoreState::Pending(self.new_nonce).encode_record()]);
         } else if is_predecessor_retired && (is_marked || decision == Some(nonce)) {
             self.start_write(vec![StoreState::Active.encode_record()]);
-        } else if is_predecessor_retired || (decision? != nonce && !has_accepted_loss) {
+        } else if is_predecessor_retired || (decision? != nonce && !is_marked && !has_accepted_loss)
+        {
             self.start_write(vec![StoreState::Recovering.encode_record()]);
         } else if is_copied {
             self.start_write(self.encode_handover(&report?));

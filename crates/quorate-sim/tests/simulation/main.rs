@@ -30,6 +30,7 @@ mod repair;
 mod report_sets;
 mod reshared_results;
 mod retirement;
+mod returning_parties;
 mod rollback;
 mod seal_conditions;
 mod seeds;
