@@ -1,6 +1,7 @@
 //! What a new party knows about the parties of the previous epoch.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, PULL_INTERVAL};
 use quorate_types::ids::{Digest, PartyId, PartySet};
@@ -93,10 +94,13 @@ impl Predecessor {
 
     /// Returns the old parties that have recently sent a status.
     pub(crate) fn list_responsive_parties(&self, now: Timestamp) -> PartySet {
+        self.list_heard_parties(now, ANNOUNCEMENT_LIFETIME)
+    }
+
+    /// Returns the old parties whose last status is at most `max_age` old.
+    pub(crate) fn list_heard_parties(&self, now: Timestamp, max_age: Duration) -> PartySet {
         (self.statuses.iter())
-            .filter_map(|(&party, (time, _))| {
-                (now - *time <= ANNOUNCEMENT_LIFETIME).then_some(party)
-            })
+            .filter_map(|(&party, (time, _))| (now - *time <= max_age).then_some(party))
             .collect()
     }
 

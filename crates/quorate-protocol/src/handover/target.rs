@@ -169,6 +169,9 @@ impl HandoverTarget {
         let parts = (parts.into_iter()).map(|(part, urgency)| (Item::Input(part), urgency));
         self.resharing.set_items(items.chain(parts));
         let dealers = self.predecessor.list_responsive_parties(now);
+        let timeout = self.resharing.get_timeout();
+        self.resharing.overdue_dealers =
+            dealers - self.predecessor.list_heard_parties(now, timeout);
         for (dealer, query) in self.resharing.handle_tick(context, dealers) {
             self.predecessor.send_query([dealer], Query::Dealer(query));
         }

@@ -1,7 +1,8 @@
 //! How the new parties converge on the dealers of one item, and check their shares.
 //!
 //! Each party ranks the dealers in the same way, so the first selections are usually equal. A party keeps a selection
-//! that 2t'+1 parties announce, and otherwise adopts the greatest one. Only a party that fails starts a higher round.
+//! that 2t'+1 responsive parties announce, and otherwise adopts the greatest one. Only a party that fails starts a
+//! higher round.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,9 +26,12 @@ pub(super) type PeerAnnouncements = BTreeMap<PartyId, (Timestamp, Announcement)>
 pub(super) struct View {
     pub now: Timestamp,
     pub party: PartyId,
+    pub responsive_peers: PartySet,
     pub new_threshold: usize,
     pub old_threshold: usize,
     pub responsive_dealers: PartySet,
+    /// Those of them that have sent no status within `timeout`.
+    pub overdue_dealers: PartySet,
     /// By dealer, the number of new parties that avoid it.
     pub avoider_counts: Vec<usize>,
     /// The timeout of a step.
@@ -41,7 +45,7 @@ pub(super) struct Attempt {
     pub download: Option<Download>,
     /// Whether a share of the checks has arrived since they were last opened.
     pub has_new_checks: bool,
-    /// Whether 2t'+1 parties have this party's selection.
+    /// Whether 2t'+1 responsive parties have this party's selection.
     pub is_supported: bool,
     item: Item,
     offers: BTreeMap<PartyId, Offer>,
@@ -123,12 +127,15 @@ impl Attempt {
         let selections = peers
             .values()
             .map(|(_, announcement)| announcement.selection);
+        // The checks of a stopped peer stay valid, but it will neither store its share nor vote for it.
         let is_supported = |own: Selection| {
-            (selections.clone().filter(|other| other.id == own.id)).count()
-                >= 2 * view.new_threshold
+            let supporters = peers.iter().filter(|&(&peer, (_, other))| {
+                other.selection.id == own.id && view.responsive_peers.contains(peer)
+            });
+            supporters.count() >= 2 * view.new_threshold
         };
         if !self.selection.is_some_and(is_supported) {
-            let greatest = (selections.clone().chain(self.selection))
+            let greatest = (selections.chain(self.selection))
                 .filter(|selection| selection.round >= self.round)
                 .max_by_key(|selection| (selection.round, selection.id))
                 .or_else(|| self.select_dealers(view));
@@ -147,6 +154,7 @@ impl Attempt {
                     (self.download, self.waiting_since) = (Some(download), None)
                 }
                 _ if !(selection.dealers - view.responsive_dealers).is_empty()
+                    || self.can_replace_overdue_dealer(view, selection.dealers)
                     || self.has_waited(view.now, view.timeout + *HOLDER_QUERY_INTERVALS.end()) =>
                 {
                     self.start_round()
@@ -154,6 +162,13 @@ impl Attempt {
                 _ => {}
             }
         }
+    }
+
+    /// Returns whether the offer of an overdue one of `dealers` is missing, while 2t+1 timely dealers have offered.
+    fn can_replace_overdue_dealer(&self, view: &View, dealers: PartySet) -> bool {
+        let offering_dealers = PartySet::from_iter(self.offers.keys().copied());
+        !((dealers - offering_dealers) & view.overdue_dealers).is_empty()
+            && (offering_dealers - view.overdue_dealers).len() > 2 * view.old_threshold
     }
 
     fn has_waited(&mut self, now: Timestamp, duration: Duration) -> bool {
@@ -190,7 +205,7 @@ impl Attempt {
         self.round = self.round.saturating_add(1);
         (self.selection, self.waiting_since, self.is_supported) = (None, None, false);
         self.offers.clear();
-        self.first_query_at = None;
+        (self.first_query_at, self.next_query_at) = (None, Timestamp::default());
     }
 
     /// Handles that the selection or this party's share of the checks has changed.

@@ -1,6 +1,7 @@
 //! The part of a new party: it orders the items, bounds their memory, and batches their messages.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use quorate_component::peers::timeouts::{
     ANNOUNCEMENT_LIFETIME, LOSS_RETRY_DELAY, SLOW_DEALER_TIMEOUTS,
@@ -37,6 +38,8 @@ pub(crate) enum ResharingEvent {
 
 /// Gets this party's shares of the items that the previous epoch has.
 pub(crate) struct Resharing {
+    /// The responsive dealers that have sent no status within [`Self::get_timeout`], and may have stopped.
+    pub overdue_dealers: PartySet,
     old_parameters: SharingParameters,
     new_threshold: usize,
     attempts: BTreeMap<Item, Attempt>,
@@ -55,6 +58,7 @@ pub(crate) struct Resharing {
 impl Resharing {
     pub(crate) fn new(old_parameters: SharingParameters, new_threshold: usize) -> Self {
         Self {
+            overdue_dealers: PartySet::default(),
             old_parameters,
             new_threshold,
             attempts: BTreeMap::new(),
@@ -83,6 +87,11 @@ impl Resharing {
             attempt.is_supported
                 && (attempt.download.as_ref()).is_some_and(|download| !download.is_taken())
         })
+    }
+
+    /// Returns the current timeout of a request to a dealer.
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.backoff.get_delay(SLOW_DEALER_TIMEOUTS)
     }
 
     pub(crate) fn poll_event(&mut self) -> Option<ResharingEvent> {
@@ -228,7 +237,9 @@ impl Resharing {
 
     fn build_view(&mut self, context: &Context, responsive_dealers: PartySet) -> View {
         let dealers = PartySet::with_all(self.old_parameters.party_count);
-        let avoided = (dealers - responsive_dealers) | self.suspects.keys().copied().collect();
+        let avoided = (dealers - responsive_dealers)
+            | self.overdue_dealers
+            | self.suspects.keys().copied().collect();
         (self.avoided_dealers).insert(context.party, (context.now, avoided));
         let count_avoiders = |dealer| {
             let sets = self.avoided_dealers.values();
@@ -237,11 +248,13 @@ impl Resharing {
         View {
             now: context.now,
             party: context.party,
+            responsive_peers: context.responsive_peers,
             new_threshold: self.new_threshold,
             old_threshold: self.old_parameters.threshold,
             responsive_dealers,
+            overdue_dealers: self.overdue_dealers,
             avoider_counts: dealers.iter().map(count_avoiders).collect(),
-            timeout: self.backoff.get_delay(SLOW_DEALER_TIMEOUTS),
+            timeout: self.get_timeout(),
         }
     }
 

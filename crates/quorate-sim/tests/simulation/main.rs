@@ -37,6 +37,7 @@ mod seeds;
 mod slow_uplink;
 mod stage_snapshots;
 mod status;
+mod stopped_dealers;
 mod submission_hops;
 mod tail;
 mod uncommitted_restart;
