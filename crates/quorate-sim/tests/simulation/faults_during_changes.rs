@@ -7,7 +7,7 @@ use quorate_sim::history::FaultKind;
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::party_changes::PartyChange;
 use quorate_sim::random_program::RandomProgram;
-use quorate_sim::{ClusterConfig, JobScript};
+use quorate_sim::{ClusterConfig, FaultId, JobScript, Simulation};
 use quorate_types::ids::{BankId, BankSet, PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
@@ -16,11 +16,11 @@ use crate::party_changes::{
 };
 use crate::seal_conditions::{is_sealed, run_job};
 
-/// Returns whether the old epoch retires while three of the five parties that have locked a result are away.
-fn retire_without_lock_holders(has_result: bool) -> TestResult<bool> {
-    let (simulation, bank) = (&mut start_parties(8, 1)?, BankId(3));
+/// Kills three of the five parties that have locked a result, and returns their outage. The other three return.
+fn stop_lock_holders(has_result: bool) -> TestResult<(Simulation, FaultId)> {
+    let (mut simulation, bank) = (start_parties(8, 1)?, BankId(3));
     if has_result {
-        run_job(simulation, "finished")?;
+        run_job(&mut simulation, "finished")?;
     }
     // The retirement waits until the bank of this input approves with its new key.
     simulation.start_job(JobScript {
@@ -34,15 +34,35 @@ fn retire_without_lock_holders(has_result: bool) -> TestResult<bool> {
         ..rekey_parties([3])
     }]);
     simulation.run_for(30 * SECOND);
-    let absent = select_parties(0..3);
-    let second_outage = simulation.start_fault(FaultKind::Kill, absent);
+    let second_outage = simulation.start_fault(FaultKind::Kill, select_parties(0..3));
     simulation.end_fault(first_outage);
     simulation.run_for(10 * SECOND);
     simulation.start_approval(bank);
-    let has_retired = wait_for_retirement(simulation, 1, absent).is_ok();
-    simulation.end_fault(second_outage);
-    wait_for_retirement(simulation, 1, PartySet::default())?;
+    Ok((simulation, second_outage))
+}
+
+/// Returns whether the old epoch retires while three of the five parties that have locked a result are away.
+fn retire_without_lock_holders(has_result: bool) -> TestResult<bool> {
+    let (mut simulation, outage) = stop_lock_holders(has_result)?;
+    let has_retired = wait_for_retirement(&mut simulation, 1, select_parties(0..3)).is_ok();
+    simulation.end_fault(outage);
+    wait_for_retirement(&mut simulation, 1, PartySet::default())?;
     Ok(has_retired)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_result_is_reshared_again_once_its_absent_lock_holders_start_with_empty_disks() -> TestResult {
+    let (mut simulation, outage) = stop_lock_holders(true)?;
+    let loss = simulation.start_fault(FaultKind::LostVolume, select_parties(0..3));
+    simulation.end_fault(outage);
+    simulation.end_fault(loss);
+    wait_for_retirement(&mut simulation, 1, PartySet::default())?;
+    simulation.run_until(
+        "all parties hold the result",
+        TIMEOUT,
+        Simulation::is_repaired,
+    )
 }
 
 #[test]
