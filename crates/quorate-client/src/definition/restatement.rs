@@ -19,6 +19,7 @@ use crate::definition::options::build_error;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::state::job::Job;
+use crate::state::status::read_confirmed_status;
 
 /// The options of `quorate job restate`.
 #[derive(Clone, Debug, Deserialize, utoipa::IntoParams)]
@@ -60,7 +61,7 @@ pub(crate) async fn restate_occurrence<E: Environment>(
         })?;
     let (job, status) = tokio::try_join!(
         client.get_job(source, deadline),
-        client.get_status(source, deadline)
+        read_confirmed_status(client, source, deadline)
     )?;
     if job.instance.definition.signer != client.member {
         return Err(Refusal::NotCreator(source.clone()).into());

@@ -166,6 +166,22 @@ pub(crate) async fn read_status<E: Environment>(
     Ok(status)
 }
 
+/// Like [`read_status`], but waits until the job has ended or a quorum confirms that it has not.
+pub(crate) async fn read_confirmed_status<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    deadline: Timestamp,
+) -> Result<JobStatus, ClientError> {
+    loop {
+        let status = client.get_status(id, deadline).await?;
+        if status.has_quorum || status.state >= JobState::Failed {
+            return Ok(status);
+        }
+        let retry_at = client.compute_deadline(PAGE_RETRY_DELAY);
+        client.sleep_until(retry_at.min(deadline)).await;
+    }
+}
+
 /// Returns the status of the job `id`. For a series, that is the occurrence that most parties name.
 async fn read_latest_status<E: Environment>(
     client: &Client<E>,

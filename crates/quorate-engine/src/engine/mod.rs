@@ -263,18 +263,6 @@ impl Engine {
         (self.stored_jobs.get_status(plan)).or_else(|| self.get_status(context, plan))
     }
 
-    /// Returns the number of layers before the snapshot that this party has stored for a started job.
-    pub fn get_stored_layer(&self, plan: PlanDigest) -> Option<u32> {
-        Some(
-            self.scheduler
-                .get_job(plan)?
-                .state
-                .commit
-                .get_stored()?
-                .layer,
-        )
-    }
-
     /// Returns whether this party has stored the result of `plan` that is durable at 2t+1 parties.
     pub fn has_committed_result(&self, plan: PlanDigest) -> bool {
         self.stored_jobs.get_summary(plan).is_some()

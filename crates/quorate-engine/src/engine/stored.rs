@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use quorate_api::request::StoredProgress;
 use quorate_component::storage::{BlobName, StoredState};
 use quorate_types::ids::PlanDigest;
 
@@ -47,6 +48,16 @@ impl Engine {
     pub fn has_finished(&self, plan: PlanDigest) -> bool {
         self.has_committed_result(plan)
             || (self.scheduler.get_job(plan)).is_some_and(|job| job.state.commit.has_finished())
+    }
+
+    /// Returns what this party has stored of a started or committed `plan`.
+    pub fn get_stored_progress(&self, plan: PlanDigest) -> StoredProgress {
+        let job = self.scheduler.get_job(plan);
+        match job.and_then(|job| job.state.commit.get_stored()) {
+            Some(position) if position.is_result => StoredProgress::Result,
+            None if self.has_committed_result(plan) => StoredProgress::Result,
+            position => StoredProgress::Layer(position.map_or(0, |position| position.layer)),
+        }
     }
 
     /// Replaces the program of `plan` with an equal one.

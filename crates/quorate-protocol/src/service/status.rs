@@ -347,9 +347,9 @@ pub(super) fn build_view(
     } else if is_progress_unknown(resources, job) {
         StoredProgress::Unknown
     } else {
-        // Like its committed layer, that of a set is the lowest of its reports.
-        let layers = (plans.iter()).map(|&plan| resources.engine.get_stored_layer(plan));
-        StoredProgress::Layer(layers.min().flatten().unwrap_or(0))
+        // Like its committed layer, that of a set is the lowest of its unfinished reports.
+        let progress = (plans.iter()).map(|&plan| resources.engine.get_stored_progress(plan));
+        progress.min().unwrap_or(StoredProgress::Layer(0))
     };
     let is_open_at =
         |time| job.is_collecting() && !directory.get_input_owner(job).should_close(time);

@@ -4,6 +4,7 @@ mod downloads;
 mod lane_counts;
 mod pages;
 mod requests;
+mod unknown_commits;
 mod uploads;
 
 use std::collections::VecDeque;

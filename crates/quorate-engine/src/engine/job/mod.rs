@@ -61,6 +61,9 @@ impl Job {
         let (state, finished_at) = (&self.state, self.state.commit.get_finished_at());
         let leading_layer = state.reports.get_leading_layer(peers, self.get_progress());
         let possible_bases = (state.list_own_positions()).filter(|_| self.mode.lacks_base());
+        // With PRSS the job resumes from its committed snapshot once any holder can read it.
+        let committed_layer = state.commit.get_committed_layer();
+        let min_layer = committed_layer * u32::from(!state.reports.is_dealt());
         RunStatus {
             state: match state.outcome.get_failure() {
                 Some(cause) => RunState::Failed(cause.to_owned()),
@@ -68,8 +71,9 @@ impl Job {
                 None if has_quorum => RunState::Running,
                 None => RunState::Paused,
             },
-            layer: (possible_bases.map(|base| base.layer)).fold(leading_layer, u32::max),
-            committed_layer: state.commit.get_committed_layer(),
+            layer: (possible_bases.map(|base| base.layer))
+                .fold(leading_layer.max(min_layer), u32::max),
+            committed_layer,
             committee: state.committee.get_serving_members(),
             handoff_counts: state.committee.get_handoff_counts(),
             finished_at,

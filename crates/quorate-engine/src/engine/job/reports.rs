@@ -36,6 +36,10 @@ impl PeerReports {
         }
     }
 
+    pub(crate) fn is_dealt(&self) -> bool {
+        self.parameters.is_dealt
+    }
+
     /// Replaces the report of `peer`, and returns the previous one.
     pub(crate) fn record_progress(
         &mut self,
