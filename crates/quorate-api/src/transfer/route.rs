@@ -116,6 +116,8 @@ pub(super) struct RouteSelector {
     saturated_until: Timestamp,
     /// When the sender's own link was last congested, unless it has carried direct copies since.
     congested_at: Option<Timestamp>,
+    pub(super) fast_sample_at: Timestamp,
+    lacks_quorum: bool,
     active_at: Option<Timestamp>,
     /// The end of the last freeze.
     resumed_at: Timestamp,
@@ -140,6 +142,8 @@ impl RouteSelector {
             fast_copy_mbit: FAST_COPY_MBIT,
             saturated_until: Timestamp::default(),
             congested_at: None,
+            fast_sample_at: Timestamp::default(),
+            lacks_quorum: false,
             active_at: None,
             started_at: now,
             resumed_at: Timestamp::default(),
@@ -306,7 +310,7 @@ impl RouteSelector {
             && !is_slower_than(self.fast_copy_mbit)
             && !matches!(self.mode, Mode::Direct { .. })
         {
-            self.congested_at = None;
+            (self.congested_at, self.fast_sample_at) = (None, now);
             self.mode = Mode::Direct {
                 expires_at: now + DIRECT_TOLERANCE,
             };
@@ -338,9 +342,13 @@ impl RouteSelector {
     ) -> Route {
         let unfinished = transfers.iter().find(|transfer| !transfer.is_finished());
         if let Some(oldest) = unfinished.or(transfers.last()) {
-            if !self.has_recent_route(now) {
+            // Every party fails while there is no quorum, which says nothing about the links.
+            let has_outage_ended =
+                std::mem::replace(&mut self.lacks_quorum, !has_direct_quorum) && has_direct_quorum;
+            if has_outage_ended || !self.has_recent_route(now) {
                 *self = Self {
                     excess_delay: self.excess_delay,
+                    lacks_quorum: self.lacks_quorum,
                     ..Self::new(now)
                 };
                 if oldest.get_size_bytes() <= MAX_UNPROBED_BYTES {

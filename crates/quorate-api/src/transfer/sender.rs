@@ -220,6 +220,11 @@ impl Sender {
         }
     }
 
+    /// Returns when the rate of a copy last changed the route to direct copies.
+    pub fn get_fast_sample_time(&self) -> Timestamp {
+        self.selector.fast_sample_at
+    }
+
     /// Returns whether the transfer has ended, or has its receipts and has reached all but a few of
     /// the `responsive_parties`. It then need not delay the bank's next one.
     pub fn is_delivered(&self, id: &TransferId, responsive_parties: PartySet) -> bool {
@@ -608,6 +613,19 @@ mod tests {
         assert!(!is_served(Duration::ZERO, &PARTIES[..]));
         assert!(is_served(Duration::ZERO, &PARTIES[1..]));
         assert!(is_served(SATURATION_REPORT_LIFETIME, &PARTIES[..]));
+    }
+
+    #[test]
+    fn no_failure_during_an_outage_affects_the_route_after_it() {
+        let (mut sender, id) = start_transfer(1);
+        sender.strategy = Strategy::Adaptive;
+        sender.poll_outputs(START, &PARTIES);
+        assert_eq!(sender.route, Route::Direct);
+        sender.handle_status(START, PARTIES[1], &id, &TransferStatus::default());
+        sender.poll_outputs(START, &PARTIES[..2]);
+        assert_ne!(sender.route, Route::Direct);
+        sender.poll_outputs(START, &PARTIES);
+        assert_eq!(sender.route, Route::Direct);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::health::select_healthy_parties;
+use super::health::{find_distant_peers, select_healthy_parties};
 use super::queueing_delay::QueueingDelay;
 use super::timeouts::{
     BRIEF_ABSENCE_DURATION, FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY,
@@ -107,10 +107,15 @@ pub struct PeerView<'a> {
     pub healthy_parties: PartySet,
     /// The parties that report themselves as slow, such as those with a saturated link.
     pub self_suspects: PartySet,
-    /// The `self_suspects`, if the healthy parties are a quorum. They keep out of jobs.
+    /// The `self_suspects`, if the healthy parties are a quorum that is not much further away. They keep out of jobs.
     pub standbys: PartySet,
     /// The healthy peers whose direct heartbeat is not overdue by half an interval.
     pub punctual_peers: PartySet,
+    /// The healthy peers that are much further away than the nearest healthy quorum. Late pieces reveal
+    /// such a peer only after a timeout, which can be longer than a whole job.
+    pub distant_peers: PartySet,
+    /// Whether the heartbeats of most peers are delayed, which this party's own link explains best.
+    pub is_link_congested: bool,
     /// Whether any healthy party does not hear another one directly.
     pub has_cut_links: bool,
     /// When the last freeze of this process ended.
@@ -570,11 +575,28 @@ impl Router {
             last_message_at.is_some_and(|time| now - time <= self.heartbeat_interval * 3 / 2)
         };
         self.view.self_suspects = parties.iter().filter(is_self_suspect).collect();
-        self.view.standbys = match healthy_parties.len() < self.parameters.get_quorum_size() {
+        let (quorum_size, view) = (self.parameters.get_quorum_size(), self.get_view(0));
+        let find_distant = |parties| find_distant_peers(&view, parties, self.party, quorum_size);
+        // A reservation outlasts its cause, so a distant peer is no substitute for a near self-suspect.
+        let candidates = healthy_parties | (view.self_suspects & responsive_parties);
+        let substitutes = healthy_parties - find_distant(candidates);
+        self.view.distant_peers = find_distant(healthy_parties);
+        self.view.standbys = match substitutes.len() < quorum_size {
             true => PartySet::default(),
             false => self.view.self_suspects,
         };
         self.view.punctual_peers = healthy_parties.iter().filter(is_punctual).collect();
+        // A link that falls silent without a queueing delay is cut. Health is ignored, because a congested
+        // party suspects itself, which would make its peers count as congested too.
+        let is_uncut = |peer: &PartyId| {
+            self.view.direct_peers.contains(*peer)
+                || self.peers[peer.to_index()].queueing_delay.get_delay()
+                    > self.heartbeat_interval / 2
+        };
+        let unrelayed_peers = self.view.recent_peers - self.view.relaying.relayed_peers;
+        let uncut_peers: PartySet = unrelayed_peers.iter().filter(is_uncut).collect();
+        self.view.is_link_congested =
+            2 * uncut_peers.iter().filter(is_punctual).count() < uncut_peers.len();
         self.view.healthy_parties = healthy_parties;
         self.view.has_cut_links = healthy_parties.iter().any(|party| {
             let heard_parties = (self.get_report(now, party))
@@ -636,5 +658,7 @@ impl Router {
 
 #[cfg(test)]
 mod clock_tests;
+#[cfg(test)]
+mod congestion_tests;
 #[cfg(test)]
 mod tests;

@@ -353,6 +353,11 @@ impl Engine {
         (self.resources.health).suspect_until(PartySet::from_iter([context.party]), time);
     }
 
+    /// Ends [`Self::reserve_link_until`]. A slow disk renews the suspicion at the next tick.
+    pub fn release_link(&mut self, context: &Context) {
+        self.resources.health.end_suspicion(context.party);
+    }
+
     /// Returns the parties that have recently delayed a job, which may include this one.
     pub fn get_slow_parties(&self, now: Timestamp) -> PartySet {
         self.resources.health.get_slow_parties(now)

@@ -9,7 +9,7 @@ use quorate_api::bundle::BundleError;
 use quorate_api::content_id::ContentId;
 use quorate_circuit::stage::{InputId, InputSource};
 use quorate_evaluation::packed_bundle::PackedShares;
-use quorate_transfer::content::Content;
+use quorate_transfer::content::{Content, Urgency};
 use quorate_types::entropy::Entropy;
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
@@ -480,7 +480,15 @@ impl Generation {
         let blob =
             get_blob(&self.blobs, offer.dealer, context.party).filter(|_| !sources.is_empty());
         if let Some(blob) = blob {
-            let urgency = priority.to_urgency(&self.codec.program, self.order_rank);
+            // A claim needs 2t+1 holders, so only the links that jobs do without may pause a spare bundle.
+            let standbys = context.peer_view.standbys;
+            let is_spare_awaited = self.priority.is_due()
+                && !standbys.contains(context.party)
+                && !(sources - standbys).is_empty();
+            let urgency = match priority {
+                Priority::SPARE if is_spare_awaited => Urgency::Spare,
+                _ => priority.to_urgency(&self.codec.program, self.order_rank),
+            };
             content.fetch_volatile_blob(context, blob, sources, urgency);
         }
         blob.is_some()

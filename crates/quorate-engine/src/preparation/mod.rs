@@ -13,6 +13,8 @@ mod holdings;
 mod packed_jobs;
 mod packed_stage;
 mod packing_policy;
+#[cfg(test)]
+mod spare_bundle_tests;
 mod spare_dealers;
 
 use std::collections::{BTreeMap, VecDeque};

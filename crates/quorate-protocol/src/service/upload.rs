@@ -262,6 +262,8 @@ impl Uploads {
                 .reserve_link_until(context.now + link_reservation::MIN_DURATION);
             let time = self.link_reservation.record_need(context.now);
             resources.engine.reserve_link_until(context, time);
+        } else if (self.link_reservation).poll_release(self.transfers.get_fast_sample_time()) {
+            resources.engine.release_link(context);
         }
     }
 

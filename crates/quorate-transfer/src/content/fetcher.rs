@@ -306,7 +306,7 @@ impl Fetcher {
             // The source has queued the chunks in the class that they had before the job was due.
             let has_become_due = matches!(
                 (request.urgency, blob.urgency),
-                (Urgency::Ahead(_), Urgency::InJobOrder(_))
+                (Urgency::Spare | Urgency::Ahead(_), Urgency::InJobOrder(_))
             );
             if has_timed_out
                 || has_become_due

@@ -19,6 +19,8 @@ pub enum Urgency {
     /// A due job with this rank waits for it, and jobs use a link one after another. It travels in
     /// the class of their openings, because another class would take a share of the link from earlier jobs.
     InJobOrder(u64),
+    /// A due job needs it if another blob is late. It is sent last, but also over a reserved link.
+    Spare,
     /// A job that is not yet due will need it, with this rank.
     Ahead(u64),
     /// It restores the replication factor, with this rank.
@@ -31,7 +33,7 @@ impl Urgency {
 
     /// Returns whether a due job or a client waits for the blob.
     pub fn is_awaited(self) -> bool {
-        matches!(self, Self::Needed(_) | Self::InJobOrder(_))
+        matches!(self, Self::Needed(_) | Self::InJobOrder(_) | Self::Spare)
     }
 
     /// Returns 1 for repair and otherwise 0. Repair has request windows of its own, because its
@@ -45,7 +47,7 @@ impl Urgency {
         match self {
             Self::Needed(priority) | Self::InJobOrder(priority) => priority,
             Self::Ahead(rank) => rank.saturating_add(1 << 63),
-            Self::Repair(_) => u64::MAX,
+            Self::Spare | Self::Repair(_) => u64::MAX,
         }
     }
 
@@ -53,7 +55,7 @@ impl Urgency {
     pub fn to_delivery(self, group: u64, index: u32) -> Delivery {
         Delivery::Bulk {
             class: match self {
-                Self::Needed(_) | Self::Ahead(_) => TrafficClass::CatchUp,
+                Self::Needed(_) | Self::Spare | Self::Ahead(_) => TrafficClass::CatchUp,
                 Self::InJobOrder(_) => TrafficClass::Live,
                 Self::Repair(_) => TrafficClass::Repair,
             },

@@ -36,20 +36,20 @@ impl Sources {
         !(holders - self.holders.replace(holders).unwrap_or_default()).is_empty()
     }
 
-    /// A peer that reports itself as slow comes last, because its bank may need the link.
+    /// Healthy, near peers come first. One that reports itself as slow comes last, because its bank may need the link.
     pub(super) fn get_candidates(&self, context: &Context) -> PartySet {
         let responsive_peers = context.responsive_peers;
         let candidates =
             (responsive_peers & self.holders.unwrap_or(responsive_peers)) - self.excluded;
         let contributors = candidates & self.contributors;
-        let fast_peers = candidates - context.peer_view.self_suspects;
         if self.had_wrong_hash && !contributors.is_empty() {
-            contributors
-        } else if !fast_peers.is_empty() {
-            fast_peers
-        } else {
-            candidates
+            return contributors;
         }
+        let view = &context.peer_view;
+        let fast_peers = candidates & (view.healthy_parties - view.distant_peers);
+        ([fast_peers, candidates - view.self_suspects].into_iter())
+            .find(|peers| !peers.is_empty())
+            .unwrap_or(candidates)
     }
 
     /// Returns whether every other party has repeatedly answered that it has no copy.

@@ -157,6 +157,17 @@ fn build_blob(index: u8, size_bytes: usize) -> (ContentId, Bytes) {
 }
 
 #[test]
+fn a_needed_blob_is_requested_from_a_healthy_and_near_peer() {
+    let mut harness = Harness::new();
+    harness.peer_view.healthy_parties = PartySet::with_all(4).without_party(PartyId(1));
+    harness.peer_view.distant_peers = PartySet::from_iter([PartyId(2)]);
+    for index in 0..3 {
+        harness.load_blob(ContentId::from_bytes(&[index]), 0);
+        assert_eq!(harness.take_request().0, PartyId(3));
+    }
+}
+
+#[test]
 fn a_fetch_skips_unresponsive_empty_and_corrupted_peers() {
     let mut harness = Harness::new();
     let (id, data) = build_blob(1, 1);

@@ -116,6 +116,11 @@ impl Receiver {
         self.own_sender.is_link_saturated(now)
     }
 
+    /// Returns when an upload of the bank last showed a fast link.
+    pub fn get_fast_sample_time(&self) -> Timestamp {
+        self.own_sender.get_fast_sample_time()
+    }
+
     /// Returns the size of the ranges that have come straight over another bank's link.
     pub fn get_uploaded_bytes(&self) -> u64 {
         self.uploaded_bytes
@@ -403,8 +408,7 @@ impl Receiver {
         if self.uplink_sample.poll_failure(context.now) {
             self.report_slow_uplink(context);
         }
-        let view = &context.peer_view;
-        if 2 * view.punctual_peers.len() < (view.recent_peers - view.relaying.relayed_peers).len() {
+        if context.peer_view.is_link_congested {
             self.own_sender.record_congestion(context.now);
         }
         if context.now >= self.next_sweep_at {

@@ -265,11 +265,7 @@ impl Network {
             peer_view: quorate_component::peers::PeerView {
                 recent_peers: peers,
                 round_trip_times: &round_trip_times,
-                punctual_peers: if node.is_congested {
-                    PartySet::default()
-                } else {
-                    peers
-                },
+                is_link_congested: node.is_congested,
                 ..Default::default()
             },
             outbox: &mut node.outbox,

@@ -283,6 +283,17 @@ fn party_that_reports_itself_is_a_standby_only_while_the_others_are_a_quorum() {
 }
 
 #[test]
+fn a_distant_party_does_not_replace_a_near_one_that_reports_itself() {
+    let counts = [100, 1000].map(|time_ms| {
+        let (mut routers, now) = run_routers(|_, _| true);
+        let times = [0, 100, 100, time_ms].map(|time_ms| Some(Duration::from_millis(time_ms)));
+        routers[0].set_round_trip_times(&times);
+        report_suspect(&mut routers, now, 1, 1).standbys.len()
+    });
+    assert_eq!(counts, [1, 0]);
+}
+
+#[test]
 fn peer_behind_a_growing_queue_stays_responsive_until_it_stops() {
     let (mut receiver, mut sender) = (create_router(0), create_router(1));
     let mut now = START;

@@ -10,7 +10,6 @@
 use std::time::Duration;
 
 use quorate_circuit::Program;
-use quorate_component::peers::PeerView;
 use quorate_component::peers::timeouts::{
     ESCALATION_INTERVAL, HANDOFF_TIMEOUT, LATE_PIECE_TIMEOUT, LISTEN_DURATION, STALE_JOB_AGE,
     STALLED_JOB_TIMEOUT, SUSPICION_DURATION,
@@ -24,12 +23,6 @@ use super::state::JobView;
 use crate::engine::Assignment;
 use crate::engine::progress::Progress;
 use crate::engine::resources::JobContext;
-
-/// A peer is distant if its round-trip time exceeds that of the nearest quorum by this factor,
-/// which is the slowdown that P3 allows.
-const DISTANT_ROUND_TRIP_FACTOR: u32 = 3;
-/// A shorter round-trip time is never distant, so that jitter in a local network adds no members.
-const MIN_DISTANT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 
 /// One party's view of a job's committee.
 pub struct Committee {
@@ -243,7 +236,7 @@ impl Committee {
         serving_members: PartySet,
     ) -> PartySet {
         let quorum_size = context.parameters.get_quorum_size();
-        let distant_peers = find_distant_peers(&context.peer_view, context.party, quorum_size);
+        let distant_peers = context.peer_view.distant_peers;
         let vacancy_count = (self.size.saturating_sub(serving_members.len()))
             .max(quorum_size.saturating_sub((serving_members - distant_peers).len()));
         if vacancy_count == 0 {
@@ -307,20 +300,6 @@ impl Committee {
     }
 }
 
-/// Returns the healthy peers that are much further from `party` than its nearest healthy quorum.
-/// Late pieces reveal such a peer only after a timeout, which can be longer than the whole job.
-fn find_distant_peers(view: &PeerView, party: PartyId, quorum_size: usize) -> PartySet {
-    let peers = view.healthy_parties.without_party(party);
-    let mut times = Vec::from_iter(peers.iter().map(|peer| view.get_round_trip_time(peer)));
-    if times.len() < quorum_size {
-        return PartySet::default();
-    }
-    let quorum_time = *times.select_nth_unstable(quorum_size.saturating_sub(2)).1;
-    let max_time = (quorum_time * DISTANT_ROUND_TRIP_FACTOR).max(MIN_DISTANT_ROUND_TRIP_TIME);
-    let is_distant = |&peer: &PartyId| view.get_round_trip_time(peer) > max_time;
-    peers.iter().filter(is_distant).collect()
-}
-
 /// The effects of [`Committee::update_members`].
 #[derive(Default)]
 pub(crate) struct CommitteeChange {
@@ -335,23 +314,6 @@ mod tests {
     use super::*;
     use crate::engine::tests::components::run_test;
     use crate::engine::tests::tentative_plan::Mode;
-
-    #[test]
-    fn a_peer_is_distant_only_relative_to_a_healthy_quorum() {
-        let count_distant_peers = |times_ms: [u64; 4], healthy_count| {
-            let view = PeerView {
-                healthy_parties: PartySet::with_all(healthy_count),
-                round_trip_times: &times_ms.map(|time_ms| Some(Duration::from_millis(time_ms))),
-                ..PeerView::default()
-            };
-            find_distant_peers(&view, PartyId(0), 3).len()
-        };
-        assert_eq!(count_distant_peers([0, 181, 40, 60], 4), 1);
-        assert_eq!(count_distant_peers([0, 180, 40, 60], 4), 0);
-        assert_eq!(count_distant_peers([0, 800, 40, 60], 3), 0);
-        assert_eq!(count_distant_peers([0, 800, 840, 860], 4), 0);
-        assert_eq!(count_distant_peers([0, 100, 1, 1], 4), 0);
-    }
 
     #[test]
     fn a_standby_joins_only_the_first_job_and_only_once_it_has_stalled() {

@@ -25,6 +25,11 @@ impl LinkReservation {
         })
     }
 
+    /// Returns true once if the link was measured as fast at `sample_time`, after it was last needed.
+    pub(super) fn poll_release(&mut self, sample_time: Timestamp) -> bool {
+        self.needed_at.take_if(|time| *time < sample_time).is_some()
+    }
+
     /// Records that the link is needed, and returns the end of the reservation.
     pub(super) fn record_need(&mut self, now: Timestamp) -> Timestamp {
         if (self.needed_at.replace(now)).is_none_or(|time| now - time > MIN_DURATION) {

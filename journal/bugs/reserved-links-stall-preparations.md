@@ -1,0 +1,36 @@
+# All parties reserved their links, and due jobs never got a preparation
+
+**Found by** the project's fault run, `quorate-bench chaos --seed 880217`. A model isolated the causes.
+
+**How it showed.** After a split of the network, four links became slow. Jobs of 2 s then waited for about 80 s, until the slow links were healed.
+Every party reported itself as slow, and the waiting jobs had no preparation claim. A copy of the harness that started at the split, and logged
+the state of each due job twice a second, repeated it in 4 minutes. On a saturated host all parties reported themselves even without a fault.
+
+**Causes and fixes.**
+
+| cause | fix | test |
+| --- | --- | --- |
+| A party took its link for congested when most peers were not *punctual*, which included being healthy. A congested party suspects itself, so a majority of suspects congested all others, for as long as banks submitted. | Only the delay of the heartbeats counts. | `peers_that_reserve_their_links_do_not_congest_this_one` |
+| A reserved link paused the spare bundles of a due job, like those of open jobs. The job then waited for a dealer on a slow link, whose bundle never reached 2t+1 holders. | Spare bundles of a due job have an urgency of their own, which only a standby pauses. | `a_due_job_fetches_its_spare_bundles_over_a_reserved_link_that_the_quorum_needs` |
+| The silence of a cut counted as congestion, so a split reserved fast links for 20 s beyond its end. | A peer that falls silent without a queueing delay is not counted. | `a_cut_counts_as_congestion_only_until_the_peers_are_silent` |
+| Without a quorum, every near forwarder fails. The sender remembered that, later probed only the slow peers, and took their rate for its own. | The route is chosen anew when a quorum returns. | `no_failure_during_an_outage_affects_the_route_after_it` |
+| A blob was fetched from any holder that did not report itself, also from a distant one, or one that the others had found slow. | Healthy, near holders come first. | `a_needed_blob_is_requested_from_a_healthy_and_near_peer` |
+| A party whose link had recovered stayed a standby for up to 20 s, and a party with 0.6 s of latency computed in its place. That is just below the timeout for a late piece. | A distant party replaces no standby, and an upload that measures a fast link ends the reservation. | `a_distant_party_does_not_replace_a_near_one_that_reports_itself`, `a_party_computes_again_once_an_upload_shows_that_its_link_has_recovered` |
+
+The split and the four slow links of that seed, on 8 cores, in one run each:
+
+| fixes | concurrent jobs | late jobs | longest job, s |
+| --- | --- | --- | --- |
+| none | 30, which saturate the cores | 6 | 91 |
+| the first two | 9 | 5 | 9.8 |
+| the first five | 9 | 0 | 7.1, which includes the split |
+
+With those five, six rounds of slow links with another seed had two late jobs, which showed the last cause.
+
+**Wrong guesses.** The late jobs ended just after a storage outage, but only because that follows the healing of the links. The job that "never ended" at layer 0
+was a [wrong status](status-behind-its-commit.md), after which the harness no longer asked for its result.
+
+**Rejected.** A shorter reservation, which would let one job's traffic delay a slow bank's next submission.
+
+**Cost.** A reserved link that the quorum needs also carries spare bundles. A slow bank's party joins jobs between its uploads if the quorum would otherwise need a party
+that is over 3 times as far away. The request for a blob has one more urgency.
