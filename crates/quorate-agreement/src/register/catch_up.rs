@@ -115,12 +115,19 @@ impl Registers {
 
     /// Returns the counter of the latest recorded incarnation of `party`, or 0.
     pub fn get_incarnation_counter(&self, party: PartyId) -> u64 {
-        (self.incarnations.get_vector().get(&party)).map_or(0, |incarnation| incarnation.counter)
+        (self.incarnations.find_recorded(party)).map_or(0, |incarnation| incarnation.counter)
     }
 
     /// Returns the parties of which this party has recorded an incarnation.
     pub fn get_started_parties(&self) -> PartySet {
-        self.incarnations.get_vector().keys().copied().collect()
+        let unsigned_parties = self.incarnations.unsigned_vector.keys();
+        (self
+            .incarnations
+            .get_vector()
+            .keys()
+            .chain(unsigned_parties))
+        .copied()
+        .collect()
     }
 
     /// Returns whether this party has synced, or knows any vote or decision.

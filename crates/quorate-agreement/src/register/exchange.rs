@@ -1,5 +1,6 @@
 //! Sending and receiving messages under the incarnation vector.
 
+use quorate_api::statement::{sign_statement, verify_statement};
 use quorate_types::delivery::Delivery;
 use quorate_types::ids::{PartyId, PartySet};
 use rand::Rng;
@@ -17,13 +18,19 @@ impl Registers {
         if !message.vector.is_plausible(now) || !message.body.has_plausible_ballots(now) {
             return;
         }
-        let Some(changed) = self.incarnations.receive_vector(from, &message.vector) else {
+        let verify_entry = |party, incarnation: &_, signature: &_| {
+            verify_statement(&self.removals.roster, party, incarnation, signature).is_ok()
+        };
+        let Some(changed) = self
+            .incarnations
+            .receive_vector(from, &message.vector, verify_entry)
+        else {
             return;
         };
         self.handle_new_incarnations(context, changed);
         if self.incarnations.get_vector().get(&from) != Some(&message.sender) {
             if !matches!(*message.body, Body::Superseded) {
-                let vector = VectorEncoding::Full(self.incarnations.get_vector().clone());
+                let vector = self.incarnations.encode_whole_vector();
                 let message = self.wrap_body(vector, Body::Superseded);
                 context.outbox.send_control(from, message);
             }
@@ -109,14 +116,20 @@ impl Registers {
 
     /// Stops voting, takes an incarnation above all known ones of this party, and starts a sync.
     pub(super) fn start_incarnation(&mut self, context: &mut Context, min_counter: u64) {
-        let known = self.incarnations.get_vector().get(&context.party);
+        let known = self.incarnations.find_recorded(context.party);
         let next_counter = known.map_or(0, |known| known.counter.saturating_add(1));
         self.incarnation = Incarnation {
             counter: min_counter.max(next_counter),
             nonce: self.entropy.random(),
         };
         let own_entry = [(context.party, self.incarnation)].into();
-        self.incarnations.merge_vector(&own_entry);
+        let signature = sign_statement(
+            &self.removals.roster,
+            &self.removals.identity,
+            &self.incarnation,
+        );
+        self.incarnations
+            .merge_vector(&own_entry, &[(context.party, signature)].into());
         self.writer.mark_dirty(RecordName::Incarnations);
         self.writer.discard_unsent_votes();
         self.discard_votes(context.party);

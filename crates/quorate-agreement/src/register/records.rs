@@ -9,7 +9,7 @@ use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use serde::{Deserialize, Serialize};
 
 use super::Registers;
-use super::incarnation::IncarnationVector;
+use super::incarnation::{IncarnationVector, VectorSignatures};
 use super::log::{Cursor, Entry, Subject};
 use super::retirement::UsableEpochs;
 use super::vote::{Ballot, Choice, Vote};
@@ -35,6 +35,7 @@ pub(super) enum RecordName {
 
 #[derive(Serialize, Deserialize)]
 enum Record {
+    /// The unsigned vector of a release up to 0.4.0.
     Incarnations(IncarnationVector),
     Cursors {
         own_segments: Vec<Cursor>,
@@ -54,6 +55,11 @@ enum Record {
     },
     /// With the values that the party has a receipt for, or misses.
     VoteWithValues(Vote, Vec<Bytes>),
+    SignedIncarnations {
+        vector: IncarnationVector,
+        signatures: VectorSignatures,
+        unsigned_vector: IncarnationVector,
+    },
 }
 
 /// Returns the records of a log whose first `segment` has `entries`, as if it had been read from each of `peers`.
@@ -103,9 +109,11 @@ impl Registers {
     /// Returns the change that brings the record `name` up to date.
     pub(super) fn encode_record(&self, name: &RecordName) -> (RecordKey, Option<Bytes>) {
         let record = match name {
-            RecordName::Incarnations => {
-                Some(Record::Incarnations(self.incarnations.get_vector().clone()))
-            }
+            RecordName::Incarnations => Some(Record::SignedIncarnations {
+                vector: self.incarnations.get_vector().clone(),
+                signatures: self.incarnations.get_signatures().clone(),
+                unsigned_vector: self.incarnations.unsigned_vector.clone(),
+            }),
             RecordName::Cursors => Some(Record::Cursors {
                 own_segments: self.log.segments.clone(),
                 peer_cursors: (self.catch_up.iter_proven_cursors())
@@ -184,7 +192,18 @@ impl Registers {
     fn load_record(&mut self, name: RecordName, record: &Bytes) -> Option<()> {
         match (name, postcard::from_bytes(record).ok()?) {
             (RecordName::Incarnations, Record::Incarnations(vector)) => {
-                self.incarnations.merge_vector(&vector);
+                self.incarnations.unsigned_vector = vector;
+            }
+            (
+                RecordName::Incarnations,
+                Record::SignedIncarnations {
+                    vector,
+                    signatures,
+                    unsigned_vector,
+                },
+            ) => {
+                self.incarnations.unsigned_vector = unsigned_vector;
+                self.incarnations.merge_vector(&vector, &signatures);
             }
             (
                 RecordName::Cursors,

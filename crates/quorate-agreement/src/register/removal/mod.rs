@@ -101,8 +101,8 @@ impl RemovalStatement {
 type EndTimes = BTreeMap<PartyId, Timestamp>;
 
 pub(super) struct Removals {
-    roster: Arc<Roster>,
-    identity: Arc<Identity>,
+    pub roster: Arc<Roster>,
+    pub identity: Arc<Identity>,
     rules: RemovalRules,
     pub support: Support,
     pub claims: Claims,

@@ -375,9 +375,10 @@ fn invented_incarnation_does_not_silence_a_party_for_good() {
         nonce: u64::MAX,
     };
     cluster.call_parties([0], |registers| {
-        _ = registers
-            .incarnations
-            .merge_vector(&[(PartyId(1), incarnation)].into())
+        _ = registers.incarnations.merge_vector(
+            &[(PartyId(1), incarnation)].into(),
+            &[(PartyId(1), [0; 64].into())].into(),
+        )
     });
     cluster.run_for(5000);
     cluster.crash_parties([0]);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_types::ids::{PartyId, encode_value};
 use quorate_types::time::Timestamp;
 
-use crate::register::incarnation::{Incarnation, VectorEncoding};
+use crate::register::incarnation::{Incarnation, IncarnationVector, VectorEncoding};
 use crate::register::log::{CertifiedEntry, Cursor, Entry, Subject};
 use crate::register::message::{Body, PullRequest, PullResponse, VotePage};
 use crate::register::testing::{ABSENT, Cluster, INPUT, build_key};
@@ -61,7 +61,7 @@ fn message_encodings_are_stable() {
             next_key: None,
         }),
     };
-    let full_vector = VectorEncoding::Full([(PartyId(0), sender)].into());
+    let full_vector = VectorEncoding::Full([(PartyId(0), sender)].into(), Default::default());
     let encodings = [
         (VectorEncoding::Digest(9), Body::RepeatedVotes(votes)),
         (VectorEncoding::Digest(9), Body::Outcomes(entries)),
@@ -88,7 +88,7 @@ fn message_encodings_are_stable() {
         [
             "010201090000010901036a6f6200050000030402030405696e7075740007",
             "01020109000001010101036a6f6206616273656e7401010b07",
-            "010200010001020000010207",
+            "01020001000102000000010207",
             "010201090000010306070801036a6f6200050000010a07",
             "0102010900000104010206070801036a6f6200050000010a00060700010100000007",
             "01020109000001070102036a6f6207"
@@ -119,7 +119,15 @@ fn record_encodings_are_stable() {
     assert_eq!(
         encodings,
         [
-            "720100 00030001ebe1f6f7bfb9c7f7ce010101e2e8e8d5c894f2b43a020194b8f6f886f3f1b766",
+            concat!(
+                "720100 07030001ebe1f6f7bfb9c7f7ce010101e2e8e8d5c894f2b43a020194b8f6f886f3f1b76603",
+                "001908e56b8daf4f0d8a54c83cfbd60229f89ede52e502398f09ae190e9fe883aa",
+                "ee3fd32a67034862856fe0e309def43b5c162c115478171a47f13e5dd4e6760001",
+                "d056fac1b37f16c6b30fe95985c1a4e1f418685a2b9eac7fb0aa02953f15113f76",
+                "6912f7a1928e61a2258ffebf6142f5a4173df08a6d8c1162b4172cd8a3610e02b8",
+                "09b801d01c6b410f8a28527ff344722cb490c5f2ecdf9d90e27f421314698dc76e",
+                "971d640931a77297f9f1fef11bad6fa41f40e97c0885d1f4bc9f841ca90b00"
+            ),
             "720101 0101f281d2eede98b8d722000201b6fecef2f9c0a7d1d6010002b597d1d5bfb6aefe5f00",
             "72010200036a6f6200000000 030005696e707574",
             "72010200036a6f6200010000 0200000106616273656e740101",
@@ -168,5 +176,32 @@ fn decisions_and_votes_of_release_0_3_0_move_to_the_current_keys_once_a_write_su
             assert_eq!(stored.get(&new_key(*number)), Some(expected));
         }
         cluster.start_parties([0]);
+    }
+}
+
+#[test]
+fn unsigned_incarnations_of_release_0_4_0_stay_recorded_and_block_no_sync() {
+    let mut cluster = Cluster::new(4, 1, 0);
+    let build_entry = |party| {
+        (
+            PartyId(party),
+            Incarnation {
+                counter: 90,
+                nonce: 2,
+            },
+        )
+    };
+    let record = encode_value(&(0u8, IncarnationVector::from_iter((0..4).map(build_entry))));
+    for node in &mut cluster.nodes[..2] {
+        (node.disk.records).insert(b"r\x01\x00".into(), record.clone().into());
+    }
+    cluster.wipe_parties([2]);
+    for _ in 0..2 {
+        cluster.start_parties(0..3);
+        assert!(cluster.wait_until(|registers| registers.is_synced()) < 500);
+        let registers = cluster.get_registers(0);
+        assert!(registers.get_incarnation_counter(PartyId(1)) > 90);
+        assert_eq!(registers.get_incarnation_counter(PartyId(3)), 90);
+        assert_eq!(registers.get_started_parties().len(), 4);
     }
 }

@@ -1,8 +1,10 @@
-//! A party that keeps starting higher ballots.
+//! A party that keeps starting higher ballots, or voiding the votes of the others.
 
 use quorate_types::ids::{Digest, PartyId, PartySet};
 
 use crate::register::ProofRequirement;
+use crate::register::incarnation::{Incarnation, VectorEncoding};
+use crate::register::message::{Body, Message};
 use crate::register::testing::{Cluster, HOP_MS, INPUT, OTHER_INPUT, build_key};
 use crate::register::vote::{BASE_ROUND_LIMIT, Ballot, Choice, Vote};
 
@@ -108,4 +110,42 @@ fn one_party_cannot_delay_a_decision_with_its_ballots() {
     cluster.crash_parties([3]);
     cluster.wait_for_decision(0);
     assert!(is_decided, "undecided while party 3 starts ballots");
+}
+
+#[test]
+fn invented_incarnations_of_other_parties_void_no_vote() {
+    for has_signatures in [false, true] {
+        let mut cluster = Cluster::start_cluster(4, 1);
+        let known = &cluster.get_registers(3).incarnations;
+        let (mut vector, mut signatures) =
+            (known.get_vector().clone(), known.get_signatures().clone());
+        signatures.retain(|_, _| has_signatures);
+        cluster.propose_value([0], 0, INPUT);
+        for counter in 100..120 {
+            vector.extend((0..3).map(|party| {
+                (
+                    PartyId(party),
+                    Incarnation {
+                        counter: 10 * counter,
+                        nonce: 0,
+                    },
+                )
+            }));
+            let message = Message {
+                sender: vector[&PartyId(3)],
+                vector: VectorEncoding::Full(vector.clone(), signatures.clone()),
+                usable_epochs: Default::default(),
+                is_sealed: false,
+                body: Body::Superseded.into(),
+                roster_version: 0,
+            };
+            for party in 0..3 {
+                cluster.call_party(party, |registers, context| {
+                    registers.handle_message(context, PartyId(3), message.clone())
+                });
+            }
+            cluster.run_for(HOP_MS);
+        }
+        assert_eq!(cluster.decisions.get(&build_key(0)), Some(&INPUT));
+    }
 }
