@@ -12,6 +12,7 @@ this party never repaired the result. It could decide an approved change, even a
 value only if the parties without it are not enough for a sync. That is the sync's own intersection argument, so a true decision is never refuted, and a lone acceptance only
 when the others can vote without its holder. The rule needs no new stored data, so it also covers the values of earlier releases.
 A party copies the endorsement of a change only after the marker that excludes its withdrawal. In the first position of a slot, it admits no confirmation, and compares an end with the one that it derives.
+The endorsement of such an end or of a closing now needs a proof too, since a tie among t+1 endorsed ends could select the forged one. That was only read, not shown.
 
 **Rejected.**
 

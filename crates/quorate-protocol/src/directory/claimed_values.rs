@@ -195,6 +195,18 @@ mod tests {
     use crate::directory::tests::build_plan;
 
     #[test]
+    fn an_endorsed_closing_needs_a_proof() {
+        let plan = build_plan();
+        let key = plan.job.get_id().to_register_key(JobRegister::Closing);
+        let closing = Closing::Run {
+            key_epoch: 0,
+            roster: None,
+        };
+        let requirement = select_directory_requirement(&key, &encode_value(&closing));
+        assert_eq!(requirement, ProofRequirement::Always);
+    }
+
+    #[test]
     fn every_first_value_of_a_slot_needs_a_proof() {
         let plan = build_plan();
         let record = plan.inputs.iter().flatten().next().unwrap();

@@ -345,23 +345,3 @@ async fn one_party_cannot_end_a_slot_without_its_carried_input() {
         assert_eq!(cluster.wait_for_total(&job).await, 4, "{claim:?}");
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn no_ballot_chooses_the_false_closing_that_one_party_endorses_as_an_end() {
-    let cluster = &Cluster::start_default().await;
-    let job = cluster.create_job(&build_parameters("daily")).await;
-    let job = job.unwrap();
-    cluster.submit_inputs(&job, 0..3, 1).await;
-    let closing = Closing::Run {
-        key_epoch: 0,
-        roster: Some(Default::default()),
-    };
-    let (is_end, is_cast) = (3u8, 1u8);
-    let choice = (1u8, encode_value(&closing), is_end, is_cast);
-    // The parties promise the forger's ballot, and their own ones have only its endorsement to choose.
-    let vote = (VOTE_RECORD, (1u32, 0u64), choice);
-    forge_record(cluster, (DECISION_PREFIX, "jdaily", CLOSING_INDEX), vote);
-    sleep_seconds(2).await;
-    cluster.stop_parties([FORGER]);
-    assert_eq!(cluster.wait_for_total(&job).await, 3);
-}
