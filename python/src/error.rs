@@ -22,6 +22,7 @@ pub(crate) fn convert_client_error(error: ClientError) -> PyErr {
         ClientError::Timeout { .. }
         | ClientError::LocalTimeout(_)
         | ClientError::UnconfirmedChange(_)
+        | ClientError::UnknownAmounts(_)
         | ClientError::PendingChange(..) => ClusterTimeoutError::new_err(message),
         _ if error.get_exit_status() == 2 => InvalidInputError::new_err(message),
         _ => QuorateError::new_err(message),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quorate_circuit::Program;
 use quorate_circuit::report::HolderRule;
-use quorate_types::ids::{BankId, Digest, JobDigest};
+use quorate_types::ids::{BankId, Digest, JobDigest, MemberId};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
@@ -127,6 +127,25 @@ impl InputRecord {
                 && self.has_valid_late_terms(job)
                 && signed.verify_signature(roster).is_ok()
         })
+    }
+
+    /// Returns whether `member` may have submitted this input to `job` with another key than it has in `roster`.
+    /// Only the terms of an input to a series rule that out after a change of the key.
+    pub fn may_have_earlier_key(
+        &self,
+        roster: &Roster,
+        job: &JobInstance,
+        member: MemberId,
+    ) -> bool {
+        let get_keys = |roster: &Roster| Some(roster.get_member(member)?.keys);
+        std::iter::successors(roster.get_parent(), Roster::get_parent)
+            .take_while(|earlier| earlier.get_version() >= job.get_specification().roster_version)
+            .find(|earlier| get_keys(earlier) != get_keys(roster))
+            .filter(|earlier| get_keys(earlier).is_some())
+            .is_some_and(|earlier| {
+                (self.terms.as_ref())
+                    .is_none_or(|terms| terms.verify_stored_signature(&earlier).is_ok())
+            })
     }
 
     /// Returns the digest of the job that this input of the plan of `job` was submitted to.

@@ -360,6 +360,8 @@ pub struct SlotStatus {
     pub slot_count: usize,
     /// The policy of the last input while its series can carry it, with every recipient that the bank's approvals so far can add to it.
     pub saved_policy: Option<Box<Policy>>,
+    /// Whether a replaced key of the bank may have made `amounts_tag`.
+    pub may_have_earlier_key: bool,
     /// The last version in effect that the bank has approved, or else the one that added it.
     pub approved_version: u32,
     /// Once the occurrence has closed, the first later one that may be open or have an input of the bank.

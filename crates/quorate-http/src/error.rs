@@ -156,6 +156,7 @@ impl From<ClientError> for ApiError {
             ClientError::Timeout { .. }
             | ClientError::LocalTimeout(_)
             | ClientError::UnconfirmedChange(_)
+            | ClientError::UnknownAmounts(_)
             | ClientError::PendingChange(..) => ErrorCode::Timeout,
             ClientError::Config(ref cause) if cause.is_transient => ErrorCode::Unavailable,
             ClientError::ConnectionRefused(_) => ErrorCode::ClusterRefused,

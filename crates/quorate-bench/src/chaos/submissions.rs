@@ -198,12 +198,15 @@ impl Submitter {
                 SubmitOutcome::Saved
             }
             // A new key does not recognize the amounts that its predecessor has submitted.
-            Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::AlreadySubmitted(_)))
+            Err(ClientError::Refused(Refusal::JobClosed(_)) | ClientError::UnknownAmounts(_))
                 if self.run.options.chaos.change_parties
                     && self.has_new_key(client)
                     && self.is_repeated(input) =>
             {
                 SubmitOutcome::Unknown
+            }
+            Err(ClientError::UnknownAmounts(_)) if self.has_new_key(client) => {
+                SubmitOutcome::Refused
             }
             Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::AlreadySubmitted(_))) => {
                 SubmitOutcome::Refused

@@ -181,7 +181,7 @@ impl StoredInput {
     }
 
     /// Checks that the slot holds these amounts or can accept them.
-    fn check_status(&self) -> Result<(), Refusal> {
+    fn check_status(&self) -> Result<(), ClientError> {
         let status = &self.status;
         let may_replace = self.is_replacement
             || self.has_same_amounts()
@@ -190,15 +190,17 @@ impl StoredInput {
             Ok(())
         } else if self.compare_periods() == Some(Ordering::Less) {
             let newer_id = self.job.get_id().with_occurrence(status.source_occurrence);
-            Err(Refusal::NewerInput(newer_id))
+            Err(Refusal::NewerInput(newer_id).into())
+        } else if status.may_have_earlier_key && !may_replace {
+            Err(ClientError::UnknownAmounts(self.job.get_id()))
         } else if status.is_at_limit() && may_replace {
-            Err(Refusal::TooManyRevisions)
+            Err(Refusal::TooManyRevisions.into())
         } else if status.is_closed && self.has_same_amounts() && self.has_stricter_policy() {
-            Err(Refusal::EarlierPolicy(self.job.get_id()))
+            Err(Refusal::EarlierPolicy(self.job.get_id()).into())
         } else if status.is_closed {
-            Err(Refusal::JobClosed(self.job.get_id()))
+            Err(Refusal::JobClosed(self.job.get_id()).into())
         } else if status.revision_count > 0 && !may_replace {
-            Err(Refusal::AlreadySubmitted(self.job.get_id()))
+            Err(Refusal::AlreadySubmitted(self.job.get_id()).into())
         } else {
             Ok(())
         }

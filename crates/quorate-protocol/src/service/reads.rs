@@ -144,6 +144,9 @@ pub(super) fn read_slot(
             .is_some();
         SlotStatus {
             has_undecided_input,
+            may_have_earlier_key: (job.zip(record)).is_some_and(|(job, record)| {
+                record.may_have_earlier_key(directory.get_roster(), &job.instance, member)
+            }),
             saved_policy: saved_policy.map(Box::new),
             next_occurrence,
             approved_version: get_approved_version(directory, member),

@@ -431,3 +431,28 @@ async fn a_stricter_policy_refuses_a_repetition_only_while_the_series_can_carry_
     run_occurrence(&cluster, &series, 2).await;
     cluster.submit_input(&series, 0, 100).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_key_does_not_call_the_amounts_of_the_replaced_one_refused() {
+    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let series = start_series(&cluster, PERIOD).await;
+    let mut parameters = build_parameters("single");
+    parameters.min_bank_count = Some(5);
+    let single = cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(&single, [4], 100).await;
+    let roster = change_roster(&cluster, build_rekeying("bank-05", 1)).await;
+    cluster.banks[4] = connect_client(&cluster, &roster, derive_identity(1), &[]);
+    for job in [&series, &single] {
+        let error = cluster.submit_input(job, 4, 100).await.unwrap_err();
+        assert_eq!(error.get_exit_status(), 3, "{error}");
+        assert!(error.to_string().contains("replaced key"), "{error}");
+    }
+    let job = wait_for_occurrence(&cluster, &series, 2).await;
+    for _ in 0..2 {
+        cluster.submit_input(&job, 4, 100).await.unwrap();
+    }
+    assert_eq!(
+        get_refusal(cluster.submit_input(&job, 4, 101).await),
+        Refusal::AlreadySubmitted(job.get_id())
+    );
+}
