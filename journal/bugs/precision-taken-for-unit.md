@@ -14,3 +14,7 @@ and a list's `All limits in USD` was accepted in a job in EUR.
 **Tests.** `a_precision_is_no_unit`, `a_title_about_reference_data_states_nothing_about_the_amounts`.
 
 **Cost.** None.
+
+**Comparison with 0.4.0.** Of 500 new generated exports, with harmless forms of the newly read titles and columns, both releases gave 474 the right total and refused 21. Five small files are newly refused, each for a
+column that looks like units or signs in its few rows: three have a `denomination` of 1000 and `NULL`, one a `factor` of 1.0, 0.0 and 0.01, and one a `Type` with `C` and `D` in all rows with an amount.
+These are the kinds of [an earlier comparison](hidden-signs-and-units.md).
