@@ -35,16 +35,21 @@ pub(super) struct Ends {
     proposed_registers: BTreeMap<JobRegister, EndSupport>,
     /// Whether the registers have refused a permitted end, for lack of capacity.
     pub has_refusal: bool,
+    /// Whether the [window](super::closing_window) lets the job open registers.
+    pub is_admitted: bool,
 }
 
 impl Directory {
     /// Proposes the value that ends each open register of the job `id`.
     pub(super) fn propose_ends(&mut self, context: &Context, content: &mut Content, id: &JobId) {
         let Some(job) =
-            (self.jobs.get(id)).filter(|job| job.ends.closing_support > EndSupport::None)
+            (self.jobs.get_mut(id)).filter(|job| job.ends.closing_support > EndSupport::None)
         else {
             return;
         };
+        if !job.ends.is_admitted {
+            self.closing_window.admit_job(job);
+        }
         for bank in 0..job.get_slots().len() {
             self.propose_slot_ends(context, content, id, bank);
         }
@@ -93,6 +98,10 @@ impl Directory {
         let proposed_support = job.ends.proposed_registers.get(&register).copied();
         let support = Some(job.get_end_support(register))
             .filter(|&support| support > proposed_support.unwrap_or_default())?;
+        let key = id.to_register_key(register);
+        if !job.ends.is_admitted && !self.registers.is_pending(&key) {
+            return None;
+        }
         let value = Bytes::from(match register {
             JobRegister::Slot { bank, position: 0 } => {
                 encode_value(&self.find_carried_value(&job.instance, bank)?)
@@ -106,15 +115,12 @@ impl Directory {
                 )
             }
         });
-        let (key, is_permitted) = (
-            id.to_register_key(register),
-            support == EndSupport::Permitted,
-        );
+        let is_permitted = support == EndSupport::Permitted;
         let result = self
             .registers
             .propose_end(key.clone(), value.clone(), is_permitted);
         let ends = &mut self.jobs.get_mut(id)?.ends;
-        if let (Err(error), true) = (&result, is_permitted) {
+        if let (Err(error), true) = (&result, is_permitted && !ends.has_refusal) {
             tracing::warn!(job = %id, ?register, %error, "a proposal was refused");
             ends.has_refusal = true;
         }

@@ -91,7 +91,7 @@ impl Directory {
         let is_late = |job: &Job| {
             job.get_report().is_none()
                 && !job.is_amendable
-                && (job.ends.has_refusal || times.get_end_support(job) > job.ends.absence_support)
+                && times.get_end_support(job) > job.ends.absence_support
         };
         let late_jobs = self.open_jobs.iter().filter(|id| is_late(&self.jobs[id]));
         self.changed_jobs.extend(late_jobs.cloned());

@@ -113,7 +113,11 @@ impl Directory {
         let last_inputs = ends_series.then(|| Vec::from_iter(job.iter_input_blobs()));
         match id.get_report() {
             Some(_) => self.follow_set(id),
-            None => job.advance_phase(context, content, passed_times.get_end_support(job)),
+            None => {
+                let previous_support = job.ends.closing_support;
+                job.advance_phase(context, content, passed_times.get_end_support(job));
+                self.closing_window.record_permission(job, previous_support);
+            }
         }
         let job = &self.jobs[id];
         let is_decided = job.get_plan().is_some();

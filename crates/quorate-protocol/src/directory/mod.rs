@@ -11,6 +11,7 @@ mod archiver;
 mod archiving;
 mod claimed_values;
 mod closing;
+mod closing_window;
 mod end_times;
 mod expiry;
 mod failure_times;
@@ -67,6 +68,7 @@ pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
 pub(crate) use self::claimed_values::{needs_directory_witnesses, select_directory_requirement};
+use self::closing_window::ClosingWindow;
 use self::end_times::EndTimeProposals;
 use self::expiry::Expiry;
 use self::failure_times::{FAILURE_PREFIX, LocalEndTimes, SUCCESS_PREFIX};
@@ -169,6 +171,7 @@ pub(crate) struct Directory {
     /// The slots of which the same holds. Their evaluation does not depend on the number of banks.
     changed_slots: BTreeSet<(JobId, BankId)>,
     expiry: Expiry,
+    closing_window: ClosingWindow,
     programs: ProgramLoads,
     shared_programs: SharedPrograms,
     bundles: &'static dyn BundleScheme,
@@ -204,6 +207,7 @@ impl Directory {
             changed_jobs: groups.into_iter().filter_map(JobId::from_group).collect(),
             changed_slots: BTreeSet::new(),
             expiry: Expiry::default(),
+            closing_window: ClosingWindow::default(),
             jobs: BTreeMap::new(),
             archive: Archive::default(),
             loads: ArchiveLoads::default(),
@@ -258,6 +262,7 @@ impl Directory {
         }
         self.announce_passed_deadline(context);
         self.mark_late_jobs(context);
+        self.admit_closing_jobs();
     }
 
     pub(crate) fn handle_blob(

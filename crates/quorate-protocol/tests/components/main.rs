@@ -1,5 +1,4 @@
 //! Key setup, and the import graph of a party's modules.
 
-mod common_deadline;
 mod key_setup;
 mod module_graph;

@@ -1,5 +1,6 @@
 //! Requests past a stated limit are refused, and the cluster keeps working.
 
+mod common_deadline;
 mod decoded_programs;
 mod large_payloads;
 mod small_budget;
