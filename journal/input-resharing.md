@@ -43,4 +43,3 @@ in load and in parties, so they do not isolate its cost.
 - A decided sharing that more than t' disks lose is not dealt again, even if the old epoch still exists.
 - The decided registers of an input, about 100 bytes per part, stay until the next change of the parties.
 - A bit-encoded input of release 0.1.0 moves with its unused parts. No test moves one.
-- Under PRSS, the memory budget counts an input bit as a bit, but a reshared one takes a byte.

@@ -108,7 +108,7 @@ fn print_stages(
             stage.nodes.len(),
             stage.openings.len(),
             ScheduledStage::from(stage.clone())
-                .estimate_remaining_memory_bytes(BitShares::Subfield)
+                .estimate_remaining_memory_bytes(BitShares::Subfield, &[])
                 .iter()
                 .map(|bytes| bytes / 1_000_000)
                 .collect::<Vec<_>>(),

@@ -68,6 +68,9 @@ pub struct ProgramContext {
     pub dealers: Vec<usize>,
     /// The included banks whose inputs to a user's program have no range proof, in ascending order.
     pub unproven_banks: Vec<usize>,
+    /// The included banks whose inputs have moved from earlier parties, in ascending order. They change no
+    /// stage, only its memory.
+    pub reshared_banks: Vec<usize>,
     /// Which part of the program runs.
     pub phase: Phase,
 }
@@ -120,6 +123,7 @@ impl ProgramContext {
             input_maps: BTreeMap::new(),
             dealers: (0..report::count_dealers(threshold, is_dealt)).collect(),
             unproven_banks: Vec::new(),
+            reshared_banks: Vec::new(),
             phase: Phase::Whole,
         }
     }

@@ -86,8 +86,13 @@ impl Stage {
 
 impl ScheduledStage {
     /// Returns the size of each bank's part up to the last element that the stage reads. A part holds
-    /// one bit per [`BitShares::Subfield`] bit, from which its share is expanded.
-    fn get_input_sizes_bytes(&self, bit_shares: BitShares) -> BTreeMap<InputId, usize> {
+    /// one bit per [`BitShares::Subfield`] bit, from which its share is expanded. The sorted `reshared_banks`
+    /// have explicit shares instead, of a byte per bit.
+    fn get_input_sizes_bytes(
+        &self,
+        bit_shares: BitShares,
+        reshared_banks: &[usize],
+    ) -> BTreeMap<InputId, usize> {
         let mut lengths = BTreeMap::new();
         for node in &self.nodes {
             if let Operation::Input { source, offset } = node.operation
@@ -97,13 +102,14 @@ impl ScheduledStage {
                 *length = offset.saturating_add(node.length).max(*length);
             }
         }
-        let to_bytes = |length: usize| match (self.field, bit_shares) {
-            (Field::Binary, BitShares::Subfield) => length / 8,
+        let is_reshared = |id: InputId| matches!(id.source, InputSource::Bank(bank) if reshared_banks.binary_search(&bank).is_ok());
+        let to_bytes = |id, length: usize| match (self.field, bit_shares) {
+            (Field::Binary, BitShares::Subfield) if !is_reshared(id) => length / 8,
             (field, _) => length.saturating_mul(field.get_element_size_bytes()),
         };
         lengths
             .into_iter()
-            .map(|(id, length)| (id, to_bytes(length)))
+            .map(|(id, length)| (id, to_bytes(id, length)))
             .collect()
     }
 
@@ -118,8 +124,13 @@ impl ScheduledStage {
 
     /// Returns, for each round, the peak memory from the start of that round on, including the banks'
     /// input parts that remain to be read. The dealers' bundles outlive the stage, and are left out.
-    pub fn estimate_remaining_memory_bytes(&self, bit_shares: BitShares) -> Vec<usize> {
-        let input_sizes_bytes = self.get_input_sizes_bytes(bit_shares);
+    /// `reshared_banks` is [`crate::ProgramContext::reshared_banks`].
+    pub fn estimate_remaining_memory_bytes(
+        &self,
+        bit_shares: BitShares,
+        reshared_banks: &[usize],
+    ) -> Vec<usize> {
+        let input_sizes_bytes = self.get_input_sizes_bytes(bit_shares, reshared_banks);
         let mut estimates = self.estimate_rounds_bytes(bit_shares, &input_sizes_bytes);
         for round in (1..estimates.len()).rev() {
             estimates[round - 1] = estimates[round - 1].max(estimates[round]);

@@ -8,6 +8,7 @@ mod format;
 mod limits;
 mod lists;
 mod refusals;
+mod reshared_inputs;
 mod row_order;
 mod unproven_inputs;
 

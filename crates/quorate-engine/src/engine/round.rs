@@ -82,7 +82,8 @@ impl CompiledStage {
         let bit_shares = assignment
             .find_packed_parameters()
             .map_or(bit_shares, |_| BitShares::Packed);
-        let mut memory_bytes = stage.estimate_remaining_memory_bytes(bit_shares);
+        let mut memory_bytes =
+            stage.estimate_remaining_memory_bytes(bit_shares, &context.reshared_banks);
         // A malformed stage has no estimate. It is admitted, and its evaluator reports the cause.
         memory_bytes.resize(rounds.len() + 1, 0);
         Ok(Some(Self {

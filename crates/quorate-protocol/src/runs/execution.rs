@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_circuit::{Phase, Program, ProgramContext};
 use quorate_engine::decided_plan::{Certainty, HashedPlan};
 use quorate_engine::engine::{Assignment, Outcome, RandomnessSource, RunState};
 use quorate_engine::job_order::{JobPosition, Priority};
+use quorate_transfer::content::Content;
 use quorate_types::ids::{JobDigest, PartyId, PlanDigest};
 
 use super::lost_programs::find_decided_failure;
@@ -111,7 +113,7 @@ impl Runs {
             Ok(_) if job.get_report_set().is_some() => {}
             Ok((source, input_maps)) => {
                 let assignment = assign_plan(
-                    directory,
+                    (directory, &resources.content),
                     job,
                     &plan,
                     job.get_program()?,
@@ -294,7 +296,7 @@ fn pass_outcome(context: &mut Context, resources: &mut Resources, id: &JobId) {
 }
 
 fn assign_plan(
-    directory: &Directory,
+    (directory, content): (&Directory, &Content),
     job: &Job,
     plan: &HashedPlan,
     program: Arc<Program>,
@@ -324,6 +326,11 @@ fn assign_plan(
             unproven_banks: Vec::from_iter((plan.value.inputs.iter().enumerate()).filter_map(
                 |(bank, input)| input.as_ref()?.predates_range_proofs().then_some(bank),
             )),
+            reshared_banks: (plan.value.inputs.iter())
+                .positions(|input| {
+                    (input.iter()).any(|record| content.is_foreign(record.bundle.header.digest))
+                })
+                .collect(),
             phase: match needs_dealers && randomness.can_prepare_early() && program.has_phases() {
                 true => Phase::Remainder,
                 false => Phase::Whole,
