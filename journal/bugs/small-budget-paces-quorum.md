@@ -68,3 +68,8 @@ The last row is what writing preparations to disk could reach if that took no ti
 With dealt randomness no scheduling helps. One job of 9,000 rows takes up to 43 MB, so the party runs one at a time, and 8 took 30.4 s against 2.8 s, with and without sharing.
 
 **Test.** `a_quorum_that_needs_a_party_with_a_small_budget_stays_within_three_times_the_job_time` in the scenarios is expected to fail.
+
+**Why no admission rule fixes it.** A job of no-fault time T holds its state, on average m bytes, while it waits for its layers, and a bare quorum does not shorten that wait. So k jobs
+need k·m·T byte seconds at each party of the quorum, and a party with the budget B takes at least k·m·T/B for them. Without a fault, the other parties run them together in T.
+The ratio is thus at least k·m/B for every order and every division of the budget, and exceeds 3 whenever B < k·m/3. A budget below one job runs them one by one, which gives k.
+Only the terms can change: a larger B breaks the setting, a larger T slows a healthy cluster, and a smaller m is the design on disk above, which misses the bound at 32 jobs.

@@ -43,3 +43,20 @@ a6c2140 had cut the simulator's scenarios under such a budget from 12 reports to
 12 seeds for the keys and latencies, the larger set was ahead in 5 runs, and 3 of those failed. The seed is now the ordinary test `a_set_that_waits_for_a_smaller_one_advances_within_the_time_to_resume`.
 Two equal sets with one deadline passed with 1 of 7 seeds, because their reports alternate. The expected failure therefore has a set of 32 reports, and one of 4 that is due 1 s later.
 It fails with each of 8 seeds. `two_sets_within_the_budget_advance_within_the_time_to_resume` shows that only the budget makes it fail.
+
+**Why no admission rule fixes it.** While the budget holds one preparation, a report that has started must either keep it or lose it. If each keeps it for p seconds, the last of k
+starts after (k-1)·p in every order. If each loses it after one layer, no report ends, and the last still starts after k-1 layers: at 0.3 s each, that is over 30 s from 102 reports on,
+and 1,024 jobs may be active. So under such a budget, a bound on the wait excludes a throughput that overload does not lower. The product keeps the throughput.
+
+**Seed 1000000028** was suspected of showing a regression in admission, because it had passed before f108f251. Its replay shows the same queue, and no idle time.
+The budget is 16 KiB, and each of three sets has four reports.
+
+| set | rows | layers | first layer | last layer |
+| --- | --- | --- | --- | --- |
+| job-2 | 190 | 68 | 6.1 s | 31.3 s |
+| job-1 | 4 | 28 | 32.9 s | 41.2 s |
+| job-0 | 38 | 37 | 42.2 s | 55.1 s |
+
+The sets are due within a second of each other, so the times of their creations under the seed's faults decide the order. By these durations, the last set waits for 23 s if it is job-2, and
+for over 35 s otherwise. A different order would therefore explain the earlier passes without any change of the admission. So would the raised budget of e38c4f03, which 80139dc7 removed ten minutes
+before f108f251. The commits were not bisected. Running small sets first would pass the seed, but not with three sets like job-2.

@@ -39,3 +39,7 @@ the sampled buffers stayed below 0.99 GB, which displaces nothing.
 **Tests.** `uploads_that_fill_the_heap_displace_preparations_and_every_job_still_ends` and `free_space_is_released_at_once_only_above_the_limit`.
 `uploads_that_wait_at_a_party_stay_within_its_budget`, with a budget of 1 MiB, is still expected to fail: it counts all received ranges, dropped ones too.
 `receivers_without_memory_hold_back_a_sender_until_they_have_stored_its_bundles` and the two tests after it cover the flow control.
+
+**A second look at that test.** It cannot pass by holding less, because its counter adds up traffic: 12 bundles reach the party before any status has returned, and those that it drops count too.
+It would pass only if senders waited for admission before further bundles, which costs concurrent uploads a round trip. That was not built. Such ranges wait only in the transport's
+queue of 32 MiB, which is 3% of the default budget, so the change cannot remove the measured excess of 0.3 GB. A budget of 1 MiB is also below the minimum shares of the test's three banks.

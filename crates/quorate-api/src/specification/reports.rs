@@ -81,7 +81,10 @@ impl Specification {
 
 #[cfg(test)]
 mod tests {
-    use quorate_circuit::report::ReportParameters;
+    use quorate_circuit::report::{ReportParameters, RowMap};
+    use quorate_types::ids::encode_value;
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
 
     use super::*;
 
@@ -105,5 +108,42 @@ mod tests {
                 );
             }
         }
+    }
+
+    /// A known issue: a report of a set keeps the algorithm that its creator has selected for the first parties.
+    #[test]
+    #[should_panic(expected = "the inherited set keeps its algorithm")]
+    fn a_report_of_an_inherited_set_gets_the_algorithm_of_a_new_one() {
+        const ROW_COUNT: usize = 300_000;
+        let clusters =
+            [13, 14].map(|count| SharingParameters::with_default_threshold(count).unwrap());
+        let [first, last] = clusters.map(|cluster| {
+            let mut report = ReportParameters::new(ROW_COUNT, 200);
+            report.select_algorithm(cluster, cluster.party_count);
+            report
+        });
+        let report = SetReport {
+            name: "all".into(),
+            parameters: first,
+            input_row_count: ROW_COUNT,
+            recipients: Vec::new(),
+            filter: Vec::new(),
+            group_column: None,
+            limit_column: None,
+            table_digest: [0; 32],
+            table_size_bytes: 0,
+        };
+        let table = encode_value(&ReportMapping {
+            bank_count: 13,
+            rows: RowMap::new((0..ROW_COUNT).map(Some), ROW_COUNT),
+            limits_hundredths: None,
+        });
+        let (roster, _) = Roster::generate_local(clusters[1], &mut ChaCha8Rng::seed_from_u64(0));
+        let (program, _) = decode_table(&roster, 14, &report, &table).unwrap();
+        let algorithm = program.get_report().unwrap().algorithm;
+        assert_eq!(
+            algorithm, last.algorithm,
+            "the inherited set keeps its algorithm"
+        );
     }
 }
