@@ -88,4 +88,5 @@ These are single runs of development builds on a shared host. The tables above p
 
 - Losses in the benchmark are independent. A burst beyond the parity costs one round trip, which only a unit test shows.
 - A path that slows UDP without dropping it keeps the datagrams while each block leaves within its timeout, and the window stays above 60 kB.
-- Clients use TCP, so a bank without a party uploads at TCP's speed.
+- Clients use TCP, so a bank without a party uploads at TCP's speed. That is slower, but no stall. With `lossy --parties 4 --banks 12 --lead-time 6s` on a busy host,
+  the median submission of three rounds took 4.0 s at 1% of loss and 3.7 s without. The longest took 10.5 and 6.6 s.

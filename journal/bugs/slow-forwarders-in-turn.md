@@ -16,3 +16,7 @@ forwarder pass the bundle on costs a whole copy's time per slow party.
 **Test.** `a_slow_link_carries_no_whole_copy_to_a_slow_forwarder`.
 
 **Cost.** 39 kB per party and 10 s, only while a slow bank sends to it. A wrong sample costs the bank about half a second. The status has a new field.
+
+If every link is below 12 Mbit/s, the samples are right and the changes gain nothing. In the model of the transfer tests, one input took 3.9 s instead of 2.6 s with all links at 8 Mbit/s,
+and 6.8 s instead of 5.0 s with the bank's at 1 Mbit/s. The loss is bounded by n-(2t+1) partial copies per route. Stopping earlier was rejected: until that many forwarders
+are slow, the sender cannot tell this from the case that the fix is for.

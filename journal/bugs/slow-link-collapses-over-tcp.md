@@ -30,6 +30,11 @@ about 4 s. With four clusters on four cores, variants with Reno, with a lower th
 cluster, the lower threshold took 6.9, 13.9 and 19.1 s, and the smaller `TCP_NOTSENT_LOWAT` 7.9, 7.6, 7.6 and 16.8 s. Neither was kept.
 `quorate-bench slow-bank` at 1 Mbit/s waited 8.4 and 9.4 s over TCP.
 
+Later runs of that scenario, on 4 or 8 cores of a busy host, waited 13 and 46 s before the [changes to reservations](reserved-links-stall-preparations.md), and 26, 32 and 26 s after them.
+Emulated links took 7.9 and 9.4 s. In the one run whose log was read, the upload took 6 s but started 22 s late: the slow party had lost 18 connections since the job's creation, while it had to fetch the list.
+The likely cause is that it asks every peer at once, and that a reserved link suspends the timeouts which would reduce that to two. No fix has been tried.
+`a_party_on_a_reserved_link_requests_from_at_most_two_peers_at_once` is the expected failure.
+
 **Rejected.** Ending the datagrams at every reservation: fast lossy links are reserved for a moment too. A pause of 20 s after heavy loss alone
 was tried: it expired between two jobs, missed the links of the slow party itself, and submissions still took 16 to 104 s on a saturated host.
 

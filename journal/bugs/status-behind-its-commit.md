@@ -18,5 +18,6 @@ After a storage outage, a status had layer 0 and committed layer 12.
 **Rejected.** The same minimum with dealt randomness, where a job that has lost its shares does start again, and the status should show that.
 
 **Tests.** `scenarios/stalls/unknown_commits.rs`. Its status has the layers of the fault run, but no `has_quorum`, which that one had.
+The second cause was found by reading. The test has a set with a short and a long report, but passes without that fix too.
 
 **Cost.** Below quorum, the restatement of an unfinished occurrence times out and is not refused.

@@ -157,6 +157,17 @@ fn build_blob(index: u8, size_bytes: usize) -> (ContentId, Bytes) {
 }
 
 #[test]
+#[should_panic(expected = "source_count=3")]
+fn a_party_on_a_reserved_link_requests_from_at_most_two_peers_at_once() {
+    let mut harness = Harness::new();
+    harness.content.reserve_link_until(Timestamp(u64::MAX));
+    harness.advance_time(TICK_INTERVAL);
+    (0..3).for_each(|index| harness.load_blob(ContentId::from_bytes(&[index; 100_000]), 0));
+    let sources = PartySet::from_iter(harness.requests.iter().map(|request| request.0));
+    assert!(sources.len() <= 2, "source_count={}", sources.len());
+}
+
+#[test]
 fn a_needed_blob_is_requested_from_a_healthy_and_near_peer() {
     let mut harness = Harness::new();
     harness.peer_view.healthy_parties = PartySet::with_all(4).without_party(PartyId(1));

@@ -12,8 +12,8 @@ use crate::cluster::sleep_seconds;
 
 #[tokio::test(start_paused = true)]
 async fn a_restatement_waits_until_the_parties_know_that_a_stored_result_is_committed() {
-    /// Of the two reports of the set, only the one that selects rows has more layers.
-    const SHORT_LAYER_COUNT: u32 = 2;
+    /// The depth of the shorter report of the set, and of the last checkpoint of the longer one.
+    const SHORT_LAYER_COUNT: u32 = 7;
     for reports in [None, Some(REPORTS)] {
         let (parameters, config) = (choose_parameters(false), DirectoryConfig::default());
         let mut cluster = Cluster::start_with_parameters(parameters, config).await;
