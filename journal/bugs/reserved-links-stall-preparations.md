@@ -34,3 +34,16 @@ was a [wrong status](status-behind-its-commit.md), after which the harness no lo
 
 **Cost.** A reserved link that the quorum needs also carries spare bundles. A slow bank's party joins jobs between its uploads if the quorum would otherwise need a party
 that is over 3 times as far away. The request for a blob has one more urgency.
+
+## What remains
+
+Whole runs with all fixes, on a shared host. The default load of 30 jobs saturated it, so that run says little about P3, and ended before the split. No result was wrong.
+
+| options | cores | longest no-fault time, s | violations |
+| --- | --- | --- | --- |
+| `--seed 880217` | 18 | 25 | 3; the harness took 35 s to start its faults, and meanwhile did not ask for jobs that had failed on time |
+| `--seed 880217 --jobs 9` | 9 | 4.7 | 3 of P3, at 3.4 to 4.2 times, after kills and restarts; none in the split or with slow links |
+| `--seed 31415 --jobs 9` | 8 | 8.6 | none |
+| `--seed 27182 --jobs 9 --change-parties` | 9 | 5.3 | 19 of P3; two jobs of 0.45 s took 19 and 22 s, in the last storage outage |
+
+The causes of these misses are not isolated.
