@@ -42,8 +42,8 @@ Whole runs with all fixes, on a shared host. The default load of 30 jobs saturat
 | options | cores | longest no-fault time, s | violations |
 | --- | --- | --- | --- |
 | `--seed 880217` | 18 | 25 | 3; the harness took 35 s to start its faults, and meanwhile did not ask for jobs that had failed on time |
-| `--seed 880217 --jobs 9` | 9 | 4.7 | 3 of P3, at 3.4 to 4.2 times, after kills and restarts; none in the split or with slow links |
+| `--seed 880217 --jobs 9` | 9 | 4.7 | 3 of P3: two jobs that had failed on time while the harness did not ask, and one at 3.7 times, just after four restarts. None in the split or with slow links |
 | `--seed 31415 --jobs 9` | 8 | 8.6 | none |
 | `--seed 27182 --jobs 9 --change-parties` | 9 | 5.3 | 19 of P3; two jobs of 0.45 s took 19 and 22 s, in the last storage outage |
 
-The causes of these misses are not isolated.
+The causes of the other misses are not isolated.
