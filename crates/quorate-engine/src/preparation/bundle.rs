@@ -354,6 +354,11 @@ mod tests {
         };
         let expected = deal_bundle(0, 1, 1);
         assert_eq!(deal_bundle(0, 1, 2), expected);
+        assert_eq!(
+            Digest::from_value("bundle", &expected).to_string(),
+            "3fb9f2a73136ab62e26b05543f9365e6d589c3dc2e08c0877a0fcb43fa71ae19",
+            "an upgraded dealer would reuse its random bytes in other roles: change the labels of the generators"
+        );
         assert_ne!(deal_bundle(0, 2, 1).1, expected.1);
         assert_ne!(deal_bundle(1, 1, 1).1, expected.1);
     }
