@@ -11,3 +11,5 @@
 **Tests.** `a_column_of_scales_has_either_factors_or_exponents`.
 
 **Cost.** None.
+
+**Follow-up.** A model that tried to break the fix found that only a whole heading counted as that of factors. Any heading with such a word now does, apart from SDMX's `Unit multiplier`.

@@ -15,3 +15,5 @@ The same record had `job create` exit 1 at once on full disks. That stays: nothi
 **Tests.** `a_new_key_does_not_call_the_amounts_of_the_replaced_one_refused`.
 
 **Cost.** Other amounts also exit 3 then, as they do for any input of a single job that is older than the key.
+
+**Follow-up.** A model that tried to break the fix found that `--replace` to a closed job still exited 1. It exits 3 too, and the fault run no longer excuses that refusal.

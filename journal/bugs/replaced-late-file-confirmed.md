@@ -11,3 +11,5 @@
 **Tests.** `a_late_file_that_a_later_occurrence_has_replaced_is_not_confirmed`.
 
 **Cost.** The repetition of a late file that has been used reads one more definition and slot.
+
+**Follow-up.** A model that tried to break the fix found that the replaced file then had no proof for the result that includes it. With `--proof`, the repetition confirms that use. `--receipt` alone is still refused then.

@@ -21,3 +21,5 @@ After a storage outage, a status had layer 0 and committed layer 12.
 The second cause was found by reading. The test has a set with a short and a long report, but passes without that fix too.
 
 **Cost.** Below quorum, the restatement of an unfinished occurrence times out and is not refused.
+
+**Follow-up.** Below quorum, the waiting restatement then reported that no party had answered, since its last repetition had no time left. It now says what it waited for: `a_restatement_below_quorum_does_not_say_that_no_party_has_answered`.

@@ -13,3 +13,5 @@
 **Tests.** `a_title_states_its_day_currency_or_unit_among_other_words`.
 
 **Cost.** A file whose `COB date` or `Business date` title is not the job's day needs `--column as_of=`, as one with such a column does.
+
+**Follow-up.** `EOD`, `(final)` and `ET` may follow the date too. A label after another one in the same row, as in `Currency: EUR, As of: ...`, stays unread, since it may be the date of a rate.

@@ -11,3 +11,5 @@
 **Tests.** `the_unit_or_sign_of_one_input_is_not_applied_to_another`.
 
 **Cost.** A file with a general title without a word such as `amounts`, and a column of units for only one input, is refused.
+
+**Follow-up.** A model that tried to break the fix found `loan_sign` beside `loan_amount`, `loans_unit`, `Loan amounts in ...` and `,thousands,units`. Names are now compared in the singular and without words such as `amount`, and a row of units needs no currency.

@@ -14,8 +14,11 @@ const ZONES: [(&str, i8); 8] = [
     ("HKT SGT", 8),
     ("JST", 9),
     ("EDT", -4),
-    ("EST", -5),
+    ("EST ET", -5),
 ];
+
+/// The words that may follow the date.
+const REMARKS: &str = "eod cob close final preliminary provisional";
 
 /// Further words before a label that is about the amounts, and not about rates or ratings.
 const SUBJECTS: &str = "data positions balances credit";
@@ -80,6 +83,9 @@ pub(crate) fn split_title(
     });
     // Only another label, such as `Reporting currency:`, may follow. Other words make the title a sentence.
     let rest = &rest[usize::from(zone.is_some())..];
+    let is_remark =
+        |word: &&&str| contains_word(REMARKS, &word.trim_matches(['(', ')', ',']).to_lowercase());
+    let rest = &rest[rest.iter().take_while(is_remark).count()..];
     let is_word = |word: &&&str| !word.contains(|character: char| character.is_ascii_digit());
     let has_label = (rest.iter().take(2).take_while(is_word)).any(|word| word.ends_with(':'));
     let offset = Offset::from_hours(zone.map_or(0, |&(_, hours)| hours)).ok()?;

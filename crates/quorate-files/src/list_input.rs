@@ -10,12 +10,11 @@ use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
 use crate::counterparties::{Counterparty, CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::exposures::{Exposures, UnitSource};
+use crate::exposures::{Exposures, UnitSource, list_subject_words};
 use crate::file_source::FileSource;
 use crate::options::{InputOptions, split_assignments};
 use crate::program_input::parse_scalar_column;
 use crate::program_list::convert_hundredths;
-use crate::table::cell::{iter_words, normalize_heading};
 use crate::table::{TableLayout, TableSource, matches_column, read_table_with_headings};
 
 /// Each column takes one pass over the file.
@@ -297,11 +296,12 @@ fn check_sign_heading(
     layout: &TableLayout,
 ) -> Result<(), FileErrorKind> {
     let heading = options.find_heading("sign").unwrap_or_default();
-    let split_words =
-        |text: &str| Vec::from_iter(iter_words(&normalize_heading(text)).map(str::to_owned));
     let remove_subject = |heading: &str, column: &InputColumn| {
-        let (words, subject) = (split_words(heading), split_words(column.get_heading()));
-        (subject.iter().all(|word| words.contains(word)))
+        let (words, subject) = (
+            list_subject_words(heading),
+            list_subject_words(column.get_heading()),
+        );
+        (!subject.is_empty() && subject.iter().all(|word| words.contains(word)))
             .then(|| Vec::from_iter(words.into_iter().filter(|word| !subject.contains(word))))
     };
     let columns = columns.iter().filter(|column| column.index.is_some());

@@ -278,11 +278,15 @@ impl fmt::Display for Scale {
 
 /// Returns whether the word for hundredths at `index` is a precision, as in `rounded to cents` and `euros and cents`.
 fn is_precision(tokens: &[Token], index: usize) -> bool {
-    let has_rounding = (tokens.iter())
-        .any(|token| contains_word("rounded rounding accurate exact gerundet genau", token.text));
-    let previous = tokens[..index].iter().rfind(|token| {
+    let mut words = tokens[..index].iter().rev().filter(|token| {
         !is_currency(token.text) && !contains_word("the whole full den volle ganze", token.text)
     });
+    let previous = words.next();
+    // The word for rounding precedes `to`, and follows `auf Cent`.
+    let has_rounding = words.next().is_some_and(|token| {
+        contains_word("rounded rounding accurate exact gerundet genau", token.text)
+    }) || (tokens.get(index + 1))
+        .is_some_and(|token| contains_word("gerundet genau", token.text));
     previous.is_some_and(|token| {
         contains_word(
             "nearest with without including incl excluding excl",

@@ -198,7 +198,7 @@ impl Submitter {
                 SubmitOutcome::Saved
             }
             // A new key does not recognize the amounts that its predecessor has submitted.
-            Err(ClientError::Refused(Refusal::JobClosed(_)) | ClientError::UnknownAmounts(_))
+            Err(ClientError::UnknownAmounts(_))
                 if self.run.options.chaos.change_parties
                     && self.has_new_key(client)
                     && self.is_repeated(input) =>

@@ -127,11 +127,18 @@ pub(crate) async fn submit_with_options<E: Environment>(
         values = None;
         match outcome {
             // The receipt of a late input says that it is carried, unless a later slot has replaced it.
-            Ok(receipt) if is_job_closed && (is_replacement || job.missed_occurrence.is_some()) => {
+            // A proof is about the occurrence that has used the file.
+            Ok(receipt)
+                if is_job_closed
+                    && (is_replacement
+                        || job.missed_occurrence.is_some() && !options.needs_proof) =>
+            {
                 closed_receipt = Some(receipt)
             }
             Ok(receipt) => return Ok(receipt),
             Err(ClientError::Refused(Refusal::EarlierPolicy(_))) => closed_receipt = None,
+            // A replacement of a closed input continues, whatever amounts that has.
+            Err(ClientError::UnknownAmounts(_)) if is_replacement => closed_receipt = None,
             Err(ClientError::Refused(Refusal::JobClosed(_))) => {
                 if !is_replacement
                     && let latest = read_status().await?

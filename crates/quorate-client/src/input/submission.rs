@@ -186,12 +186,15 @@ impl StoredInput {
         let may_replace = self.is_replacement
             || self.has_same_amounts()
             || self.compare_periods() == Some(Ordering::Greater);
+        let is_unrecognized = status.may_have_earlier_key
+            && !self.has_same_amounts()
+            && self.compare_periods() == Some(Ordering::Equal);
         if self.is_repeated() {
             Ok(())
         } else if self.compare_periods() == Some(Ordering::Less) {
             let newer_id = self.job.get_id().with_occurrence(status.source_occurrence);
             Err(Refusal::NewerInput(newer_id).into())
-        } else if status.may_have_earlier_key && !may_replace {
+        } else if is_unrecognized && (status.is_closed || !may_replace) {
             Err(ClientError::UnknownAmounts(self.job.get_id()))
         } else if status.is_at_limit() && may_replace {
             Err(Refusal::TooManyRevisions.into())

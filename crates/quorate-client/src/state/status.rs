@@ -172,8 +172,18 @@ pub(crate) async fn read_confirmed_status<E: Environment>(
     id: &JobId,
     deadline: Timestamp,
 ) -> Result<JobStatus, ClientError> {
+    let mut has_answer = false;
     loop {
-        let status = client.get_status(id, deadline).await?;
+        let status = match client.get_status(id, deadline).await {
+            // The last repetition may have had no time for an answer.
+            Err(ClientError::Timeout { .. }) if has_answer => {
+                return Err(ClientError::LocalTimeout(
+                    "waiting for a quorum that knows the job's state",
+                ));
+            }
+            outcome => outcome?,
+        };
+        has_answer = true;
         if status.has_quorum || status.state >= JobState::Failed {
             return Ok(status);
         }

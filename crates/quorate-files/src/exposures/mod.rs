@@ -22,6 +22,7 @@ use zeroize::Zeroize;
 pub(crate) use self::arrays::ArrayRows;
 pub(crate) use self::reader::COLUMNS as EXPOSURE_COLUMNS;
 pub(crate) use self::signs::{is_negative_label, is_positive_label};
+pub(crate) use self::statements::list_subject_words;
 pub(crate) use self::terms::{check_value_column, has_scale};
 use self::totals::GroupTotals;
 pub(crate) use self::units::UnitSource;

@@ -8,7 +8,7 @@ use crate::scale::{AMOUNT_WORDS, Scale};
 use crate::stated_currencies::{
     StatedCurrency, is_currency_heading, list_heading_currencies, list_stated_currencies,
 };
-use crate::table::cell::{contains_word, iter_words};
+use crate::table::cell::{contains_word, iter_words, normalize_heading};
 use crate::table::{OutsideRow, RowLocation, TableSummary, matches_column};
 
 /// The words by which a text refers to all amounts of its table.
@@ -92,24 +92,21 @@ impl Statement {
             (statement.currencies, statement.is_partial) =
                 list_stated_currencies(&format!("amounts {rest}"));
         }
-        let own_clause = text.split([',', ';']).map(str::trim).find(|clause| {
-            let subjects = [" in ", "(", ":"]
-                .into_iter()
-                .find_map(|separator| clause.split_once(separator));
-            subjects.is_some_and(|(subjects, _)| {
-                subjects
-                    .split(" and ")
-                    .flat_map(|text| text.split(['&', '/']))
-                    .any(|subject| is_heading(subject.trim()))
-            })
-        });
-        if let Some(scales) = own_clause.map(Scale::list_statements)
+        if let Some(scales) = find_clause(text, heading).map(Scale::list_statements)
             && !scales.is_empty()
-            && statement.scope == Scope::AnySubject
         {
             (statement.scope, statement.scales) = (Scope::Column, scales);
         }
         statement
+    }
+
+    /// Narrows a title that names only other `columns`, as `Loan amounts in EUR m` does beside `loan`.
+    fn narrow_scope(mut self, columns: &[OtherColumn]) -> Self {
+        let is_named = |column: &OtherColumn| find_clause(&self.text, &column.heading).is_some();
+        if self.scope == Scope::Table && columns.iter().any(is_named) {
+            self.scope = Scope::AnySubject;
+        }
+        self
     }
 
     /// Reads the heading of an empty column, which like `Exposure (USD)` may be about only that column.
@@ -130,6 +127,29 @@ impl Statement {
             is_partial: self.is_partial && !self.scope.is_specific(),
         })
     }
+}
+
+/// Returns the clause of a title whose subject is the column under `heading`.
+fn find_clause<'a>(text: &'a str, heading: &str) -> Option<&'a str> {
+    let words = list_subject_words(heading);
+    text.split([',', ';']).map(str::trim).find(|clause| {
+        let subjects = [" in ", "(", ":"]
+            .into_iter()
+            .find_map(|separator| clause.split_once(separator));
+        subjects.is_some_and(|(subjects, _)| {
+            (subjects
+                .split(" and ")
+                .flat_map(|text| text.split(['&', '/'])))
+            .any(|subject| !words.is_empty() && list_subject_words(subject) == words)
+        })
+    })
+}
+
+/// Returns the words by which `heading` differs from other amounts, in the singular: `loan` for `Loans amount`.
+pub(crate) fn list_subject_words(heading: &str) -> Vec<String> {
+    (iter_words(&normalize_heading(heading)).filter(|word| !contains_word(AMOUNT_WORDS, word)))
+        .map(|word| word.trim_end_matches('s').to_owned())
+        .collect()
 }
 
 /// The rows of a table that only state a scale. Of those with the same meaning it keeps the first.
@@ -171,7 +191,8 @@ pub(super) fn list_statements<const N: usize>(
     mut notes: Notes,
 ) -> Vec<Statement> {
     let titles = (summary.outside_rows.iter())
-        .flat_map(|row| list_row_statements(row, heading, summary.column_indices[1]));
+        .flat_map(|row| list_row_statements(row, heading, summary.column_indices[1]))
+        .map(|statement| statement.narrow_scope(columns));
     let margin_notes = columns.iter().flat_map(|column| {
         let is_note = column.values.is_empty()
             && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {
@@ -215,9 +236,7 @@ fn list_row_statements(
             .cells
             .iter()
             .any(|(index, _)| Some(*index) == amount_index)
-        && texts.iter().all(|text| {
-            Scale::parse_text(text).is_some() && !list_heading_currencies(text).is_empty()
-        });
+        && texts.iter().all(|text| Scale::parse_text(text).is_some());
     match (&row.location, &texts[..]) {
         (RowLocation::InHeader, _) => return Vec::new(),
         (_, [name, _]) if is_scale_heading(name, "") || is_currency_heading(name) => {
@@ -252,8 +271,16 @@ fn list_row_statements(
         statement
     }));
     let text = texts.join(",");
-    if !text.starts_with("000") && !has_only_units {
-        statements.push(Statement::from_title(line, &text));
+    // Without a currency in each, the cells may be one title such as `EUR,m`.
+    let has_currencies = texts
+        .iter()
+        .all(|text| !list_heading_currencies(text).is_empty());
+    if !(text.starts_with("000") || has_only_units && has_currencies) {
+        let mut statement = Statement::from_title(line, &text);
+        if has_only_units && texts.len() > 1 {
+            statement.scope = Scope::AnySubject;
+        }
+        statements.push(statement);
     }
     statements
 }

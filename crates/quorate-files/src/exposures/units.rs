@@ -5,7 +5,7 @@
 use foldhash::HashMap;
 
 use super::other_columns::{ColumnValue, OtherColumn};
-use super::statements::{Scope, Statement};
+use super::statements::{Scope, Statement, list_subject_words};
 use crate::amount::{DecimalParser, Rounding};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::find_currency_code;
@@ -25,8 +25,8 @@ const SCALE_HEADINGS: &str = "unit units uom scale scaling multiplier mult facto
 /// The headings under which a number may also be a code, a quantity or the size of a bond.
 const QUANTITY_HEADINGS: [&str; 3] = ["unit", "units", "denomination"];
 
-/// The headings under which `3` is a factor. `UNIT_MULT` and `scale` have exponents.
-const FACTOR_HEADINGS: [&str; 4] = ["multiplier", "multiplikator", "factor", "faktor"];
+/// The words of a heading under which `3` is a factor. `scale` and SDMX's `Unit multiplier` have exponents.
+const FACTOR_WORDS: &str = "multiplier multiplikator factor faktor scalefactor";
 
 /// The most distinct cells whose scale is cached.
 const MAX_CACHED_CELL_COUNT: usize = 1024;
@@ -143,9 +143,9 @@ impl UnitReader {
                 let is_exponent = ScaleCell::is_exponent(cell, parser);
                 let heading = self.heading.as_deref().unwrap_or_default();
                 if is_exponent == Some(true)
-                    && FACTOR_HEADINGS
-                        .iter()
-                        .any(|name| matches_column(heading, name))
+                    && iter_words(&normalize_heading(heading))
+                        .any(|word| contains_word(FACTOR_WORDS, word))
+                    && !matches_column(heading, "unit_multiplier")
                 {
                     return Err(FileErrorKind::UnknownScale(truncate_cell(cell.text)));
                 }
@@ -393,10 +393,16 @@ fn has_other_subject(heading: &str) -> bool {
 /// Returns whether `heading` is like `amount_unit` or `reported_in`, or like `limit_unit` for the
 /// `amount_heading` `limit`, and unlike `business_unit`.
 pub(super) fn is_scale_heading(heading: &str, amount_heading: &str) -> bool {
-    let [heading, amount_heading] = [heading, amount_heading].map(normalize_heading);
+    let (heading, own_words) = (
+        normalize_heading(heading),
+        list_subject_words(amount_heading),
+    );
     let is_scale_word = |word| contains_word(SCALE_HEADINGS, word);
-    let is_subject = |word| {
-        contains_word(AMOUNT_WORDS, word) || iter_words(&amount_heading).any(|own| own == word)
+    let is_subject = |word: &str| {
+        contains_word(AMOUNT_WORDS, word)
+            || own_words
+                .iter()
+                .any(|own| own == word.trim_end_matches('s'))
     };
     (iter_words(&heading).any(is_scale_word) || iter_words(&heading).last() == Some("in"))
         && iter_words(&heading).all(|word| is_scale_word(word) || is_subject(word))

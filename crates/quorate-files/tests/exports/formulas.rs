@@ -289,3 +289,13 @@ fn a_named_parameter_may_be_a_sum() {
     let amounts = read_amounts(workbook.save_to_buffer().unwrap(), json!({}));
     assert_eq!(amounts, "[A 30.00, B 60.00, C 15.00]");
 }
+
+#[test]
+fn a_workbook_that_calculates_with_displayed_values_is_not_compared_with_its_operands() {
+    let bytes = build_formula_workbook("A|=C2*D2->1001|1.4|1001", "");
+    assert!(read_amounts(&bytes, json!({})).contains("is not the result of its formula"));
+    let bytes = edit_parts(&bytes, |text| {
+        text.replace("<calcPr ", r#"<calcPr fullPrecision="0" "#)
+    });
+    assert_eq!(read_amounts(&bytes, json!({})), "[A 1001.00]");
+}

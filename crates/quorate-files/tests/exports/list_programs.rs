@@ -231,6 +231,28 @@ fn the_unit_or_sign_of_one_input_is_not_applied_to_another() {
         ("1000|Trading book in EUR k\nID,loan,swap\nA,1,2", "[2000]"),
         ("1000|,EUR k,EUR\nID,loan,swap\nA,1,2", partial),
         ("1000|,EUR k,EUR k\nID,loan,swap\nA,1,2", "[2000]"),
+        ("1000|,thousands,units\nID,loan,swap\nA,1,2", partial),
+        ("1000|,thousands,thousands\nID,loan,swap\nA,1,2", "[2000]"),
+        (
+            "1000|Loan amounts in EUR thousands\nID,loan,swap\nA,1,2",
+            partial,
+        ),
+        (
+            "1000|All amounts in EUR thousands\nID,loan,swap\nA,1,2",
+            "[2000]",
+        ),
+        (
+            "scale=loans_unit|ID,loan,loans_unit,swap\nA,1,EUR k,2",
+            partial,
+        ),
+        (
+            "sign=loan_sign,loan=loan_amount,swap=swap_amount|ID,loan_amount,loan_sign,swap_amount\nA,1,Cr,2",
+            "has the signs of",
+        ),
+        (
+            "sign=amount_sign,loan=loan_amount,swap=swap_amount|ID,loan_amount,amount_sign,swap_amount\nA,1,Cr,2",
+            "[-2]",
+        ),
         (
             "sign=loan_sign|ID,loan,loan_sign,swap\nA,1,Cr,2",
             "\"loan_sign\" has the signs of",

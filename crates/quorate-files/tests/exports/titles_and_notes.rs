@@ -171,6 +171,10 @@ fn a_title_states_its_day_currency_or_unit_among_other_words() {
         ("As of 2027-01-05 vs 2027-01-06", accepted),
         ("COB date: 2027-01-05", "2027-01-05"),
         ("Report date: 2027-01-07", accepted),
+        ("As of 2027-01-05 EOD", "2027-01-05"),
+        ("As of: 2027-01-05 (final)", "2027-01-05"),
+        ("As of: 2027-01-05 17:00 ET", "2027-01-05"),
+        ("As of: 2027-01-06 12:00 ET (final)", accepted),
         ("Currency code: USD", "USD"),
         ("Base currency: USD", "USD"),
         ("Base currency: USD\nAmounts in EUR", accepted),
@@ -200,7 +204,7 @@ fn a_precision_is_no_unit() {
     let cases = Vec::from_iter(titles.split('|').map(|title| (title, AMOUNTS)));
     assert_cases(&cases, read_titled_amounts);
     let titles = "Amounts in whole cents|Amounts converted to cents|In cents (rounded to whole cents)|\
-        Amounts in euro cents|Amounts rounded and in cents";
+        Amounts in euro cents|Amounts rounded and in cents|Amounts converted to cents (rounded)|Rounded amounts converted to cents";
     let cases = Vec::from_iter(titles.split('|').map(|title| (title, "--scale 0.01 ")));
     assert_cases(&cases, read_titled_amounts);
 }

@@ -227,4 +227,13 @@ fn a_column_of_scales_has_either_factors_or_exponents() {
         let text = format!("counterparty_id,exposure,multiplier\nA,1,{cell}\n");
         read_amounts(text, json!({"column": "scale=multiplier"}))
     });
+    let cases = [
+        ("exposure_multiplier", "is not a unit"),
+        ("ScaleFactor", "is not a unit"),
+        ("Unit multiplier", "[A 1000.00]"),
+    ];
+    assert_cases(&cases, |heading| {
+        let text = format!("counterparty_id,exposure,{heading}\nA,1,3\n");
+        read_amounts(text, json!({"column": format!("scale={heading}")}))
+    });
 }

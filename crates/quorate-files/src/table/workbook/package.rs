@@ -92,6 +92,8 @@ pub(super) struct Workbook {
     pub(super) has_1904_epoch: bool,
     /// Whether formulas may be circular.
     pub(super) is_iterative: bool,
+    /// Whether formulas are calculated with the displayed precision of each cell.
+    pub(super) has_displayed_precision: bool,
     /// The formula of each defined name, by lower-case name and by the index of the sheet that is its scope.
     names: HashMap<(String, Option<usize>), String>,
 }
@@ -212,6 +214,8 @@ impl<'a> Package<'a> {
                 "calcPr" => {
                     workbook.calculation = Calculation::parse_element(&element)?;
                     workbook.is_iterative = element.parse_flag("iterate")? == Some(true);
+                    workbook.has_displayed_precision =
+                        element.parse_flag("fullPrecision")? == Some(false);
                 }
                 "sheet" => {
                     sheet_count += 1;

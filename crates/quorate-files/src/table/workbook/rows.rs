@@ -206,7 +206,7 @@ impl<const N: usize> SheetTable<'_, N> {
             {
                 formats.add_amount(line, amount, self.workbook.styles.get_labels(style_index));
             }
-            if outdated_cell.is_none() {
+            if outdated_cell.is_none() && !self.workbook.has_displayed_precision {
                 let row = CurrentRow {
                     sheet_index,
                     line,

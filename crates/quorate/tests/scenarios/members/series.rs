@@ -447,6 +447,9 @@ async fn a_new_key_does_not_call_the_amounts_of_the_replaced_one_refused() {
         assert_eq!(error.get_exit_status(), 3, "{error}");
         assert!(error.to_string().contains("replaced key"), "{error}");
     }
+    let (bank, deadline) = (&cluster.banks[4], cluster.get_deadline());
+    let replacement = bank.submit_input(&series, crate::cluster::build_values(100), true, deadline);
+    assert_eq!(replacement.await.unwrap_err().get_exit_status(), 3);
     let job = wait_for_occurrence(&cluster, &series, 2).await;
     for _ in 0..2 {
         cluster.submit_input(&job, 4, 100).await.unwrap();

@@ -87,3 +87,16 @@ async fn the_layer_is_not_below_the_committed_one_while_no_party_can_read_the_sn
         "{status:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restatement_below_quorum_does_not_say_that_no_party_has_answered() {
+    let cluster = Cluster::start_default().await;
+    create_series(&cluster, None).await;
+    sleep_seconds(1).await;
+    cluster.stop_parties(2..4);
+    let error = restate_occurrence(&cluster, "hourly@1", "fix")
+        .await
+        .unwrap_err();
+    assert_eq!(error.get_exit_status(), 3, "{error}");
+    assert!(!error.to_string().contains("0 parties"), "{error}");
+}

@@ -82,6 +82,14 @@ async fn a_late_file_that_a_later_occurrence_has_replaced_is_not_confirmed() {
             get_refusal(submit_late(cluster, &series, 200, false).await),
             Refusal::AlreadySubmitted(series.get_id().with_occurrence(Some(3)))
         );
+        let options = SubmitOptions {
+            needs_proof: true,
+            late_reader: Some(ValueReader::new(|_| Ok(build_values(200).into()))),
+            ..SubmitOptions::default()
+        };
+        let (bank, deadline) = (&cluster.banks[LATE_BANK], cluster.get_deadline());
+        let proof = bank.submit_input(&series, build_values(200), options, deadline);
+        assert_eq!(proof.await.unwrap().job.occurrence, Some(2));
         // The replacement can be repeated.
         let receipt = submit_late(cluster, &series, 300, true).await.unwrap();
         assert_eq!(receipt.job.occurrence, Some(3));
