@@ -1,13 +1,23 @@
-# A removal during the last submission fails the job
+# A removal during the last submission failed the job
 
 **Found by** a rerun of the case of a submission that overlaps a removal.
 
 **How it showed.** In one of about ten trials, the job failed with "6 banks are included; the specification requires 7", and named the removed bank.
+A test then showed the worse form: in a series, the report had the removed bank's carried input, and its total was 14 instead of 4.
 
-**Cause.** The closing is decided as soon as every input is proposed, and names the roster of that time. The removal then closes the slot without its input, so the plan has an absent bank and not a removed one. That code is as in release 0.4.0.
+**Cause.** The parties endorse the closing as soon as every input is proposed, with the roster of that time. The removal then permitted it, and they accepted
+the endorsed value. So the permission came from one roster, and the plan from the previous one. That code is as in release 0.4.0.
+The first guess, that the closing was decided before the removal, was wrong.
 
-**Fix.** None yet. The slot's end would have to say that the bank was removed, which is a new value of the register, or the closing would have to wait for the slots, which costs every job two hops.
+**Fix.** A party is not the first to accept an endorsed end that names an earlier roster than its own. It starts a classic ballot, whose free choice raises the version.
+Any party may delay an acceptance or start a ballot, so the models cover these schedules, and no value or proof is new.
 
-**Tests.** `a_job_runs_without_a_bank_that_is_removed_while_its_input_is_proposed` is an expected failure.
+**Rejected.** Ending the slot with `Excluded`. It covers only position 0, so a late input would stay in the plan, and `due_at` would precede the removal.
+A closing that waits for the slots costs every job two hops.
 
-**Cost.** None.
+**Not covered.** A party that has accepted the last input before it learns the removal can close the job under the earlier roster. That job was due before the removal.
+If a ballot then drops that input, the bank counts as absent or is carried. This is by reading, and no test has shown it.
+
+**Tests.** `a_job_runs_without_a_bank_that_is_removed_while_its_input_is_proposed`, `no_input_is_carried_for_a_bank_that_is_removed_while_its_next_input_is_proposed`.
+
+**Cost.** A classic ballot for a job whose roster changes between the endorsement and the permission of its closing.

@@ -22,6 +22,9 @@ pub(super) struct Instance {
     pub proposal: Option<Proposal>,
     /// Whether this party may be the first to accept a value of the kind `End`.
     pub is_end_permitted: bool,
+    /// Whether [`Self::find_endorsed_end`] names an earlier version of the roster than this party has. The permission
+    /// may result from the later version, so it only applies to a classic ballot, which raises the version.
+    pub is_end_outdated: bool,
     /// Whether this party is sealed, and the seal covers the register.
     pub is_sealed: bool,
     /// By digest, the values of this party's receipts and those that it misses.
@@ -112,10 +115,13 @@ impl Instance {
     }
 
     /// Returns whether no classic ballot has started, and `voters` can no longer give any value
-    /// a quorum of endorsements.
+    /// a quorum of endorsements, or that value is outdated.
     pub(crate) fn is_contested(&self, quorums: &Quorums, voters: PartySet) -> bool {
         if self.vote.promised != Ballot::default() || self.vote.get_accepted_ballot().is_some() {
             return false;
+        }
+        if self.is_end_outdated {
+            return true;
         }
         let values = self.durable_votes.iter().filter_map(|(party, vote)| {
             let (proposal, state) = vote.get_endorsement()?;
@@ -169,15 +175,30 @@ impl Instance {
         self.vote.choice = Choice::Endorsed(candidate, state);
     }
 
-    fn accept_endorsed_value(&mut self, quorums: &Quorums) {
+    /// Returns the value that a quorum has endorsed, and whether any of them did so as an end.
+    fn find_endorsed_value(&self, quorums: &Quorums) -> Option<(&Bytes, bool)> {
         let mut proposals = iter_endorsements(self.durable_votes.values())
             .filter(|(_, state)| *state == EndorsementState::Cast)
             .map(|(proposal, _)| proposal);
         let values = proposals.clone().map(|proposal| &proposal.value);
-        if let Some((value, count)) = find_most_frequent(values)
-            && count >= quorums.vote_count
-            && (self.is_end_permitted
-                || !proposals.any(|other| other.kind == ProposalKind::End && other.value == value))
+        let (value, _) =
+            find_most_frequent(values).filter(|&(_, count)| count >= quorums.vote_count)?;
+        let is_end = proposals.any(|other| other.kind == ProposalKind::End && other.value == value);
+        Some((value, is_end))
+    }
+
+    /// Returns the permitted end that a quorum has endorsed, unless this party has accepted a value.
+    pub(crate) fn find_endorsed_end(&self, quorums: &Quorums) -> Option<&Bytes> {
+        if !self.is_end_permitted || self.vote.get_accepted_ballot().is_some() {
+            return None;
+        }
+        let (value, is_end) = self.find_endorsed_value(quorums)?;
+        is_end.then_some(value)
+    }
+
+    fn accept_endorsed_value(&mut self, quorums: &Quorums) {
+        if let Some((value, is_end)) = self.find_endorsed_value(quorums)
+            && (!is_end || (self.is_end_permitted && !self.is_end_outdated))
         {
             self.vote.choice = Choice::Accepted(Ballot::default(), value.clone());
         }

@@ -61,11 +61,15 @@ impl ValueVersions {
 
     /// Returns what this party supports for the register `key` in place of the proposed `value`.
     pub(super) fn raise_version(&self, key: &RegisterKey, value: Bytes) -> Bytes {
-        let rules = (self.rules.as_ref())
-            .filter(|rules| self.is_outdated(key, &value, rules.get_own_version()));
+        let rules = (self.rules.as_ref()).filter(|_| self.precedes_own_version(key, &value));
         rules
             .and_then(|rules| rules.write_own_version(key, &value))
             .unwrap_or(value)
+    }
+
+    /// Returns whether `value` names an earlier version than this party's in the register `key`.
+    pub(super) fn precedes_own_version(&self, key: &RegisterKey, value: &[u8]) -> bool {
+        self.is_outdated(key, value, self.get_own_version())
     }
 
     fn is_outdated(&self, key: &RegisterKey, value: &[u8], version: u32) -> bool {

@@ -208,6 +208,8 @@ impl Registers {
             } else if is_synced {
                 let previous_vote = instance.vote.clone();
                 instance.is_sealed = is_sealed && self.seal.covers_key(&key);
+                instance.is_end_outdated = (instance.find_endorsed_end(&self.quorums))
+                    .is_some_and(|value| self.value_versions.precedes_own_version(&key, value));
                 instance.advance_vote(
                     &self.quorums,
                     self.incarnation.nonce,
