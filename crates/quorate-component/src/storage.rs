@@ -34,7 +34,7 @@ pub struct StoredState {
     pub condition: DiskCondition,
     /// Greater than that of every earlier start of this party. Kept outside the data directory.
     pub incarnation: u64,
-    /// Whether this start has created the store, and the state file names neither it nor a later one.
+    /// Whether the store has no commit, and the state file counts none for its epoch and names no later store.
     pub is_new: bool,
     /// All records whose checksum is valid.
     pub records: BTreeMap<RecordKey, Bytes>,

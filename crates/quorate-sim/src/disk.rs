@@ -25,6 +25,8 @@ const IO_ERROR_MESSAGE: &str = "too many open files";
 pub struct DiskImage {
     pub condition: DiskCondition,
     pub records: BTreeMap<RecordKey, Bytes>,
+    /// Whether the state file counts a commit of this store.
+    has_commits: bool,
     /// `None` is a file whose checksum does not match.
     pub blobs: BTreeMap<BlobName, Option<Bytes>>,
     /// By its first version, the store of each roster epoch after the first.
@@ -126,7 +128,7 @@ impl Disk {
     }
 
     pub fn load_state(&mut self, store: u32, incarnation: u64) -> StoredState {
-        let is_new = self.image.get_store(store).is_none();
+        let is_new = store > 0 && !self.image.open_store(store).has_commits;
         let image = self.image.open_store(store);
         StoredState {
             is_new,
@@ -263,6 +265,7 @@ impl Disk {
                 return Err(WriteError::Failed(IO_ERROR_MESSAGE.into()));
             }
             DiskOperation::WriteRecords(_, records) => {
+                image.has_commits = true;
                 for (key, value) in records {
                     match value {
                         Some(value) => image.records.insert(key, value),

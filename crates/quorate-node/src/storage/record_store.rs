@@ -81,8 +81,9 @@ impl RecordStore {
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, StoredState), StorageError> {
         let (directory, state_path) = (&config.data_directory, &config.state_file);
-        let is_latest = (state_slots::read_slots(state_path, owner.member)?.iter())
-            .all(|slot| slot.store.epoch_version < owner.store.epoch_version);
+        let mut slots = state_slots::read_slots(state_path, owner.member)?;
+        slots.retain(|slot| slot.store.epoch_version >= owner.store.epoch_version);
+        let is_latest = slots.is_empty();
         let (mut state_file, mut loaded, copies) = StateFile::open_file(state_path, owner)?;
         let mut log = RecordLog::open_file(
             directory.join(LOG_FILE_NAME),
@@ -129,8 +130,12 @@ impl RecordStore {
             .store(state.is_damaged, Ordering::Relaxed);
 
         let is_new = loaded.is_none() && log.get_position() == LogPosition::default();
+        // The counter never falls, and a damaged store syncs it before it acknowledges a commit.
+        let is_unwritten = state.position == LogPosition::default()
+            && (slots.iter())
+                .all(|slot| slot.store == owner.store && slot.state.position == state.position);
         let stored = StoredState {
-            is_new: is_new && is_latest,
+            is_new: if is_latest { is_new } else { is_unwritten },
             condition: if state.is_damaged {
                 DiskCondition::Damaged
             } else {

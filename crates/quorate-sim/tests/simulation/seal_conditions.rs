@@ -165,6 +165,28 @@ fn parties_that_were_stopped_after_opening_their_new_stores_restore_a_quorum() -
     replace_crashed_parties(1, true)
 }
 
+#[test]
+#[ignore = "second tier"]
+fn parties_that_were_stopped_before_writing_their_nonces_restore_a_quorum() -> TestResult {
+    let (simulation, absent) = (&mut start_parties(8, 4)?, select_parties(5..8));
+    run_job(simulation, "before")?;
+    // Records are refused only under two such faults.
+    let full_disks = [FaultKind::FullDisk; 2].map(|kind| simulation.start_fault(kind, absent));
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    wait_for_decision(simulation)?;
+    simulation.run_for(SECOND / 2);
+    let outage = simulation.start_fault(FaultKind::Kill, absent);
+    for fault in full_disks {
+        simulation.end_fault(fault);
+    }
+    wait_for_retirement(simulation, 1, absent)?;
+    let crash = simulation.start_fault(FaultKind::Kill, select_parties([3, 4]));
+    simulation.end_fault(outage);
+    run_job(simulation, "afterwards")?;
+    simulation.end_fault(crash);
+    finish_run(simulation, 2)
+}
+
 /// Returns whether a job with inputs from before a change ends, after the three of 8 parties that have missed the
 /// change have replaced `crashed_count` others.
 fn finish_with_moved_inputs(crashed_count: u8) -> TestResult<bool> {

@@ -3,6 +3,7 @@
 mod blobs;
 mod epochs;
 mod health;
+mod new_stores;
 mod overlapping_syncs;
 mod power_loss;
 mod records;
