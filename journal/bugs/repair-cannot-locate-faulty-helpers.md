@@ -13,6 +13,7 @@
 **Not covered.** A fault that changes both runs alike, such as one in a share that stays in memory, still leads to a random draw. So does the recovery of a running job's masks, which is on the job's
 critical path and falls back to an epoch.
 
-**Test.** `shares_are_checked_and_repaired_although_t_helpers_send_corrupted_pieces`.
+**Test.** `shares_are_checked_and_repaired_although_t_helpers_send_corrupted_pieces`. For the masks,
+`masks_are_recovered_in_three_attempts_although_t_helpers_send_corrupted_pieces` is an expected failure: at 10 parties, 3 faulty helpers made a party recover its masks 6 times.
 
 **Cost.** Twice the CPU time for a piece, and 4 bytes.

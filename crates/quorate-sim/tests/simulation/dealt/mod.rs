@@ -5,6 +5,7 @@ mod committees;
 mod convergence;
 mod dealers;
 mod epochs;
+mod faulty_helpers;
 mod filter_first;
 mod input_holders;
 mod job_order;
