@@ -1,6 +1,6 @@
 //! Known issues of reports that the parties accept, but cannot run within their limits.
 
-use quorate_circuit::report::{HolderRule, ReportParameters};
+use quorate_circuit::report::ReportParameters;
 use quorate_circuit::{InputKind, Program};
 use quorate_math::SharingParameters;
 
@@ -28,11 +28,4 @@ fn a_bundle_of_a_report_that_sorts_a_long_list_fits_the_default_budget() {
         size_bytes <= DEFAULT_BUDGET_BYTES,
         "size_bytes={size_bytes} of one bundle exceeds DEFAULT_BUDGET_BYTES"
     );
-}
-
-/// A series keeps the rule of its creation, and each occurrence validates it for its own banks.
-#[test]
-#[should_panic(expected = "min_holders was set for at most 16 banks, and the job has 17")]
-fn the_holder_rule_of_a_series_counts_the_banks_that_join_later() {
-    HolderRule::new(2, 4).validate_bank_count(17).unwrap();
 }

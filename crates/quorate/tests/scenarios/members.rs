@@ -5,6 +5,7 @@ mod amendments;
 mod due_time;
 mod export;
 mod groups;
+mod holder_rule;
 mod late_inputs;
 mod outcomes;
 mod programs;
