@@ -1,6 +1,8 @@
 //! Parties that leave, return and change their keys or their threshold while the jobs run.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use quorate_types::identity::Identity;
@@ -18,6 +20,8 @@ use crate::workload::{NO_DEADLINE, Workload};
 
 /// How long a bank tries to approve a change. It outlasts every fault that ends.
 const APPROVAL_TIMEOUT: Duration = Duration::from_secs(40);
+/// The time between two queries of the approvals that a change lacks.
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A change of the parties. It names machines, whose banks all stay.
 #[derive(Clone, Debug, Default)]
@@ -36,7 +40,7 @@ pub struct PartyChange {
     pub silent_banks: BankSet,
     /// Whether the change does not wait for them.
     pub drops_unapproved_inputs: bool,
-    /// The banks that may be cut off until the jobs have ended. The change and their approvals may outlast the jobs.
+    /// The banks that may be cut off until the jobs have ended. Their approvals, and a change that lacks only those, may outlast the jobs.
     pub cut_off_banks: BankSet,
 }
 
@@ -193,9 +197,23 @@ impl Simulation {
             steps.push((change.clone(), roster_change));
         }
         if !steps.is_empty() {
-            let may_wait = (changes.iter()).any(|change| !change.cut_off_banks.is_empty());
-            (self.clients)
-                .spawn_task_with_mode(self.get_workload().change_parties(steps), may_wait);
+            let cut_off_banks = (changes.iter()).flat_map(|change| change.cut_off_banks.iter());
+            let cut_off_names = BTreeSet::from_iter(cut_off_banks.map(|bank| {
+                let member = self
+                    .roster
+                    .get_bank_member(bank)
+                    .and_then(|id| self.roster.get_member(id));
+                member.expect("the bank exists").name.clone()
+            }));
+            let (may_wait, has_ended) = (!cut_off_names.is_empty(), Arc::<AtomicBool>::default());
+            let task = self.get_workload().change_parties(steps, has_ended.clone());
+            self.clients.spawn_task_with_mode(task, may_wait);
+            if may_wait {
+                (self.clients).spawn_task(
+                    self.get_workload()
+                        .wait_for_possible_changes(cut_off_names, has_ended),
+                );
+            }
         }
     }
 
@@ -270,7 +288,34 @@ impl Workload {
         }
     }
 
-    async fn change_parties(self, steps: Vec<(PartyChange, RosterChange)>) {
+    /// Keeps the run under its faults until the task of the changes `has_ended`, or until no other client is left
+    /// and the pending change lacks only approvals of the banks with `cut_off_names`.
+    async fn wait_for_possible_changes(
+        self,
+        cut_off_names: BTreeSet<String>,
+        has_ended: Arc<AtomicBool>,
+    ) {
+        while !has_ended.load(Ordering::Relaxed) {
+            // The count excludes the task that is being polled. A job that is still open may need an approval.
+            if self.runtime.get_task_count() == 0 {
+                let status = self.start_risk_desk().get_roster_status(NO_DEADLINE).await;
+                let pending_changes = status.expect("a quorum answers").pending_changes;
+                if pending_changes.iter().any(|change| {
+                    change.missing_approval_count > 0
+                        && (change.waiting_for.iter()).all(|name| cut_off_names.contains(name))
+                }) {
+                    return;
+                }
+            }
+            self.runtime.sleep_for(STATUS_INTERVAL).await;
+        }
+    }
+
+    async fn change_parties(
+        self,
+        steps: Vec<(PartyChange, RosterChange)>,
+        has_ended: Arc<AtomicBool>,
+    ) {
         for (script, change) in steps {
             self.runtime.sleep_for(script.delay).await;
             let proposer = self.start_risk_desk();
@@ -289,5 +334,6 @@ impl Workload {
                 .await
                 .expect("the change takes effect");
         }
+        has_ended.store(true, Ordering::Relaxed);
     }
 }
