@@ -93,7 +93,7 @@ impl NetworkEnvironment {
         let (endpoint, events) =
             ClientEndpoint::start_dialing(membership.transport.clone(), dialing)?;
         let channels = Arc::new(ChannelTable::default());
-        let fetcher = Arc::new(ChainFetcher::new(membership));
+        let fetcher = Arc::new(ChainFetcher::new(membership, &files.list_identities()));
         tokio::spawn(route_events(events, channels.clone(), fetcher.clone()));
         Ok(Self {
             endpoint: endpoint.into(),

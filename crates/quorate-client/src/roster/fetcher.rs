@@ -9,7 +9,7 @@ use quorate_transport::membership::Membership;
 use quorate_transport::{
     ChainReader, DownloadLimiter, FetchError, TransportConfig, fetch_chain, upload_chain,
 };
-use quorate_types::identity::PublicKeys;
+use quorate_types::identity::{Identity, PublicKeys};
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::roster::{Roster, RosterLink};
 use tokio::sync::watch;
@@ -52,6 +52,8 @@ pub(crate) struct ChainFetcher {
     roster: Arc<Roster>,
     own_keys: PublicKeys,
     transport: TransportConfig,
+    /// `transport` with the organization's key that no version of `roster` has, as after an interrupted rotation.
+    next_transport: Option<TransportConfig>,
     chain: watch::Sender<Roster>,
     limiter: DownloadLimiter,
     pending_parties: Mutex<PartySet>,
@@ -60,11 +62,17 @@ pub(crate) struct ChainFetcher {
 }
 
 impl ChainFetcher {
-    pub(crate) fn new(membership: &Membership) -> Self {
+    pub(crate) fn new(membership: &Membership, identities: &[Arc<Identity>]) -> Self {
+        let next_identity = (identities.iter())
+            .find(|identity| !(membership.roster).has_admitted_keys(&identity.get_public_keys()));
         Self {
             roster: membership.roster.clone(),
             own_keys: membership.identity.get_public_keys(),
             transport: membership.transport.clone(),
+            next_transport: next_identity.map(|identity| TransportConfig {
+                signing_key: identity.get_signing_key().clone(),
+                ..membership.transport.clone()
+            }),
             chain: watch::Sender::new(Roster::clone(&membership.roster)),
             limiter: DownloadLimiter::default(),
             pending_parties: Mutex::default(),
@@ -130,6 +138,13 @@ impl ChainFetcher {
     /// Fetches the answer of `party`, after passing it the versions that it lacks. Only a client may still have
     /// those that follow the backups of all parties.
     async fn exchange_chains(&self, party: PartyId) -> Result<Bytes, FetchError> {
+        // The part of the chain that a replaced key gets can end before its replacement.
+        if let Some(transport) = self.next_transport.clone()
+            && let Ok(answer) = fetch_answer(transport, party, &self.roster, &self.limiter).await
+            && decode_links(&self.roster, &answer).is_some()
+        {
+            return Ok(answer);
+        }
         let fetch = || fetch_answer(self.transport.clone(), party, &self.roster, &self.limiter);
         let answer = fetch().await;
         let may_be_behind = match &answer {
@@ -189,22 +204,25 @@ mod tests {
         socket: &TcpListener,
     ) -> ChainFetcher {
         let keys = [roster.list_members()[0].keys, identity.get_public_keys()];
-        ChainFetcher::new(&Membership {
-            identity: identity.clone(),
-            roster: roster.clone().into(),
-            member: MemberId(1),
-            transport: TransportConfig {
-                signing_key: identity.get_signing_key().clone(),
-                member_keys: (0..)
-                    .map(MemberId)
-                    .zip(keys.map(|keys| keys.signing_key))
-                    .collect(),
-                party_members: vec![MemberId(0)],
-                party_addresses: vec![socket.local_addr().unwrap().to_string()],
-                roster_fingerprint: roster.get_epoch(),
-                links_file: None,
+        ChainFetcher::new(
+            &Membership {
+                identity: identity.clone(),
+                roster: roster.clone().into(),
+                member: MemberId(1),
+                transport: TransportConfig {
+                    signing_key: identity.get_signing_key().clone(),
+                    member_keys: (0..)
+                        .map(MemberId)
+                        .zip(keys.map(|keys| keys.signing_key))
+                        .collect(),
+                    party_members: vec![MemberId(0)],
+                    party_addresses: vec![socket.local_addr().unwrap().to_string()],
+                    roster_fingerprint: roster.get_epoch(),
+                    links_file: None,
+                },
             },
-        })
+            &[],
+        )
     }
 
     #[tokio::test]

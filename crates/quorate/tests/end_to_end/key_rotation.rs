@@ -8,6 +8,8 @@ use std::process::Command;
 
 use crate::command::{get_executable, wait_until};
 use crate::consortium::{BANKS, Consortium, DESK};
+use crate::disaster_recovery::run_script;
+use crate::restored_epochs::{apply_change, restart_after};
 
 const DESK_KEY: &str = "a-desk/identity.key";
 
@@ -219,4 +221,34 @@ fn a_rotation_keeps_the_only_key_that_can_approve_the_move_of_an_input() {
     }
     let result = consortium.run_as(DESK, "job result open --wait --format json");
     assert_eq!(result.parse_json()["rows"][0]["total_exposure"], "4.00");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn an_interrupted_rotation_completes_after_later_changes_and_a_restart_of_the_parties() {
+    let consortium = &mut start_consortium();
+    run_script(consortium, ".", &format!("cp -a {DESK} interrupted"));
+    consortium.run_as(DESK, "key rotate").expect_success();
+    run_script(
+        consortium,
+        ".",
+        &format!("cp {DESK_KEY} interrupted/identity.key.next"),
+    );
+    for name in ["auditor", "supervisor"] {
+        let command = format!("key generate {name} --no-party --directory {name}");
+        consortium.run_quorate(&command).expect_success();
+        apply_change(
+            consortium,
+            &format!("--add {name}/{name}.member.toml"),
+            &BANKS,
+        );
+    }
+    restart_after(consortium, "", &BANKS);
+    consortium
+        .run_as("interrupted", "job list")
+        .expect_success();
+    assert_eq!(
+        consortium.read_file("interrupted/identity.key"),
+        consortium.read_file(DESK_KEY)
+    );
 }
