@@ -8,7 +8,7 @@ made all parties erase their intact stores. So did adding that bank's party agai
 **Cause.** The signatures of the abandoned changes and of their retirement stay valid. A client [uploads](restore-revived-replaced-key.md) its chain to parties that lack it,
 and a party fetches the chain from any party of the latest roster. Either way, one member's file outranked the intact logs of a quorum.
 
-**Fix.** A party takes an uploaded change of the parties only while it knows of more than 2t damaged disks, which is the case that the upload exists for.
+**Fix.** A party takes an uploaded change of the parties only while it knows of more than 2t damaged disks, which is the case that the upload exists for, or is [damaged and isolated](wiped-party-ignores-upload.md).
 It also ignores a retirement of its epoch, from any source, while it is in contact with a quorum of that epoch and a nonce register is undecided. Every signer of a real retirement has decided them all.
 
 **Rejected.** Only the second rule: after a restart of all parties, the upload arrives before any of them has a quorum. Only keeping the stores: the parties would still leave their epoch.
@@ -16,9 +16,9 @@ A random value in each change would give a repeated change another epoch, but `r
 
 **Tests.** `end_to_end/abandoned_changes.rs`.
 
-**Cost.** A party that has missed a change of the parties learns it only from parties or from `roster.toml`. After an accepted loss, an upload no longer supplies such a change.
+**Cost.** An intact party that has missed a change of the parties learns it only from parties or from `roster.toml`. After an accepted loss, an upload no longer supplies such a change.
 A party that misses the last nonce decision erases its old store up to 10 s later.
 
 **Limit.** A party that keeps its store from an abandoned epoch, and joins an equal one, brings that log with it. An old party that restarts or is cut off during that change then still takes its retirement.
 Alone, it cannot tell that from having missed a real change, after which a removed party must erase its store on one peer's certificate. Waiting for old peers fails once they are gone.
-Keeping the store until the new epoch is recovered would not help either, since the abandoned epoch can be complete. It is a [known issue](../../docs/known-issues.md), and the manual tells such a member to delete its files.
+It [keeps its store](missed-change-erases-last-shares.md) until it has all shares of the new epoch, unless the change removes it. But the abandoned epoch can be complete. It is a [known issue](../../docs/known-issues.md), and the manual tells such a member to delete its files.

@@ -57,12 +57,19 @@ fn has_later_store(stores: &PartyStores, roster: &Roster) -> bool {
         .is_ok_and(|records| is_store_active(&records) && has_stored_retirement(records))
 }
 
-/// Fails if the member `name` has restored the store of a retired epoch, and none of a live one from after the retirement.
+/// Fails if the member `name` has the store of a retired epoch, and no live one from after the retirement that has taken over its results.
 fn refuse_retired_backup(stores: &PartyStores, chain: &Chain, name: &str) -> Result<(), NodeError> {
     let config = stores.get_config();
-    let has_live_store = (chain.iter_live_epochs()).any(|roster| has_later_store(stores, &roster));
-    for roster in chain.iter_retired_epochs().filter(|_| !has_live_store) {
+    let has_live_store = |owner| {
+        chain.iter_live_epochs().any(|roster| {
+            has_later_store(stores, &roster)
+                && (stores.has_taken_over_results(roster.get_epoch_version(), owner))
+                    .unwrap_or(false)
+        })
+    };
+    for roster in chain.iter_retired_epochs() {
         if let Some(owner) = StoreOwner::find_by_name(&roster, name)
+            && !has_live_store(owner)
             && (stores.has_restored_blobs(owner)? || stores.has_unreplaced_blobs(owner)?)
         {
             let successor = (chain.get_roster().iter_epochs())

@@ -83,7 +83,7 @@ pub enum NodeError {
 /// Returns the steps that repeat the change of the parties at `successor_version` from backups.
 fn format_recovery_steps(successor_version: u32, chain_path: &Path) -> String {
     format!(
-        "To continue from the earlier backups, all parties of that epoch and of the next one stop, delete {} and data_directory, restore their backups and their keys of both epochs, and start again with a roster.toml that has version {successor_version} and no later change of the parties",
+        "To continue from the earlier backups, all parties of that epoch and of the next one stop, delete {} and data_directory, restore their backups and their keys of both epochs, and start again with a roster.toml that has version {successor_version} and no later change of the parties. A party that has missed the change keeps its data_directory, and deletes only roster.chain and epochs/{successor_version} in it",
         chain_path.display()
     )
 }

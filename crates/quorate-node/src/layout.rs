@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use quorate_api::request::{BackupStatus, ResponseBody};
-use quorate_component::storage::{DiskCondition, StoredState};
+use quorate_component::storage::{DiskCondition, StoredState, WriteError};
 use quorate_protocol::host::{Chain, Host, LinkFrame, LinkId, Role, is_from_after_retirement};
 use quorate_transport::membership::MemberFiles;
 use quorate_transport::{
@@ -64,6 +64,8 @@ pub(crate) struct Layout {
     incomplete_erasure: Option<Erasure>,
     /// See [`StoreTask::intact_versions`].
     intact_versions: BTreeSet<u32>,
+    /// Whether the last task could not open a store because the volume is full.
+    lacks_opening_space: bool,
     space_probe: SpaceProbe,
 }
 
@@ -91,6 +93,7 @@ impl Layout {
             task: None,
             incomplete_erasure: None,
             intact_versions: BTreeSet::new(),
+            lacks_opening_space: false,
             space_probe: SpaceProbe::default(),
         }
     }
@@ -144,10 +147,13 @@ impl Layout {
     /// Returns the answer to `GetBackupStatus` in `epoch`.
     pub(crate) fn get_backup_status(&self, host: &Host, epoch: Digest) -> ResponseBody {
         let chain = host.get_chain();
-        let status = if (self.epochs.get(&epoch)).is_some_and(|io| io.is_from_after_retirement)
+        let status = if self.has_unreplaced_store() {
+            BackupStatus::BeforeRetirement
+        } else if (self.epochs.get(&epoch)).is_some_and(|io| io.is_from_after_retirement)
             || (host.iter_parties()).any(|party| {
                 party.get_roster().get_epoch() == epoch && party.has_intact_retirement()
-            }) {
+            })
+        {
             BackupStatus::AfterRetirement
         } else if self.incomplete_erasure.is_some() {
             BackupStatus::BeforeRetirement
@@ -336,6 +342,20 @@ impl Layout {
         Ok(())
     }
 
+    /// Returns whether a live store cannot be opened or written for lack of space.
+    fn is_disk_full(&self) -> bool {
+        let is_full = |io: &EpochIo| {
+            io.storage.get_statistics().health.get_error() == Some(WriteError::DiskFull)
+        };
+        self.lacks_opening_space || self.epochs.values().any(is_full)
+    }
+
+    /// Returns whether an intact retired store is kept, as after a missed change. The later store can then have the
+    /// retirement, and none of the shares.
+    fn has_unreplaced_store(&self) -> bool {
+        self.incomplete_erasure == Some(Erasure::OnlyIfReplaced) && !self.intact_versions.is_empty()
+    }
+
     /// Starts the disk operations that `host` requires, unless earlier ones are in progress.
     fn start_task(&mut self, host: &mut Host, clock: &Clock) -> Result<(), NodeError> {
         if self.task.is_some() {
@@ -358,15 +378,18 @@ impl Layout {
         );
         let has_role = (host.iter_roles())
             .any(|role| role.roster.get_epoch() == chain.get_roster().get_epoch());
-        // A removed party has no epoch to recover.
-        let erasure = match host.has_recovered_retirement() || !has_role {
-            true if has_all_shares => Some(Erasure::AllStores),
+        let has_recovered = host.has_recovered_retirement();
+        // A removed party has no epoch to recover, and a full volume can prevent the recovery.
+        let erases_intact_stores = !has_role
+            || (has_recovered && !self.has_unreplaced_store())
+            || ((has_recovered || !self.closed_stores.is_empty()) && self.is_disk_full());
+        let erasure = match erases_intact_stores {
+            _ if has_all_shares => Some(Erasure::AllStores),
             true => Some(Erasure::ExceptRestoredStores).filter(|&erasure| {
                 self.incomplete_erasure != Some(erasure) || !closed_stores.is_empty()
             }),
-            false if self.incomplete_erasure.is_some() => None,
-            false if self.closed_stores.is_empty() => Some(Erasure::OnlyIfReplaced),
-            false => Some(Erasure::ExceptRestoredStores),
+            false if self.incomplete_erasure.is_some() && closed_stores.is_empty() => None,
+            false => Some(Erasure::OnlyIfReplaced),
         };
         let state = DiskState {
             chain_files: (encode_chain(chain), versions.clone()),
@@ -408,6 +431,8 @@ impl Layout {
             self.incomplete_erasure = state.erasure.filter(|_| !outcome.is_erased);
         }
         self.intact_versions.extend(outcome.intact_versions);
+        self.lacks_opening_space =
+            (outcome.opening_error.as_ref()).is_some_and(StorageError::is_disk_full);
         if let Some((epoch_version, stored)) = outcome.retired_store {
             host.inspect_store(epoch_version, &stored);
         }

@@ -36,7 +36,7 @@ pub(crate) enum Erasure {
     AllStores,
     /// A restored backup may be the only copy, until the party has recovered all shares of the live epoch from its peers.
     ExceptRestoredStores,
-    /// A process that has not seen the retirement cannot tell whether the state file was restored with the store.
+    /// The later epoch may have lost its stores, so an intact store that no later one has replaced may have the only shares too.
     OnlyIfReplaced,
 }
 
@@ -160,7 +160,7 @@ impl StoreTask {
             {
                 intact_versions.extend((!is_restored).then_some(version));
                 tracing::warn!(
-                    "the restored store of a retired epoch is kept until this party has recovered all inputs and results in an epoch that took it over; a removed party keeps it until data_directory is deleted"
+                    "the store of a retired epoch is kept until this party has recovered all inputs and results in an epoch that took it over; a removed party keeps a restored one until data_directory is deleted"
                 );
                 return Ok(false);
             }

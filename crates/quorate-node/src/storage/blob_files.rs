@@ -417,6 +417,11 @@ fn split_name(name: BlobName) -> (&'static str, Digest) {
     }
 }
 
+pub(super) fn get_result_directory(config: &StorageConfig) -> PathBuf {
+    let name = BlobName::Result(PlanDigest(Digest::default()));
+    config.data_directory.join(split_name(name).0)
+}
+
 pub(super) fn get_snapshot_directory(config: &StorageConfig) -> PathBuf {
     let name = BlobName::Checkpoint(PlanDigest(Digest::default()));
     config.data_directory.join(split_name(name).0)

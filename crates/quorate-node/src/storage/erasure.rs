@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use quorate_protocol::host::{has_stored_retirement, is_store_active};
 
-use super::blob_files::{is_blob_file, list_directory_names};
+use super::blob_files::{get_result_directory, is_blob_file, list_directory_names};
 use super::epochs::CHAIN_FILE_NAME;
 use super::record_store::LOG_FILE_NAME;
 use super::state_slots::{self, SLOT_SIZE_BYTES};
@@ -24,22 +24,41 @@ impl PartyStores {
         Ok(latest.is_none_or(|slot| slot.state.is_damaged) && self.has_blobs(owner)?)
     }
 
-    /// Returns whether the store of `owner` has blobs although no later store is intact, active and from after the
-    /// retirement, as after its restore with the state file.
+    /// Returns whether the store of `owner` has blobs although no later store is intact, active, from after the
+    /// retirement and has taken over results, as after its restore with the state file or after a missed change.
     pub(crate) fn has_unreplaced_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
         let slots = state_slots::read_slots(&self.config.state_file, owner.member)?;
         let latest = (slots.iter())
             .filter(|slot| slot.store.epoch_version > owner.store.epoch_version)
             .max_by_key(|slot| (slot.store.epoch_version, slot.write_count));
         // The state file counts a store as intact before that has taken over or recovered anything.
-        let is_replaced = latest.is_some_and(|slot| {
+        let successor = latest.filter(|slot| {
             let log_path = self.config.get_log_path(slot.store.epoch_version);
             !slot.state.is_damaged
                 && read_records(&log_path).is_ok_and(|records| {
                     is_store_active(&records) && has_stored_retirement(records)
                 })
         });
+        let is_replaced = successor.map_or(Ok(false), |slot| {
+            self.has_taken_over_results(slot.store.epoch_version, owner)
+        })?;
         Ok(!is_replaced && self.has_blobs(owner)?)
+    }
+
+    /// Returns whether the store of the epoch that starts at `later_version` has a result, unless that of `owner`
+    /// has none. A store that has only learned its log from a peer's backup has no result.
+    pub(crate) fn has_taken_over_results(
+        &self,
+        later_version: u32,
+        owner: StoreOwner,
+    ) -> Result<bool, StorageError> {
+        let has_results = |version| {
+            let path = get_result_directory(&self.config.select_version(version));
+            list_blob_files(&path)
+                .with_path(&path)
+                .map(|files| !files.is_empty())
+        };
+        Ok(has_results(later_version)? || !has_results(owner.store.epoch_version)?)
     }
 
     fn has_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {

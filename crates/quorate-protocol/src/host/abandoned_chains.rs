@@ -17,16 +17,26 @@ const CONTACT_LIFETIME: Duration = SUSPICION_DURATION.saturating_mul(2);
 
 impl Host {
     /// Applies the certified `roster` that a client has uploaded. It changes the parties only if the live epochs
-    /// have lost their records. Otherwise those records decide such a change, and the parties have it to fetch.
+    /// have lost their records, or this process has none and hears no peer. Otherwise those records decide such a change, and the parties have it to fetch.
     pub fn handle_uploaded_roster(&mut self, roster: Roster) {
         let has_lost_records = self.iter_parties().next().is_some()
             && self.iter_parties().all(Party::lacks_intact_disks);
-        if roster.get_epoch_version() <= self.chain.get_roster().get_version() || has_lost_records {
+        // After the loss of its volume, a party's roster file may name only peers that have been removed since.
+        let is_isolated = self.iter_roles().next().is_some()
+            && self.epochs.iter().all(|hosted| match &hosted.party {
+                Some(party) => party.is_damaged_and_isolated(),
+                None => (hosted.activation.as_ref())
+                    .is_some_and(|activation| activation.stored.is_some()),
+            });
+        if roster.get_epoch_version() <= self.chain.get_roster().get_version()
+            || has_lost_records
+            || is_isolated
+        {
             self.handle_chain_update(Chain::new(roster).build_update(0));
         } else {
             tracing::warn!(
                 uploaded_version = roster.get_version(),
-                "ignoring a change of the parties that a client has uploaded; if the cluster was restored to before that change, the client needs a current roster.toml"
+                "ignoring a change of the parties that a client has uploaded; if the cluster was restored to before that change, the client needs a current roster.toml, and otherwise this party does"
             );
         }
     }

@@ -4,6 +4,7 @@ use std::fs;
 
 use quorate_protocol::host::has_stored_retirement;
 
+use crate::abandoned_changes::start_joining_party;
 use crate::command::{run_concurrently, wait_until};
 use crate::consortium::{BANKS, Consortium, DESK};
 use crate::disaster_recovery::{
@@ -286,6 +287,111 @@ fn one_backup_from_after_the_retirement_erases_no_earlier_one() {
     repeat_change_from_earlier_backups(consortium, &BANKS);
 }
 
+/// Changes the parties while deodar is stopped. Its store is then the only intact one of the first epoch.
+fn change_without_last_party(consortium: &mut Consortium) {
+    back_up_data(consortium, &BANKS);
+    (consortium.run_as(DESK, "cluster status --wait --min-slack 1")).expect_success();
+    consortium.stop_party("deodar");
+    run_script(consortium, "alder", "cp identity.key first.key");
+    approve_proposal(consortium, ("alder", "key rotate"), &BANKS);
+    wait_for_erasure(consortium, &BANKS[..3]);
+}
+
+/// Waits until the party of `bank` has erased or kept its first store, and returns whether it has kept it.
+pub fn wait_for_erasure_attempt(
+    consortium: &Consortium,
+    bank: &str,
+    state_directory: &str,
+) -> bool {
+    let path = consortium
+        .get_path(state_directory)
+        .join("data/records.log");
+    wait_until("the party has handled the retirement", || {
+        let log = consortium.read_file(&format!("{bank}/party.log"));
+        !path.exists() || log.contains("store of a retired epoch is kept")
+    });
+    path.exists()
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_missed_a_change_keeps_its_store_while_no_later_one_is_intact() {
+    let consortium = &mut start_with_report();
+    change_without_last_party(consortium);
+    restart_after(consortium, "", &[]);
+    run_script(consortium, ".", "rm -r alder/data birch/data cedar/data");
+    run_script(consortium, "birch", "cp -a backup data");
+    BANKS.iter().for_each(|bank| consortium.start_party(bank));
+    assert!(wait_for_erasure_attempt(consortium, "deodar", "state"));
+    assert_no_quorum(consortium, "other");
+
+    restart_after(consortium, "", &[]);
+    run_script(
+        consortium,
+        "alder",
+        "mv identity.key identity.key.next; mv first.key identity.key",
+    );
+    run_at_banks(consortium, &format!("cp ../{DESK}/roster.toml ."));
+    let script = "rm -rf party.state.chain data/roster.chain data/epochs";
+    restart_after(consortium, script, &BANKS);
+    accept_data_loss(consortium, &["birch", "deodar"]);
+    verify_result(consortium, "report", 1);
+}
+
+/// Stops all parties after a change that deodar has missed, and restores the earlier backups of birch and cedar.
+fn leave_one_later_store(consortium: &mut Consortium) {
+    change_without_last_party(consortium);
+    restart_after(consortium, "", &[]);
+    for bank in &BANKS[1..3] {
+        run_script(consortium, bank, "rm -r data; cp -a backup data");
+    }
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_missed_a_change_keeps_its_store_while_the_later_epoch_lacks_a_result() {
+    let consortium = &mut start_with_report();
+    leave_one_later_store(consortium);
+    for job in ["second", "third"] {
+        restart_after(consortium, "", &BANKS);
+        create_job(consortium, job);
+        (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
+        assert!(consortium.get_path("state/data/records.log").exists());
+    }
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_missed_a_change_and_learns_it_from_a_backup_has_no_later_store() {
+    let consortium = &mut start_with_report();
+    leave_one_later_store(consortium);
+    run_script(consortium, "alder", "rm party.state");
+    BANKS.iter().for_each(|bank| consortium.start_party(bank));
+    assert!(wait_for_erasure_attempt(consortium, "deodar", "state"));
+    wait_until("deodar has learned the retirement", || {
+        let path = consortium.get_path("state/data/epochs/1/records.log");
+        quorate_node::storage::read_records(&path).is_ok_and(has_stored_retirement)
+    });
+    consortium.kill_party("deodar");
+    (consortium.run_quorate("party accept-data-loss --config deodar/party.toml"))
+        .expect_error(1, "party.state.chain");
+    consortium.start_party("deodar");
+    consortium.kill_party("alder");
+    (consortium.run_quorate("party accept-data-loss --config alder/party.toml"))
+        .expect_error(1, "birch, cedar, deodar may have earlier");
+    assert!(consortium.get_path("state/data/records.log").exists());
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_missed_a_change_erases_its_store_once_it_has_joined_the_later_epoch() {
+    let consortium = &mut start_with_report();
+    change_without_last_party(consortium);
+    consortium.start_party("deodar");
+    wait_for_erasure(consortium, &STATE_DIRECTORIES);
+    verify_result(consortium, "report", 1);
+}
+
 #[test]
 #[ignore = "second tier"]
 fn a_backup_that_learns_the_retirement_from_a_peer_is_no_later_one() {
@@ -421,6 +527,36 @@ fn a_client_passes_several_lost_changes_to_restored_parties() {
         consortium.get_path("alder/data/epochs/2").exists()
     });
     assert!(consortium.get_path("alder/data/records.log").exists());
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_wiped_party_whose_peers_were_replaced_takes_the_chain_from_a_client() {
+    let consortium = &mut start_with_report();
+    let mut options = Vec::new();
+    for (added, removed) in ["elm", "fir", "ginkgo"].into_iter().zip(&BANKS[1..]) {
+        start_joining_party(consortium, added);
+        options.push(format!(
+            "--add {added}/{added}.member.toml --remove-party {removed}"
+        ));
+    }
+    apply_change(consortium, &options.join(" "), &BANKS);
+    (BANKS[1..].iter()).for_each(|bank| consortium.wait_for_exit(bank));
+    consortium.kill_party("alder");
+    run_script(
+        consortium,
+        "alder",
+        "rm -r data party.state*; cp first.roster roster.toml",
+    );
+    consortium.start_party("alder");
+    wait_until("alder has the change", || {
+        consortium.run_quorate(&format!(
+            "job list --config {DESK}/client.toml --timeout 2s"
+        ));
+        consortium.get_path("alder/data/epochs/1").exists()
+    });
+    (consortium.run_as(DESK, "cluster status --wait --min-slack 1")).expect_success();
+    verify_result(consortium, "report", 1);
 }
 
 #[test]
