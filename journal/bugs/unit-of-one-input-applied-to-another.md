@@ -13,3 +13,7 @@
 **Cost.** A file with a general title without a word such as `amounts`, and a column of units for only one input, is refused.
 
 **Follow-up.** A model that tried to break the fix found `loan_sign` beside `loan_amount`, `loans_unit`, `Loan amounts in ...` and `,thousands,units`. Names are now compared in the singular and without words such as `amount`, and a row of units needs no currency.
+
+That follow-up took any other column of the file for an input. A column `counterparty` then narrowed `Counterparty exposures in EUR thousands`, which gave a silent misread in a report, and an input
+`exposure` had no name at all. Another model found both. The reader now knows the headings of the program's inputs, and `subjects.rs` alone decides which of them a text names.
+`a_column_of_text_does_not_narrow_a_title_about_all_amounts` shows the misread.

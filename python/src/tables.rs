@@ -84,7 +84,7 @@ pub(crate) enum ExposureTable {
 
 pub(crate) enum ParsedExposures {
     ById(Box<Exposures>),
-    InListOrder(Vec<MemoryCell>, InputOptions),
+    InListOrder(Vec<MemoryCell>, Box<InputOptions>),
 }
 
 #[derive(FromPyObject)]
@@ -158,7 +158,7 @@ impl ExposureTable {
                 parse_columns(ids.iter().map(MemoryCell::get_text), &amounts, &options)?
             }
             Self::Columns(None, amounts) => {
-                return Ok(ParsedExposures::InListOrder(amounts, options));
+                return Ok(ParsedExposures::InListOrder(amounts, Box::new(options)));
             }
         })))
     }

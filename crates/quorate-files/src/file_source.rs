@@ -35,6 +35,7 @@ impl FileSource {
             expect_total: _,
             allow_empty: _,
             amount_name: _,
+            input_headings: _,
         } = options.clone();
         let options = [
             ("sheet", sheet),

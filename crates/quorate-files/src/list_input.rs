@@ -10,7 +10,7 @@ use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
 use crate::counterparties::{Counterparty, CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::exposures::{Exposures, UnitSource, list_subject_words};
+use crate::exposures::{Exposures, Subject, UnitSource};
 use crate::file_source::FileSource;
 use crate::options::{InputOptions, split_assignments};
 use crate::program_input::parse_scalar_column;
@@ -148,6 +148,13 @@ impl<'a> InputTarget<'a> {
         let (columns, shared_headings) =
             (self.assign_columns(options, MAX_COLUMN_COUNT)).map_err(attach_file)?;
         check_distinct_headings(&columns).map_err(attach_file)?;
+        let columns_by_id = columns.iter().filter(|column| column.index.is_some());
+        let options = &InputOptions {
+            input_headings: Vec::from_iter(
+                columns_by_id.map(|column| column.get_heading().to_owned()),
+            ),
+            ..options.clone()
+        };
         let read_column = |column: &InputColumn| {
             let heading = column.get_heading();
             let file_name = match columns.len() {
@@ -297,12 +304,7 @@ fn check_sign_heading(
 ) -> Result<(), FileErrorKind> {
     let heading = options.find_heading("sign").unwrap_or_default();
     let remove_subject = |heading: &str, column: &InputColumn| {
-        let (words, subject) = (
-            list_subject_words(heading),
-            list_subject_words(column.get_heading()),
-        );
-        (!subject.is_empty() && subject.iter().all(|word| words.contains(word)))
-            .then(|| Vec::from_iter(words.into_iter().filter(|word| !subject.contains(word))))
+        Subject::new(column.get_heading(), &options.input_headings).remove_from(heading)
     };
     let columns = columns.iter().filter(|column| column.index.is_some());
     let Some((owner, rest)) = columns

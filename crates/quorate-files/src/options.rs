@@ -37,6 +37,9 @@ pub struct InputOptions {
     /// The name of amounts that have no heading of their own, such as a pandas Series. It is checked as a heading is.
     #[serde(skip)]
     pub amount_name: Option<String>,
+    /// The headings of all of a program's inputs by ID, while one of them is read.
+    #[serde(skip)]
+    pub input_headings: Vec<String>,
 }
 
 /// The names that the option `column` can dismiss in every kind of table.

@@ -3,12 +3,13 @@
 use foldhash::HashSet;
 
 use super::other_columns::OtherColumn;
+use super::subjects::Subject;
 use super::units::is_scale_heading;
 use crate::scale::{AMOUNT_WORDS, Scale};
 use crate::stated_currencies::{
     StatedCurrency, is_currency_heading, list_heading_currencies, list_stated_currencies,
 };
-use crate::table::cell::{contains_word, iter_words, normalize_heading};
+use crate::table::cell::{contains_word, iter_words};
 use crate::table::{OutsideRow, RowLocation, TableSummary, matches_column};
 
 /// The words by which a text refers to all amounts of its table.
@@ -80,7 +81,11 @@ impl Statement {
     }
 
     /// Like [`Self::from_title`], but `Limits in EUR` states the currency under the `heading` `limit`.
-    fn from_table_title(line: Option<usize>, text: &str, heading: &str) -> Self {
+    fn from_table_title(
+        line: Option<usize>,
+        text: &str,
+        (heading, input_headings): (&str, &[String]),
+    ) -> Self {
         let is_heading = |subject: &str| {
             matches_column(subject, heading) || matches_column(subject, &format!("{heading}s"))
         };
@@ -92,21 +97,22 @@ impl Statement {
             (statement.currencies, statement.is_partial) =
                 list_stated_currencies(&format!("amounts {rest}"));
         }
-        if let Some(scales) = find_clause(text, heading).map(Scale::list_statements)
-            && !scales.is_empty()
-        {
-            (statement.scope, statement.scales) = (Scope::Column, scales);
+        let find_clause = |heading: &str| Subject::new(heading, input_headings).find_clause(text);
+        match find_clause(heading).map(Scale::list_statements) {
+            Some(scales) if !scales.is_empty() => {
+                (statement.scope, statement.scales) = (Scope::Column, scales)
+            }
+            // `Loan amounts in EUR m` is not about a program's other inputs.
+            _ if (input_headings.iter().filter(|other| *other != heading)).any(|other| {
+                find_clause(other)
+                    .is_some_and(|clause| Scale::list_statements(clause) == statement.scales)
+            }) && !statement.scales.is_empty() =>
+            {
+                statement.scope = Scope::AnySubject
+            }
+            _ => {}
         }
         statement
-    }
-
-    /// Narrows a title that names only other `columns`, as `Loan amounts in EUR m` does beside `loan`.
-    fn narrow_scope(mut self, columns: &[OtherColumn]) -> Self {
-        let is_named = |column: &OtherColumn| find_clause(&self.text, &column.heading).is_some();
-        if self.scope == Scope::Table && columns.iter().any(is_named) {
-            self.scope = Scope::AnySubject;
-        }
-        self
     }
 
     /// Reads the heading of an empty column, which like `Exposure (USD)` may be about only that column.
@@ -127,29 +133,6 @@ impl Statement {
             is_partial: self.is_partial && !self.scope.is_specific(),
         })
     }
-}
-
-/// Returns the clause of a title whose subject is the column under `heading`.
-fn find_clause<'a>(text: &'a str, heading: &str) -> Option<&'a str> {
-    let words = list_subject_words(heading);
-    text.split([',', ';']).map(str::trim).find(|clause| {
-        let subjects = [" in ", "(", ":"]
-            .into_iter()
-            .find_map(|separator| clause.split_once(separator));
-        subjects.is_some_and(|(subjects, _)| {
-            (subjects
-                .split(" and ")
-                .flat_map(|text| text.split(['&', '/'])))
-            .any(|subject| !words.is_empty() && list_subject_words(subject) == words)
-        })
-    })
-}
-
-/// Returns the words by which `heading` differs from other amounts, in the singular: `loan` for `Loans amount`.
-pub(crate) fn list_subject_words(heading: &str) -> Vec<String> {
-    (iter_words(&normalize_heading(heading)).filter(|word| !contains_word(AMOUNT_WORDS, word)))
-        .map(|word| word.trim_end_matches('s').to_owned())
-        .collect()
 }
 
 /// The rows of a table that only state a scale. Of those with the same meaning it keeps the first.
@@ -183,16 +166,16 @@ impl Notes {
     }
 }
 
-/// Returns the texts that state a scale or a currency, starting with the `heading` of the amounts.
+/// Returns the texts that state a scale or a currency, starting with the `heading` of the amounts. `headings` also
+/// has those of a program's inputs.
 pub(super) fn list_statements<const N: usize>(
     summary: &TableSummary<N>,
-    heading: &str,
+    headings @ (heading, _): (&str, &[String]),
     columns: &[OtherColumn],
     mut notes: Notes,
 ) -> Vec<Statement> {
     let titles = (summary.outside_rows.iter())
-        .flat_map(|row| list_row_statements(row, heading, summary.column_indices[1]))
-        .map(|statement| statement.narrow_scope(columns));
+        .flat_map(|row| list_row_statements(row, headings, summary.column_indices[1]));
     let margin_notes = columns.iter().flat_map(|column| {
         let is_note = column.values.is_empty()
             && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {
@@ -220,10 +203,10 @@ pub(super) fn list_statements<const N: usize>(
         .collect()
 }
 
-/// Returns each cell of `row`, and the whole row. The amounts are under `heading`, in the column `amount_index`.
+/// Returns each cell of `row`, and the whole row. The amounts are in the column `amount_index`.
 fn list_row_statements(
     row: &OutsideRow,
-    heading: &str,
+    headings: (&str, &[String]),
     amount_index: Option<usize>,
 ) -> Vec<Statement> {
     let (line, texts) = (
@@ -243,7 +226,7 @@ fn list_row_statements(
             return vec![Statement::from_title(line, &texts.join(": "))];
         }
         (_, [text]) if !has_only_units => {
-            return vec![Statement::from_table_title(line, text, heading)];
+            return vec![Statement::from_table_title(line, text, headings)];
         }
         // A longer row of another sheet belongs to another table.
         (RowLocation::OtherSheet(_), _) => return Vec::new(),
@@ -252,7 +235,7 @@ fn list_row_statements(
     // A comma splits `40,000` in a title into two cells.
     let cells = (row.cells.iter()).filter(|(_, text)| !text.starts_with("000"));
     let mut statements = Vec::from_iter(cells.map(|(index, text)| {
-        let mut statement = Statement::from_table_title(line, text, heading);
+        let mut statement = Statement::from_table_title(line, text, headings);
         // The cells of such a row may each be about their own column.
         if Some(*index) != amount_index {
             statement.currencies.clear();
@@ -276,7 +259,7 @@ fn list_row_statements(
         .iter()
         .all(|text| !list_heading_currencies(text).is_empty());
     if !(text.starts_with("000") || has_only_units && has_currencies) {
-        let mut statement = Statement::from_title(line, &text);
+        let mut statement = Statement::from_table_title(line, &text, headings);
         if has_only_units && texts.len() > 1 {
             statement.scope = Scope::AnySubject;
         }

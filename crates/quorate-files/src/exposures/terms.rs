@@ -51,7 +51,12 @@ impl<'a> TermChecks<'a> {
             (columns.iter())
                 .try_for_each(|column| check_scale_column(column, heading, scale, parser))?;
         }
-        let mut statements = list_statements(summary, heading, columns, self.notes);
+        let mut statements = list_statements(
+            summary,
+            (heading, &self.options.input_headings),
+            columns,
+            self.notes,
+        );
         statements.extend(
             (qualifiers.iter_currencies())
                 .map(|(line, text)| Statement::new(Some(*line), text, Scope::Rows)),

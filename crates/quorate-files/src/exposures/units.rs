@@ -5,7 +5,8 @@
 use foldhash::HashMap;
 
 use super::other_columns::{ColumnValue, OtherColumn};
-use super::statements::{Scope, Statement, list_subject_words};
+use super::statements::{Scope, Statement};
+use super::subjects::Subject;
 use crate::amount::{DecimalParser, Rounding};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::find_currency_code;
@@ -47,6 +48,8 @@ pub(super) struct UnitReader {
     scale: Option<Scale>,
     /// The heading that the option `column` assigns to `scale`.
     heading: Option<String>,
+    /// See [`InputOptions::input_headings`].
+    input_headings: Vec<String>,
     /// Knows the decimal mark of that column.
     parser: DecimalParser,
     /// The scales that the rows with an amount state, and whether one states none.
@@ -65,6 +68,7 @@ impl UnitReader {
         let reader = Self {
             scale: options.parse_scale()?,
             heading: options.find_heading("scale"),
+            input_headings: options.input_headings.clone(),
             parser: DecimalParser::new(Rounding::Exact),
             row_scales: Vec::new(),
             has_unstated_row: false,
@@ -220,8 +224,13 @@ impl UnitReader {
             };
             return Err(LineError { line: *line, kind });
         }
-        let has_named_column = self.heading.as_deref().is_some_and(has_other_subject)
-            && self.row_scales.iter().any(|&scale| scale != Scale::ONE);
+        let has_named_column = self.heading.as_deref().is_some_and(|heading| {
+            has_other_subject(heading)
+                || self
+                    .input_headings
+                    .iter()
+                    .any(|input| self.is_named_after(heading, input))
+        }) && self.row_scales.iter().any(|&scale| scale != Scale::ONE);
         let has_own_statement = has_heading || is_applied_in(Scope::Format);
         if self.scale.is_none() && !has_named_column
             || is_applied_in(Scope::Table)
@@ -240,6 +249,11 @@ impl UnitReader {
         }
     }
 
+    fn is_named_after(&self, heading: &str, amount_heading: &str) -> bool {
+        let subject = Subject::new(amount_heading, &self.input_headings);
+        subject.remove_from(heading).is_some()
+    }
+
     /// Returns whether the assigned column or one of `columns` is named after the amounts under
     /// `amount_heading`, as `loan_unit` is, and states a scale. `parser` has read the amounts.
     pub(super) fn has_own_column(
@@ -248,8 +262,10 @@ impl UnitReader {
         amount_heading: &str,
         parser: &DecimalParser,
     ) -> bool {
-        let is_own =
-            |heading: &str| has_other_subject(heading) && is_scale_heading(heading, amount_heading);
+        let is_own = |heading: &str| {
+            self.is_named_after(heading, amount_heading)
+                && is_scale_heading(heading, amount_heading)
+        };
         let has_scale = |value: &ColumnValue| {
             let cell = ScaleCell::classify_cell(Cell::new(&value.text, false), parser);
             cell.get_scale().is_some_and(|scale| scale != Scale::ONE)
@@ -393,16 +409,12 @@ fn has_other_subject(heading: &str) -> bool {
 /// Returns whether `heading` is like `amount_unit` or `reported_in`, or like `limit_unit` for the
 /// `amount_heading` `limit`, and unlike `business_unit`.
 pub(super) fn is_scale_heading(heading: &str, amount_heading: &str) -> bool {
-    let (heading, own_words) = (
-        normalize_heading(heading),
-        list_subject_words(amount_heading),
-    );
+    let [heading, amount_heading] = [heading, amount_heading].map(normalize_heading);
     let is_scale_word = |word| contains_word(SCALE_HEADINGS, word);
     let is_subject = |word: &str| {
         contains_word(AMOUNT_WORDS, word)
-            || own_words
-                .iter()
-                .any(|own| own == word.trim_end_matches('s'))
+            || iter_words(&amount_heading)
+                .any(|own| own.trim_end_matches('s') == word.trim_end_matches('s'))
     };
     (iter_words(&heading).any(is_scale_word) || iter_words(&heading).last() == Some("in"))
         && iter_words(&heading).all(|word| is_scale_word(word) || is_subject(word))

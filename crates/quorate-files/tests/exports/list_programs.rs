@@ -171,6 +171,9 @@ fn the_unit_or_sign_of_one_input_is_not_applied_to_another() {
         let (option, text) = case.split_once('|').unwrap();
         let options = match option.split_once('=') {
             Some(("sign", _)) => serde_json::json!({"column": option, "negative": "Cr"}),
+            Some(_) if option.starts_with("1000,") => {
+                serde_json::json!({"scale": "1000", "column": option[5..]})
+            }
             Some(_) => serde_json::json!({"column": option}),
             None => serde_json::json!({"scale": option}),
         };
@@ -231,6 +234,42 @@ fn the_unit_or_sign_of_one_input_is_not_applied_to_another() {
         ("1000|Trading book in EUR k\nID,loan,swap\nA,1,2", "[2000]"),
         ("1000|,EUR k,EUR\nID,loan,swap\nA,1,2", partial),
         ("1000|,EUR k,EUR k\nID,loan,swap\nA,1,2", "[2000]"),
+        (
+            "sign=exposure_sign,loan=exposure|ID,exposure,exposure_sign,swap\nA,1,Cr,2",
+            "has the signs of",
+        ),
+        (
+            "sign=loan_amount_sign,loan=loan_amount,swap=loan_value|ID,loan_amount,loan_amount_sign,loan_value\nA,1,Cr,2",
+            "has the signs of",
+        ),
+        (
+            "scale=exposure_unit,loan=exposure|ID,exposure,exposure_unit,swap\nA,1,EUR k,2",
+            partial,
+        ),
+        (
+            "1000,loan=exposure|Exposures in EUR thousands; swaps in EUR\nID,exposure,swap\nA,1,2",
+            partial,
+        ),
+        (
+            "1000,loan=exposure|Exposures and swaps in EUR thousands\nID,exposure,swap\nA,1,2",
+            "[2000]",
+        ),
+        (
+            "1000,loan=exposure|Exposure report in EUR thousands\nID,exposure,swap\nA,1,2",
+            "[2000]",
+        ),
+        (
+            "1000,loan=amount|All amounts in EUR thousands\nID,amount,swap\nA,1,2",
+            "[2000]",
+        ),
+        (
+            "1000|Loan, swap and fee amounts in EUR thousands\nID,loan,swap\nA,1,2",
+            "[2000]",
+        ),
+        (
+            "1000|\"Loan, swap and fee amounts in EUR thousands\"\nID,loan,swap\nA,1,2",
+            "[2000]",
+        ),
         ("1000|,thousands,units\nID,loan,swap\nA,1,2", partial),
         ("1000|,thousands,thousands\nID,loan,swap\nA,1,2", "[2000]"),
         (

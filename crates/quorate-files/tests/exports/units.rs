@@ -237,3 +237,18 @@ fn a_column_of_scales_has_either_factors_or_exponents() {
         read_amounts(text, json!({"column": format!("scale={heading}")}))
     });
 }
+
+#[test]
+fn a_column_of_text_does_not_narrow_a_title_about_all_amounts() {
+    let refusal = "in EUR thousands";
+    let cases = [
+        ("Counterparty exposures in EUR thousands", refusal),
+        ("Desk: Rates; all amounts in EUR thousands", refusal),
+    ];
+    assert_cases(&cases, |title| {
+        let text = format!(
+            "{title}\ncounterparty_id,exposure,unit,counterparty,desk\nA,1,EUR m,Ash,Rates\nB,7,,Birch,Rates\n"
+        );
+        read_amounts(text, json!({"column": "scale=unit"}))
+    });
+}

@@ -53,6 +53,7 @@ impl InputArguments {
             allow_empty: self.allow_empty,
             skip_unknown: self.skip_unknown,
             amount_name: None,
+            input_headings: Vec::new(),
         }
     }
 }
