@@ -17,3 +17,6 @@ Its sync lacked sources, and the retirement needed its vote. The model took both
 **Tests.** `parties_that_return_just_before_the_retirement_restore_a_quorum`, and the model's `first_stores_that_need_their_nonces_block_the_retirement` and `first_store_that_starts_before_its_nonce_decision_hides_a_lost_disk`.
 
 **Cost.** Such a store now needs 2t+1 old parties to start before the retirement, like every other step of a change. As a damaged one it needed t+1.
+
+**Follow-up.** Two models that read the fix noted that a marked store also started intact beside another store's decided nonce, which proves a rollback of its machine. It starts as damaged then, as it did
+before the fix. The model has no such rollback, and no test shows this case.

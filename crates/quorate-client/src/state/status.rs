@@ -172,24 +172,51 @@ pub(crate) async fn read_confirmed_status<E: Environment>(
     id: &JobId,
     deadline: Timestamp,
 ) -> Result<JobStatus, ClientError> {
-    let mut has_answer = false;
+    let status = client.get_status(id, deadline).await?;
+    match status.has_quorum || status.state >= JobState::Failed {
+        true => Ok(status),
+        false => {
+            wait_for_confirmed_status(client, &status.id, "reading the job's status", deadline)
+                .await
+        }
+    }
+}
+
+/// Repeats the request for the status of the occurrence or report `id` until a quorum confirms it.
+async fn wait_for_confirmed_status<E: Environment>(
+    client: &Client<E>,
+    id: &JobId,
+    activity: &'static str,
+    deadline: Timestamp,
+) -> Result<JobStatus, ClientError> {
+    let request = RequestBody::GetStatus(id.clone());
+    let mut exchange = Exchange::start_request(client, activity, request, deadline);
+    let mut last_answer_count = 0;
     loop {
-        let status = match client.get_status(id, deadline).await {
-            // The last repetition may have had no time for an answer.
-            Err(ClientError::Timeout { .. }) if has_answer => {
-                return Err(ClientError::LocalTimeout(
-                    "waiting for a quorum that knows the job's state",
-                ));
-            }
-            outcome => outcome?,
-        };
-        has_answer = true;
-        if status.has_quorum || status.state >= JobState::Failed {
+        let views = collect_repeated_answers(client, &mut exchange, &mut last_answer_count).await?;
+        if let Some(status) = merge_views(client, &views, id).filter(|status| status.has_quorum) {
             return Ok(status);
         }
-        let retry_at = client.compute_deadline(PAGE_RETRY_DELAY);
-        client.sleep_until(retry_at.min(deadline)).await;
+        for party in client.roster.get_parties().iter() {
+            exchange.repeat_request(party, PAGE_RETRY_DELAY);
+        }
     }
+}
+
+/// Collects the answers to one repetition of `exchange`. A timeout has the count of the previous one,
+/// since the last may have had no time for an answer.
+async fn collect_repeated_answers<E: Environment>(
+    client: &Client<E>,
+    exchange: &mut Exchange<'_, E>,
+    last_answer_count: &mut usize,
+) -> Result<JobViews, ClientError> {
+    let mut outcome = JobViews::collect_answers(client, exchange).await;
+    match &mut outcome {
+        Err(ClientError::Timeout { answer_count, .. }) => *answer_count = *last_answer_count,
+        Ok(views) => *last_answer_count = views.count_answers(),
+        Err(_) => {}
+    }
+    outcome
 }
 
 /// Returns the status of the job `id`. For a series, that is the occurrence that most parties name.
@@ -317,19 +344,9 @@ async fn has_finished_report<E: Environment>(
     let Ok((index, _)) = find_own_report(&job, client.member, name) else {
         return Ok(false);
     };
-    let request = RequestBody::GetStatus(id.with_report(Some(index)));
-    let mut exchange =
-        Exchange::start_request(client, "finding the last result", request, deadline);
-    loop {
-        let views = JobViews::collect_answers(client, &mut exchange).await?;
-        let status = merge_views(client, &views, &id.with_report(Some(index)));
-        if let Some(status) = status.filter(|status| status.has_quorum) {
-            return Ok(status.state == JobState::Finished);
-        }
-        for party in client.roster.get_parties().iter() {
-            exchange.repeat_request(party, PAGE_RETRY_DELAY);
-        }
-    }
+    let (id, activity) = (id.with_report(Some(index)), "finding the last result");
+    let status = wait_for_confirmed_status(client, &id, activity, deadline).await?;
+    Ok(status.state == JobState::Finished)
 }
 
 /// Returns a page, newest first, once a quorum confirms all of it or `is_sufficient` accepts it.
@@ -344,13 +361,7 @@ async fn read_page<E: Environment>(
     let mut exchange = Exchange::start_request(client, activity, request, deadline);
     let mut last_answer_count = 0;
     loop {
-        let mut outcome = JobViews::collect_answers(client, &mut exchange).await;
-        // The exchange counts only the answers to the latest repetition.
-        if let Err(ClientError::Timeout { answer_count, .. }) = &mut outcome {
-            *answer_count = last_answer_count;
-        }
-        let views = outcome?;
-        last_answer_count = views.count_answers();
+        let views = collect_repeated_answers(client, &mut exchange, &mut last_answer_count).await?;
         // A party that lags still has jobs as collecting which the others omit.
         let is_listed = |id: &&JobId| {
             filter.state != StateFilter::Collecting

@@ -299,3 +299,22 @@ fn a_workbook_that_calculates_with_displayed_values_is_not_compared_with_its_ope
     });
     assert_eq!(read_amounts(&bytes, json!({})), "[A 1001.00]");
 }
+
+/// LibreOffice calculates with displayed values on request, and does not save that setting.
+#[test]
+#[should_panic(expected = "is not the result of its formula")]
+fn a_value_that_was_calculated_from_displayed_operands_is_accepted() {
+    let mut workbook = Workbook::new();
+    let sheet = add_sheet(
+        &mut workbook,
+        "counterparty_id|exposure|rate\nA|=1000*C2->1080",
+    );
+    let format = Format::new().set_num_format("0.00");
+    sheet
+        .write_number_with_format(1, 2, 1.08456, &format)
+        .unwrap();
+    let bytes = edit_parts(&workbook.save_to_buffer().unwrap(), |text| {
+        text.replace(LIBRARY_ATTRIBUTES, "")
+    });
+    assert_eq!(read_amounts(bytes, json!({})), "[A 1080.00]");
+}

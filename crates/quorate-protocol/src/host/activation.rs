@@ -309,13 +309,16 @@ impl Activation {
         }
         let is_marked = matches!(state, Some(StoreState::First(_)));
         let is_first = self.has_unsealed_store && self.stored.as_ref()?.is_new;
+        // Another store's nonce shows that the mark is from a copy of an earlier state.
+        let is_only_store = is_marked && decision == Some(None);
         if is_first && !is_marked {
             self.start_write(vec![StoreState::First(self.new_nonce).encode_record()]);
         } else if nonce.is_none() {
             self.start_write(vec![StoreState::Pending(self.new_nonce).encode_record()]);
         } else if is_predecessor_retired && (is_marked || decision == Some(nonce)) {
             self.start_write(vec![StoreState::Active.encode_record()]);
-        } else if is_predecessor_retired || (decision? != nonce && !is_marked && !has_accepted_loss)
+        } else if is_predecessor_retired
+            || (decision? != nonce && !is_only_store && !has_accepted_loss)
         {
             self.start_write(vec![StoreState::Recovering.encode_record()]);
         } else if is_copied {
