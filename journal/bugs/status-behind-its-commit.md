@@ -23,3 +23,4 @@ The second cause was found by reading. The test has a set with a short and a lon
 **Cost.** Below quorum, the restatement of an unfinished occurrence times out and is not refused.
 
 **Follow-up.** Below quorum, the waiting restatement then reported that no party had answered, since its last repetition had no time left. It now has the count of the previous one: `a_restatement_below_quorum_does_not_say_that_no_party_has_answered`.
+With a timeout of a few seconds the count was still 0, because earlier requests had used it up. One request now reads the status from the start, and its error comes first: `a_restatement_below_quorum_counts_the_answers_with_any_timeout`.

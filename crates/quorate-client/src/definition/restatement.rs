@@ -43,7 +43,6 @@ pub(crate) async fn restate_occurrence<E: Environment>(
     options: RestatementOptions,
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
-    client.get_roster_status(deadline).await?;
     let names = get_bank_names(&client.roster, 0..client.roster.get_bank_count());
     let find_bank = |name: &String| {
         names
@@ -51,17 +50,23 @@ pub(crate) async fn restate_occurrence<E: Environment>(
             .position(|other| other == name)
             .map(BankId::from_index)
     };
-    let bank = find_bank(&options.bank)
-        .filter(|&bank| !client.roster.is_bank_removed(bank))
-        .ok_or_else(|| {
-            build_error(
-                "bank",
-                format!("{:?} is not a bank of the roster", options.bank),
-            )
-        })?;
-    let (job, status) = tokio::try_join!(
-        client.get_job(source, deadline),
-        read_confirmed_status(client, source, deadline)
+    let read_bank = async {
+        client.get_roster_status(deadline).await?;
+        find_bank(&options.bank)
+            .filter(|&bank| !client.roster.is_bank_removed(bank))
+            .ok_or_else(|| {
+                build_error(
+                    "bank",
+                    format!("{:?} is not a bank of the roster", options.bank),
+                )
+            })
+    };
+    // Parties without a quorum answer only the status, so its timeout counts those that run.
+    let (status, bank, job) = tokio::try_join!(
+        biased;
+        read_confirmed_status(client, source, deadline),
+        read_bank,
+        client.get_job(source, deadline)
     )?;
     if job.instance.definition.signer != client.member {
         return Err(Refusal::NotCreator(source.clone()).into());

@@ -166,23 +166,21 @@ pub(crate) async fn read_status<E: Environment>(
     Ok(status)
 }
 
-/// Like [`read_status`], but waits until the job has ended or a quorum confirms that it has not.
+/// Like [`read_status`], but waits until an occurrence has ended or a quorum confirms that it has not.
 pub(crate) async fn read_confirmed_status<E: Environment>(
     client: &Client<E>,
     id: &JobId,
     deadline: Timestamp,
 ) -> Result<JobStatus, ClientError> {
-    let status = client.get_status(id, deadline).await?;
-    match status.has_quorum || status.state >= JobState::Failed {
-        true => Ok(status),
-        false => {
-            wait_for_confirmed_status(client, &status.id, "reading the job's status", deadline)
-                .await
+    match id.get_occurrence() {
+        Some(_) => {
+            wait_for_confirmed_status(client, id, "reading the job's status", deadline).await
         }
+        None => client.get_status(id, deadline).await,
     }
 }
 
-/// Repeats the request for the status of the occurrence or report `id` until a quorum confirms it.
+/// Repeats the request for the status of the occurrence or report `id` until it has ended, or a quorum confirms that it has not.
 async fn wait_for_confirmed_status<E: Environment>(
     client: &Client<E>,
     id: &JobId,
@@ -194,7 +192,9 @@ async fn wait_for_confirmed_status<E: Environment>(
     let mut last_answer_count = 0;
     loop {
         let views = collect_repeated_answers(client, &mut exchange, &mut last_answer_count).await?;
-        if let Some(status) = merge_views(client, &views, id).filter(|status| status.has_quorum) {
+        if let Some(status) = merge_views(client, &views, id)
+            .filter(|status| status.has_quorum || status.state >= JobState::Failed)
+        {
             return Ok(status);
         }
         for party in client.roster.get_parties().iter() {

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use quorate_client::{JobState, Policy};
+use quorate_client::{JobState, Policy, RestatementOptions};
 use quorate_engine::engine::Message::{Job as JobMessage, Progress};
 use quorate_protocol::message::Message;
 
@@ -99,4 +99,28 @@ async fn a_restatement_below_quorum_does_not_say_that_no_party_has_answered() {
         .unwrap_err();
     assert_eq!(error.get_exit_status(), 3, "{error}");
     assert!(!error.to_string().contains("0 parties"), "{error}");
+}
+
+/// The timeout may expire just after the first request for the status has ended.
+#[tokio::test(start_paused = true)]
+async fn a_restatement_below_quorum_counts_the_answers_with_any_timeout() {
+    let cluster = Cluster::start_default().await;
+    create_series(&cluster, None).await;
+    sleep_seconds(1).await;
+    cluster.stop_parties(2..4);
+    let (desk, source) = (&cluster.desk, "hourly@1".parse().unwrap());
+    for timeout_milliseconds in (1000..=6000).step_by(50) {
+        let options = RestatementOptions {
+            new_id: "fix".parse().unwrap(),
+            bank: "bank-01".to_owned(),
+            deadline: None,
+        };
+        let deadline = desk.compute_deadline(Duration::from_millis(timeout_milliseconds));
+        let outcome = desk.restate_occurrence(&source, options, deadline).await;
+        let message = outcome.unwrap_err().to_string();
+        assert!(
+            message.contains(": 2 parties answered"),
+            "timeout of {timeout_milliseconds} ms: {message}"
+        );
+    }
 }
