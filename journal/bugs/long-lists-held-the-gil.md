@@ -6,8 +6,9 @@
 
 **Cause.** The native method returned a `Vec`, which is converted in one step. Reports did the same.
 
-**Fix.** They return an iterator that converts one row per call. Python switches threads between two rows. Its garbage collector still pauses them.
+**Fix.** They return an iterator that converts one row per call. Python switches threads between two rows.
+The garbage collector still paused them for 0.45 s, since it keeps visiting a named tuple, unlike a plain one. The rows have only strings and numbers, so they are now untracked.
 
-**Rejected.** Batches would need a second loop in Python, and a batch size.
+**Rejected.** `gc.disable` or `gc.freeze` would change the caller's process. Batches would need a second loop in Python, and a batch size.
 
-**Test.** `test_a_long_list_is_returned_without_a_conversion_that_holds_the_gil`. **Cost.** One call per row.
+**Test.** `test_a_long_list_is_returned_without_a_conversion_that_holds_the_gil`, `test_the_garbage_collector_does_not_visit_the_rows_of_a_list_or_a_report`. **Cost.** Two calls per row.

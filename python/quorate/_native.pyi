@@ -1,12 +1,13 @@
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import timedelta
-from typing import Any, TypeAlias, final
+from typing import Any, TypeAlias, TypeVar, final
 
 from quorate._tables import ArrayTable, CounterpartyTable, ExposureTable
 
 _Path: TypeAlias = str | os.PathLike[str]
 _Outputs: TypeAlias = list[tuple[str, list[int], int, bytes]]
+_Row = TypeVar("_Row", bound=tuple[object, ...])
 
 __all__ = [
     "VERSION",
@@ -17,6 +18,7 @@ __all__ = [
     "Tokens",
     "matches_column",
     "stop_runtime",
+    "untrack_row",
     "verify_documents",
 ]
 
@@ -27,6 +29,7 @@ def verify_documents(
     documents: Sequence[bytes | _Path], roster_path: _Path, input: bytes | _Path | None
 ) -> str: ...
 def matches_column(heading: str, name: str) -> bool: ...
+def untrack_row(row: _Row) -> _Row: ...
 
 @final
 class Cells:

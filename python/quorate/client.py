@@ -339,7 +339,7 @@ class Client:
     ) -> list[Counterparty]:
         """Downloads the counterparty list of a job."""
         rows = self._get_client().get_counterparties(job_id, self._format_timeout(timeout))
-        return [Counterparty(*row) for row in rows]
+        return [_native.untrack_row(Counterparty(*row)) for row in rows]
 
     def get_status(self, job_id: str, *, timeout: Duration | None = None) -> JobStatus:
         """Returns the state and the progress of a job."""
@@ -444,7 +444,7 @@ def _build_report(report: str | None, rows: Iterable[tuple[Any, ...]], fields: s
     report_rows, limits, missing = [], {}, {}
     for rank, counterparty_id, name, total, limit, missing_banks in rows:
         amount = None if total is None else Decimal(total)
-        report_rows.append(ReportRow(rank, counterparty_id, name, amount))
+        report_rows.append(_native.untrack_row(ReportRow(rank, counterparty_id, name, amount)))
         if limit is not None:
             limits[counterparty_id] = Decimal(limit)
         if missing_banks:

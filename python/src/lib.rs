@@ -22,6 +22,7 @@ mod _native {
         builder::Builder,
         client::Client,
         program::Program,
+        rows::untrack_row,
         runtime::stop_runtime,
         tables::{Cells, matches_column},
         tokens::Tokens,

@@ -2,6 +2,7 @@
 
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 
 type ConvertNextRow = dyn FnMut(Python<'_>) -> Option<PyResult<Py<PyAny>>> + Send + Sync;
 
@@ -28,4 +29,15 @@ impl Rows {
     fn __next__(&mut self, python: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
         (self.0)(python).transpose()
     }
+}
+
+/// Returns `row`, which the garbage collector then skips. The collector holds the GIL while it visits all
+/// objects, and by itself skips no subclass of `tuple`. `row` must have no field that can refer to it.
+#[pyfunction]
+#[allow(unsafe_code)]
+pub(crate) fn untrack_row(row: Bound<'_, PyTuple>) -> Bound<'_, PyTuple> {
+    // SAFETY: `row` is a live object of a type with garbage collection, and the thread is attached.
+    // The function accepts an object that is untracked already.
+    unsafe { pyo3::ffi::PyObject_GC_UnTrack(row.as_ptr().cast()) };
+    row
 }

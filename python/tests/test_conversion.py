@@ -1,5 +1,6 @@
 """Python's values are converted exactly if their type is known, and refused otherwise."""
 
+import gc
 import io
 import sys
 from datetime import date
@@ -201,6 +202,15 @@ def test_a_long_list_is_returned_without_a_conversion_that_holds_the_gil(clients
     rows = desk._get_client().get_counterparties("long-list", "5min")
     assert sys.getallocatedblocks() - block_count < row_count / 10
     assert len(list(rows)) == row_count
+
+
+def test_the_garbage_collector_does_not_visit_the_rows_of_a_list_or_a_report(clients):
+    desk, *banks = clients
+    desk.create_report("untracked", ["A", "B"])
+    for bank in banks:
+        bank.submit_exposures("untracked", {"A": 5, "B": 7})
+    rows = [*desk.get_counterparties("untracked"), *desk.get_report("untracked", wait=True).rows]
+    assert [gc.is_tracked(row) for row in rows] == [False] * 4
 
 
 @pytest.mark.parametrize("values", [[True, False], np.array([True, False]), [np.True_, Decimal(0)]])
