@@ -299,6 +299,13 @@ pub enum EventKind {
         /// The banks of the new roster.
         banks: Vec<BankId>,
     },
+    /// The creator has signed the fewest inputs of a job, which stay when t falls.
+    MinimumSigned {
+        /// The job.
+        job: String,
+        /// The number of inputs.
+        bank_count: usize,
+    },
     /// An occurrence carries the inputs of this many earlier ones.
     InputAgeLimited {
         /// The occurrence.

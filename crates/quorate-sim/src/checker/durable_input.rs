@@ -58,11 +58,12 @@ pub(super) fn check_jobs(history: &History, jobs: &Jobs) -> Vec<String> {
             .iter()
             .any(|period| Some(period.start) <= job.ended_at && job.created_at <= Some(period.end));
         let lifetime = job.created_at.unwrap_or_default()..job.closed_at.unwrap_or(Duration::MAX);
+        // The workload asks for no minimum, so its creator signs t+2 of the roster that it knows.
+        let signed_minimum = (job.signed_minimum)
+            .min(find_max_threshold(history, Duration::ZERO..lifetime.start) + 2);
+        let required_count = signed_minimum.max(find_max_threshold(history, lifetime) + 2);
         if let Some(reason) = job.failure
-            && saved_times.len()
-                >= job
-                    .restatement
-                    .map_or(find_max_threshold(history, lifetime) + 2, |_| 1)
+            && saved_times.len() >= job.restatement.map_or(required_count, |_| 1)
             && !may_exhaust_attempts
             && !lacks_removed_bank(reason)
             && !job.may_be_cancelled

@@ -29,6 +29,8 @@ pub(super) struct JobRecord<'a> {
     pub late_files: BTreeMap<BankId, (InputSeed, Option<&'a str>)>,
     /// The maximum input age in periods, if the history states it.
     pub max_age_period_count: Option<u32>,
+    /// The fewest inputs that the creator has signed, or 0.
+    pub signed_minimum: usize,
     pub plans: BTreeSet<PlanDigest>,
     pub lists: BTreeSet<ListVariant>,
     /// The source and the correcting bank of a restatement.
@@ -173,6 +175,9 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
                     .or_default()
                     .input_sources
                     .insert(*bank, source_job);
+            }
+            EventKind::MinimumSigned { job, bank_count } => {
+                jobs.entry(job).or_default().signed_minimum = *bank_count;
             }
             EventKind::InputAgeLimited { job, period_count } => {
                 jobs.entry(job).or_default().max_age_period_count = Some(*period_count);

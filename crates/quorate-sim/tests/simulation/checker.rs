@@ -570,3 +570,43 @@ fn a_higher_threshold_excuses_a_failure_only_during_its_epoch() {
         assert_eq!(check_submissions(3, events), expected);
     }
 }
+
+#[test]
+fn a_signed_minimum_excuses_a_failure_only_if_an_earlier_threshold_explains_it() {
+    for (earlier_threshold, bank_count, is_excused) in [(2, 4, true), (2, 3, false), (1, 4, false)]
+    {
+        let job = "series@2".to_owned();
+        let creation = EventKind::JobCreated {
+            job: job.clone(),
+            deadline: Duration::from_secs(600),
+            no_fault_time: None,
+        };
+        let minimum = EventKind::MinimumSigned {
+            job: job.clone(),
+            bank_count,
+        };
+        let failure = EventKind::JobFailed {
+            job: job.clone(),
+            reason: "test".into(),
+        };
+        let mut events = vec![
+            build_epochs(1, &[(earlier_threshold, 0..5)]),
+            build_epochs(2, &[(1, 0..4)]),
+            (3, creation),
+            (3, minimum),
+            (5, failure),
+        ];
+        for bank in 0..3 {
+            for (seconds, mut kind) in build_submission(4, bank, 1, SubmitOutcome::Saved) {
+                if let EventKind::SubmitStarted(submission)
+                | EventKind::SubmitEnded(submission, _) = &mut kind
+                {
+                    submission.job = job.clone();
+                }
+                events.push((seconds, kind));
+            }
+        }
+        let properties = check_submissions(0, events);
+        assert_eq!(properties.contains(&Property::DurableInput), !is_excused);
+    }
+}
