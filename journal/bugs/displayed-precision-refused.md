@@ -12,5 +12,6 @@
 
 **Cost.** An edit of such a workbook is not detected.
 
-**Open.** That covers workbooks with the attribute, as Excel saves them. LibreOffice 7.4 omits it, so the finder's own workbook is still refused: `a_value_that_was_calculated_from_displayed_operands_is_accepted`.
-A fix would evaluate a contradicted formula again with each operand rounded to its format. The comparison stays, since it prevents wrong amounts and a control total overrides it.
+**LibreOffice.** Version 7.4 omits the attribute, so the finder's own workbook was still refused. In a workbook that names LibreOffice as its application, a contradicted formula is now
+computed again with each operand rounded to its format, and either result is accepted. Other workbooks keep the exact comparison. Tests: `a_value_that_was_calculated_from_displayed_operands_is_accepted`
+and `displayed_operands_explain_no_other_outdated_value`. An edit of such a workbook that leaves every displayed digit unchanged gives the same bytes as that setting, and is not detected.

@@ -97,7 +97,7 @@ impl ScaleCell {
                 Some(scale) => Self::Unit(scale),
                 None => Self::OtherNumber,
             },
-            [] => match Scale::parse_text(cell.text) {
+            [] => match Scale::parse_text(cell.text).or_else(|| Scale::parse_multiple(cell.text)) {
                 _ if matches!(cell.text, "" | "-") => Self::Unstated,
                 _ if cell.text == "B" => Self::Unit(Scale(9)),
                 Some(Scale::ONE) if is_currency_only() => Self::Unstated,
@@ -196,6 +196,26 @@ impl Scale {
                 .or_else(|| Self::find_statement(&text)),
             _ => None,
         }
+    }
+
+    /// Parses text that is nothing but a multiple of a unit, such as `EUR 100k`. Outside a column of
+    /// units, that is a quantity.
+    pub(crate) fn parse_multiple(text: &str) -> Option<Self> {
+        if text.len() > MAX_EXAMINED_BYTES || text.contains(['-', '\u{2212}']) {
+            return None;
+        }
+        let text = normalize_text(text);
+        let tokens = split_tokens(&text);
+        let words = (tokens.iter().map(|token| token.text))
+            .filter(|word| !is_currency(word) && !contains_word(INTRODUCTIONS, word));
+        let [multiple, word] = Vec::from_iter(words)[..] else {
+            return None;
+        };
+        let multiple = parse_factor(multiple).or_else(|| find_word(&MULTIPLES, multiple))?;
+        let unit = parse_word(word).or_else(|| Some(split_compound(word)?.1))?;
+        let exponent = multiple.0 + unit.0;
+        (multiple.0 >= 0 && unit.0 >= 3 && exponent <= 9 && !text.contains(".1"))
+            .then_some(Self(exponent))
     }
 
     /// Returns the first of [`Self::list_statements`].

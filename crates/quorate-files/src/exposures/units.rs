@@ -310,6 +310,9 @@ pub(super) fn check_scale_column(
     let has_scale_heading = is_scale_heading(&column.heading, amount_heading);
     let has_quantities = has_quantity_heading
         && values.iter().any(|value| {
+            if Scale::parse_multiple(&value.text).is_some() {
+                return !is_unit_multiple(column, value);
+            }
             matches!(trim_decimal_zeros(&value.text).parse(), Ok(2..1000u32))
                 || get_scale(value).is_some_and(|scale| !scale.is_customary())
         });
@@ -340,6 +343,11 @@ pub(super) fn check_scale_column(
     })
 }
 
+/// Returns whether `value` of `column` is a unit like `EUR 100k`. Under `denomination`, that is the size of a bond.
+fn is_unit_multiple(column: &OtherColumn, value: &ColumnValue) -> bool {
+    Scale::parse_multiple(&value.text).is_some() && !matches_column(&column.heading, "denomination")
+}
+
 /// Returns the currencies in `column`, if it has only units and they are those of the amounts.
 pub(super) fn list_unit_currencies(
     column: &OtherColumn,
@@ -350,7 +358,9 @@ pub(super) fn list_unit_currencies(
         !is_minor_unit(&value.text) && Scale::find_statement(&value.text).is_some()
     };
     // A rarer code alone may name a business unit.
-    let is_unit = |value: &ColumnValue| Scale::parse_text(&value.text).is_some();
+    let is_unit = |value: &ColumnValue| {
+        Scale::parse_text(&value.text).is_some() || is_unit_multiple(column, value)
+    };
     let has_units = (is_scale_heading(&column.heading, amount_heading)
         || !has_other_subject(&column.heading) && values.clone().any(has_scale))
         && values.clone().any(is_unit)

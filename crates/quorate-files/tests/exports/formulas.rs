@@ -300,21 +300,43 @@ fn a_workbook_that_calculates_with_displayed_values_is_not_compared_with_its_ope
     assert_eq!(read_amounts(&bytes, json!({})), "[A 1001.00]");
 }
 
+/// Reads a workbook of `application` whose `amount` is 1000 times a rate of 1.08456 in `rate_format`.
+fn read_converted_amount(application: &str, rate_format: &str, amount: &str) -> String {
+    let mut workbook = Workbook::new();
+    let rows = format!("counterparty_id|exposure|rate\nA|=1000*C3->{amount}\nB|1");
+    let format = Format::new().set_num_format(rate_format);
+    (add_sheet(&mut workbook, &rows).write_number_with_format(2, 2, 1.08456, &format)).unwrap();
+    let bytes = edit_parts(&workbook.save_to_buffer().unwrap(), |text| {
+        (text.replace(LIBRARY_ATTRIBUTES, ""))
+            .replace(r#"appName="xl""#, &format!(r#"appName="{application}""#))
+    });
+    read_amounts(bytes, json!({}))
+}
+
 /// LibreOffice calculates with displayed values on request, and does not save that setting.
 #[test]
-#[should_panic(expected = "is not the result of its formula")]
 fn a_value_that_was_calculated_from_displayed_operands_is_accepted() {
-    let mut workbook = Workbook::new();
-    let sheet = add_sheet(
-        &mut workbook,
-        "counterparty_id|exposure|rate\nA|=1000*C2->1080",
-    );
-    let format = Format::new().set_num_format("0.00");
-    sheet
-        .write_number_with_format(1, 2, 1.08456, &format)
-        .unwrap();
-    let bytes = edit_parts(&workbook.save_to_buffer().unwrap(), |text| {
-        text.replace(LIBRARY_ATTRIBUTES, "")
-    });
-    assert_eq!(read_amounts(bytes, json!({})), "[A 1080.00]");
+    for (rate_format, amount) in [("0.00", "1080"), ("#,##0.000", "1085"), ("0%", "1080")] {
+        assert_eq!(
+            read_converted_amount("Calc", rate_format, amount),
+            format!("[A {amount}.00, B 1.00]")
+        );
+    }
+}
+
+#[test]
+fn displayed_operands_explain_no_other_outdated_value() {
+    for (application, rate_format, amount) in [
+        ("xl", "0.00", "1080"),
+        ("Calc", "0.00", "1090"),
+        ("Calc", "0.000", "1080"),
+        ("Calc", "General", "1080"),
+        ("Calc", "0.0%", "1080"),
+    ] {
+        let refusal = read_converted_amount(application, rate_format, amount);
+        assert!(
+            refusal.contains("is not the result of its formula"),
+            "{application}, {rate_format}: {refusal}"
+        );
+    }
 }

@@ -141,6 +141,41 @@ fn a_column_of_units_is_refused_until_an_option_applies_or_dismisses_it() {
 }
 
 #[test]
+fn a_column_of_units_may_have_a_multiple_of_a_unit() {
+    let build_text = |heading: &str, cell: &str| {
+        format!("counterparty_id,exposure,{heading}\nA,1250,{cell}\nB,75,{cell}\n")
+    };
+    for (cell, expected) in [
+        ("EUR 100k", "[A 125000000.00, B 7500000.00]"),
+        ("100K", "[A 125000000.00, B 7500000.00]"),
+        ("10 thousand", "[A 12500000.00, B 750000.00]"),
+        ("ten thousand EUR", "[A 12500000.00, B 750000.00]"),
+        ("€1m", "[A 1250000000.00, B 75000000.00]"),
+    ] {
+        for heading in ["unit", "scale", "amount_unit"] {
+            let text = build_text(heading, cell);
+            let refusal = read_amounts(&text, json!({}));
+            let remedy = format!("pass --column scale={heading} ");
+            assert!(refusal.contains(&remedy), "{text}: {refusal}");
+            let options = json!({"column": format!("scale={heading}")});
+            assert_eq!(read_amounts(&text, options), expected, "{text}");
+        }
+    }
+    for (heading, cell) in [
+        ("denomination", "EUR 100k"),
+        ("denomination", "USD 1m"),
+        ("tenor", "1M"),
+        ("threshold", "EUR 100k"),
+        ("unit", "250k"),
+        ("unit", "1A"),
+        ("unit", "10 B"),
+    ] {
+        let text = build_text(heading, cell);
+        assert_eq!(read_amounts(&text, json!({})), AMOUNTS, "{text}");
+    }
+}
+
+#[test]
 fn text_that_resembles_a_unit_is_ignored() {
     let titles = "Bank of Thousand Oaks|Branch in Thousand Oaks|Exposures above EUR 5 million|Limits over €10m|\
         Threshold: 500 TEUR|Loans above EUR 1,000|40,000 counterparties|Amounts in EUR|M&T Bank|Portfolio B|\

@@ -43,6 +43,8 @@ pub(super) struct Evaluator<'a> {
     /// The formulas among the cells that have been read, with their saved values.
     pub(super) read_formulas: Vec<(Location, Formula, Value)>,
     pub(super) has_read_content: bool,
+    /// Whether each operand counts as it is displayed.
+    pub(super) has_displayed_precision: bool,
     /// The largest absolute value so far.
     pub(super) magnitude: f64,
 }
@@ -67,6 +69,7 @@ impl<'a> Evaluator<'a> {
             remaining_step_count,
             read_formulas: Vec::new(),
             has_read_content: false,
+            has_displayed_precision: false,
             magnitude: 0.0,
         }
     }
@@ -260,6 +263,7 @@ impl<'a> Evaluator<'a> {
                 values.push(self.read_operand(sheet_index, cell.column_index, &operand)?);
             }
         } else if (sheet_index, first) == (row.sheet_index, last)
+            && !self.has_displayed_precision
             && let Some(&number) = row.first_numbers.get(&first)
         {
             values.push(Value::Number(number));
@@ -287,7 +291,15 @@ impl<'a> Evaluator<'a> {
             let location = (sheet_index, (column_index, operand.line));
             self.read_formulas.push((location, formula, value.clone()));
         }
-        Some(value)
+        let styles = &self.sheets.workbook.styles;
+        match (&value, operand.style_index) {
+            (&Value::Number(number), Some(index)) if self.has_displayed_precision => Some(
+                styles
+                    .round_as_displayed(index, number)
+                    .map_or(value, Value::Number),
+            ),
+            _ => Some(value),
+        }
     }
 }
 

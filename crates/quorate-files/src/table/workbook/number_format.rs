@@ -180,12 +180,25 @@ fn fill_placeholder(character: char, digits: &mut impl Iterator<Item = char>) ->
     }
 }
 
+/// Returns how many decimal places of a value the format `code` displays, if it is a pattern or a percentage.
+fn count_places(code: &str) -> Option<i32> {
+    let NumberFormat::Pattern(pattern) = NumberFormat::parse_code(&code.replace('%', "")) else {
+        return None;
+    };
+    let place_count = (pattern.fraction.unwrap_or_default().matches(PLACEHOLDERS)).count();
+    let is_percentage = NumberFormat::parse_code(code) == NumberFormat::Other;
+    let is_general = code.to_lowercase().contains("general");
+    (!is_general).then_some(place_count as i32 + 2 * i32::from(is_percentage))
+}
+
 /// The number format of each cell style.
 #[derive(Default)]
 pub(super) struct Styles {
     custom_formats: HashMap<u32, NumberFormat>,
     /// What a format says about an amount, by the ID of the format.
     labels: HashMap<u32, FormatLabels>,
+    /// The decimal places of a value that a format displays, by the ID of the format.
+    place_counts: HashMap<u32, i32>,
     format_ids: Vec<u32>,
 }
 
@@ -207,6 +220,7 @@ impl Styles {
                     styles.format_ids.push(id);
                 } else if let Some(code) = child.get_attribute("formatCode")? {
                     styles.labels.insert(id, FormatLabels::parse_code(&code));
+                    (styles.place_counts).extend(count_places(&code).map(|count| (id, count)));
                     styles
                         .custom_formats
                         .insert(id, NumberFormat::parse_code(&code));
@@ -219,6 +233,13 @@ impl Styles {
 
     pub(super) fn get_labels(&self, style_index: usize) -> Option<&FormatLabels> {
         self.labels.get(self.format_ids.get(style_index)?)
+    }
+
+    /// Rounds `number` to the decimal places that the style at `style_index` displays, if they are known.
+    pub(super) fn round_as_displayed(&self, style_index: usize, number: f64) -> Option<f64> {
+        let factor = 10f64.powi(*self.place_counts.get(self.format_ids.get(style_index)?)?);
+        // 1.005 is displayed as 1.01, although its binary value is lower.
+        Some((number * factor * (1.0 + 4.0 * f64::EPSILON)).round() / factor)
     }
 
     pub(super) fn get_format(&self, style_index: usize) -> &NumberFormat {

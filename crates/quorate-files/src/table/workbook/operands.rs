@@ -80,6 +80,8 @@ pub(super) struct Operand {
     /// `None` if the value is unknown.
     pub(super) value: Option<Value>,
     pub(super) formula: Option<Formula>,
+    /// The style of a number.
+    pub(super) style_index: Option<usize>,
 }
 
 impl Operand {
@@ -89,6 +91,7 @@ impl Operand {
             line,
             value: Value::from_cell(cell).filter(|_| cell.origin != Origin::ZeroFormula),
             formula: cell.formula.clone(),
+            style_index: cell.style_index,
         }
     }
 
@@ -98,6 +101,7 @@ impl Operand {
             line,
             value: None,
             formula: None,
+            style_index: None,
         }
     }
 }

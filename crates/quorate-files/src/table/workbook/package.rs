@@ -94,6 +94,8 @@ pub(super) struct Workbook {
     pub(super) is_iterative: bool,
     /// Whether formulas are calculated with the displayed precision of each cell.
     pub(super) has_displayed_precision: bool,
+    /// Whether LibreOffice has saved the workbook, which omits that setting.
+    pub(super) may_have_displayed_precision: bool,
     /// The formula of each defined name, by lower-case name and by the index of the sheet that is its scope.
     names: HashMap<(String, Option<usize>), String>,
 }
@@ -194,6 +196,10 @@ impl<'a> Package<'a> {
         let mut sheet_count = 0;
         while let Some(element) = reader.read_element()? {
             match element.get_name() {
+                "fileVersion" => {
+                    workbook.may_have_displayed_precision =
+                        element.get_attribute("appName")?.as_deref() == Some("Calc")
+                }
                 "workbookPr" => {
                     workbook.has_1904_epoch |= element.parse_flag("date1904")? == Some(true)
                 }

@@ -53,11 +53,19 @@ impl<'a> SavedValueCheck<'a> {
             if !checked_cells.insert(location) {
                 continue;
             }
-            let mut evaluator =
-                Evaluator::new(&self.sheets, row, sheet_index, self.remaining_step_count);
-            let result = compute_result(&mut evaluator, &mut self.resolver, &formula, location);
-            self.remaining_step_count = evaluator.remaining_step_count;
-            if result.is_some_and(|result| is_contradiction(&result, &saved, evaluator.magnitude)) {
+            let mut is_contradicted = |has_displayed_precision| {
+                let mut evaluator =
+                    Evaluator::new(&self.sheets, row, sheet_index, self.remaining_step_count);
+                evaluator.has_displayed_precision = has_displayed_precision;
+                let result = compute_result(&mut evaluator, &mut self.resolver, &formula, location);
+                self.remaining_step_count = evaluator.remaining_step_count;
+                pending.append(&mut evaluator.read_formulas);
+                result.map(|result| is_contradiction(&result, &saved, evaluator.magnitude))
+            };
+            if is_contradicted(false) == Some(true)
+                && !(self.sheets.workbook.may_have_displayed_precision
+                    && is_contradicted(true) == Some(false))
+            {
                 let (name, cell) = (
                     &self.sheets.workbook.sheets[sheet_index].name,
                     format_position(position),
@@ -67,7 +75,6 @@ impl<'a> SavedValueCheck<'a> {
                     false => format!("{cell} in the sheet {name:?}"),
                 });
             }
-            pending.append(&mut evaluator.read_formulas);
         }
         None
     }
