@@ -70,7 +70,7 @@ pub struct Progress {
     pub retained: Option<Position>,
     /// With dealt randomness, whether the party can continue in `attempt`.
     pub readiness: Readiness,
-    /// With dealt randomness, whether the party has been able to compute the job since it started.
+    /// With dealt randomness, whether the party has been able to compute the job since it started, and since the job was last queued.
     pub has_joined: bool,
     /// The peers with which the party has a chunked transfer of the plan. It is set only in messages, and
     /// a change causes no announcement.

@@ -16,7 +16,7 @@ use crate::engine::context::Context;
 const RANK_LEAD_LAYER_COUNT: u64 = 10;
 
 /// Due jobs share the memory of one stage once they have competed for it this long.
-const TIME_SHARING_DELAY: Duration = Duration::from_secs(10);
+pub(super) const TIME_SHARING_DELAY: Duration = Duration::from_secs(10);
 /// Replaying a larger stage for each of its layers would take longer than the hops that it overlaps.
 const MAX_SHARED_STAGE_BYTES: usize = 8 << 20;
 
@@ -182,11 +182,13 @@ impl Scheduler {
             let is_admitted =
                 demand.is_some_and(|demand| context.engine.memory.admit_stage(demand));
             let position = job.state.assignment.position;
-            if !is_admitted
-                && (demand.is_some() || context.engine.memory.is_preparation_waiting(position.job))
-            {
+            let is_waiting = !is_admitted
+                && (demand.is_some() || context.engine.memory.is_preparation_waiting(position.job));
+            if is_waiting {
                 job.state.postpone_rank(context.get_wall_time());
             }
+            job.state.waiting_since =
+                is_waiting.then(|| job.state.waiting_since.unwrap_or(context.now));
             if is_admitted != job.state.is_admitted {
                 job.set_admitted(context, is_admitted);
                 job.advance_state(context);

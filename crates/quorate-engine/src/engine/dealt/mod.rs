@@ -156,7 +156,9 @@ impl RandomnessMode for DealtMode {
         let (handoff, pool) = (&mut self.handoff, &self.pool);
         match event {
             ModeEvent::Tick { is_first } => {
-                job.has_joined = job.has_joined || self.can_compute(context, job);
+                // A restarted peer cannot rejoin a queued job, so it must not wait for that.
+                job.has_joined = !job.is_queued(context.now)
+                    && (job.has_joined || self.can_compute(context, job));
                 return self.handle_tick(context, job, is_first);
             }
             ModeEvent::EpochEnding => self.epochs.count_change(context, job),

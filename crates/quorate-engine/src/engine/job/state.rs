@@ -23,6 +23,7 @@ use crate::engine::error::AttemptError;
 use crate::engine::outcome::OutcomeAgreement;
 use crate::engine::progress::{Position, Progress, Readiness};
 use crate::engine::resources::JobContext;
+use crate::engine::scheduler::TIME_SHARING_DELAY;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::job_order::compute_order_rank;
 use crate::preparation::PackedProgress;
@@ -66,6 +67,8 @@ pub struct JobState {
     pub is_verifying_snapshot: bool,
     /// See [`Progress::has_joined`].
     pub has_joined: bool,
+    /// The time from which the job has waited for memory without interruption.
+    pub waiting_since: Option<Timestamp>,
 
     /// Whether the job was due long before this party started it.
     is_old: bool,
@@ -153,6 +156,7 @@ impl JobState {
             is_admitted: false,
             is_verifying_snapshot: false,
             has_joined: false,
+            waiting_since: None,
 
             is_old: context.get_wall_time() - assignment.due_at > OLD_JOB_AGE,
             grant: None,
@@ -233,6 +237,11 @@ impl JobState {
         if is_unstarted && self.rank_per_layer > 0 {
             self.assignment.due_at = self.assignment.due_at.max(now);
         }
+    }
+
+    /// Returns whether the job waits behind others, and does not merely share their memory in turns.
+    pub(crate) fn is_queued(&self, now: Timestamp) -> bool {
+        (self.waiting_since).is_some_and(|time| now - time >= TIME_SHARING_DELAY)
     }
 
     pub(crate) fn get_channel(&self) -> Channel {

@@ -110,3 +110,50 @@ fn a_job_on_a_bare_quorum_continues_while_restarts_wait_only_for_readiness() {
     };
     restart.assert_bounded_delay();
 }
+
+#[test]
+#[ignore = "second tier"]
+fn a_job_that_has_started_and_is_queued_again_does_not_delay_readiness() -> TestResult {
+    const SMALL_JOB_COUNT: usize = 32;
+    const DEADLINE: Duration = Duration::from_secs(15);
+    let mut config = build_config(4);
+    config.latency = Duration::from_millis(50)..=Duration::from_millis(50);
+    config.engine.memory_budget_bytes = 1;
+    let mut simulation = start_cluster(config, 0)?;
+    let mut start_job = |id: &str, counterparty_count, deadline| {
+        let shape = ReportShape {
+            counterparty_count,
+            top_count: 5,
+        };
+        let mut job = JobScript::new(id, shape, BankSet::with_all(4).iter());
+        job.submissions.pop();
+        simulation.start_job(JobScript { deadline, ..job });
+    };
+    // The large job starts first, and then yields to the small ones.
+    start_job("large", 40_000, DEADLINE);
+    for index in 0..SMALL_JOB_COUNT {
+        let deadline = DEADLINE + Duration::from_millis(700);
+        start_job(&format!("small-{index}"), 24, deadline);
+    }
+    let has_started = |simulation: &Simulation| {
+        simulation.count_events(|kind| matches!(kind, EventKind::SegmentConsumed { .. })) > 0
+    };
+    simulation.run_until("a job starts", TIMEOUT, has_started)?;
+    let statistics = simulation.get_statistics(PartyId(1)).expect("it runs");
+    assert_eq!(statistics.engine.running_job_count, 1);
+    simulation.run_until("a job finishes", TIMEOUT, |simulation| {
+        simulation.count_results() > 0
+    })?;
+    let outage = simulation.start_fault(FaultKind::Kill, select_parties([0]));
+    simulation.run_for(DOWNTIME);
+    simulation.end_fault(outage);
+    simulation.run_until("the party is ready", TIMEOUT, |simulation| {
+        is_ready(simulation, PartyId(0))
+    })?;
+    let result_count = simulation.count_results();
+    assert!(
+        result_count <= SMALL_JOB_COUNT / 2,
+        "the party became ready only at result_count={result_count}"
+    );
+    Ok(())
+}
