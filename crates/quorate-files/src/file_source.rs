@@ -35,7 +35,7 @@ impl FileSource {
             expect_total: _,
             allow_empty: _,
             amount_name: _,
-            input_headings: _,
+            input_subjects: _,
         } = options.clone();
         let options = [
             ("sheet", sheet),

@@ -10,7 +10,7 @@ use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
 use crate::counterparties::{Counterparty, CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::exposures::{Exposures, Subject, UnitSource};
+use crate::exposures::{AMOUNT_COLUMN, Exposures, InputSubjects, UnitSource};
 use crate::file_source::FileSource;
 use crate::options::{InputOptions, split_assignments};
 use crate::program_input::parse_scalar_column;
@@ -76,6 +76,9 @@ struct ColumnSummary {
     /// Whether a column states its own unit, and the name of the first that has none.
     has_column_unit: bool,
     unitless_name: Option<String>,
+    /// The first column that the file excludes from the unit of the others, and whether there is another.
+    excluded_name: Option<String>,
+    has_included_column: bool,
 }
 
 impl ColumnSummary {
@@ -102,12 +105,16 @@ impl ColumnSummary {
             }
         }
         input.id_count = self.ids.len();
+        self.has_included_column |= exposures.get_unit_source() != UnitSource::Excluded;
         match exposures.get_unit_source() {
+            UnitSource::Excluded if exposures.has_amounts() => {
+                self.excluded_name.get_or_insert_with(|| name.to_owned());
+            }
             UnitSource::Column => self.has_column_unit = true,
             UnitSource::Nowhere if exposures.has_amounts() => {
                 self.unitless_name.get_or_insert_with(|| name.to_owned());
             }
-            UnitSource::Nowhere | UnitSource::Table => {}
+            UnitSource::Nowhere | UnitSource::Table | UnitSource::Excluded => {}
         }
     }
 }
@@ -150,9 +157,9 @@ impl<'a> InputTarget<'a> {
         check_distinct_headings(&columns).map_err(attach_file)?;
         let columns_by_id = columns.iter().filter(|column| column.index.is_some());
         let options = &InputOptions {
-            input_headings: Vec::from_iter(
-                columns_by_id.map(|column| column.get_heading().to_owned()),
-            ),
+            input_subjects: InputSubjects::new(&Vec::from_iter(
+                columns_by_id.map(|column| (column.get_heading(), &*column.input.name)),
+            )),
             ..options.clone()
         };
         let read_column = |column: &InputColumn| {
@@ -171,6 +178,8 @@ impl<'a> InputTarget<'a> {
                     parse_scalar_column(source, &column_options, column.input, self.currency);
                 return Ok((values.map_err(|error| error.attach_file(&file_name))?, None));
             }
+            let column_options = assign_own_columns(source, heading, column_options)
+                .map_err(|error| error.attach_file(&file_name))?;
             let place_count = get_place_count(column.input);
             let exposures =
                 Exposures::parse_column(&file_name, source, &column_options, place_count)?;
@@ -205,11 +214,14 @@ impl<'a> InputTarget<'a> {
                 }
             }
         }
-        if let Some(heading) = summary.unitless_name.filter(|_| summary.has_column_unit) {
+        if let Some(heading) =
+            (summary.unitless_name.filter(|_| summary.has_column_unit)).or(summary
+                .excluded_name
+                .filter(|_| summary.has_included_column))
+        {
             let error = LineError::from(FileErrorKind::PartialScale);
             return Err(error.attach_file(&format!("{file_name}, column {heading}")));
         }
-        check_sign_heading(&columns, options, &result.layout).map_err(attach_file)?;
         (result.layout.ignored_columns).retain(|heading| {
             !(columns.iter()).any(|column| matches_column(heading, column.get_heading()))
         });
@@ -295,34 +307,48 @@ impl<'a> InputTarget<'a> {
     }
 }
 
-/// Refuses an assigned column of signs such as `loan_sign`, unless each other input by ID has one that is named
-/// after it too. The reader has checked that those agree.
-fn check_sign_heading(
-    columns: &[InputColumn],
-    options: &InputOptions,
-    layout: &TableLayout,
-) -> Result<(), FileErrorKind> {
-    let heading = options.find_heading("sign").unwrap_or_default();
-    let remove_subject = |heading: &str, column: &InputColumn| {
-        Subject::new(column.get_heading(), &options.input_headings).remove_from(heading)
-    };
-    let columns = columns.iter().filter(|column| column.index.is_some());
-    let Some((owner, rest)) = columns
-        .clone()
-        .find_map(|column| Some((column, remove_subject(&heading, column)?)))
-    else {
-        return Ok(());
-    };
-    let has_signs = |column: &&InputColumn| {
-        remove_subject(&heading, column).is_some()
-            || (layout.ignored_columns.iter())
-                .any(|other| remove_subject(other, column).as_ref() == Some(&rest))
-    };
-    columns.clone().find(|column| !has_signs(column)).map_or(Ok(()), |column| {
-        let (owner, other) = (owner.get_heading(), column.get_heading());
-        let cause = format!("{heading:?} has the signs of {owner:?}, and would also negate {other:?}; write the amounts with their signs");
-        Err(FileErrorKind::InvalidOption("column", cause))
-    })
+/// Where `options` assign another input's column, such as `loan_sign` or `loan_unit`, gives the amounts
+/// under `heading` their own, such as `swap_sign`. Without one, another input's signs are refused.
+fn assign_own_columns(
+    source: TableSource<'_>,
+    heading: &str,
+    mut options: InputOptions,
+) -> Result<InputOptions, LineError> {
+    let subjects = options.input_subjects.clone();
+    let subject = subjects.get_subject(heading);
+    for name in ["scale", "sign"] {
+        let assigned = options.find_heading(name).unwrap_or_default();
+        let Some((owner, rest)) =
+            (subjects.find_owner(&assigned)).filter(|_| subject.remove_from(&assigned).is_none())
+        else {
+            continue;
+        };
+        let headings = [
+            options.find_heading(ID_COLUMN.name),
+            Some(heading.to_owned()),
+        ];
+        let summary = read_table_with_headings(
+            source,
+            &[ID_COLUMN, AMOUNT_COLUMN],
+            headings,
+            &options,
+            |_| Ok(()),
+        )?;
+        let own_heading = (summary.layout.ignored_columns.iter())
+            .find(|other| subject.remove_from(other).as_ref() == Some(&rest));
+        match own_heading {
+            Some(own_heading) => options.replace_heading(name, own_heading),
+            None if name == "sign" => {
+                let cause = format!(
+                    "{assigned:?} has the signs of {:?}, and would also negate {heading:?}; write the amounts with their signs",
+                    owner.get_heading()
+                );
+                return Err(FileErrorKind::InvalidOption("column", cause).into());
+            }
+            None => {}
+        }
+    }
+    Ok(options)
 }
 
 fn check_distinct_headings(columns: &[InputColumn]) -> Result<(), FileErrorKind> {

@@ -4,6 +4,7 @@ use serde::Deserialize;
 
 use crate::amount::{format_amount, parse_total};
 use crate::error::{FileErrorKind, truncate_cell};
+use crate::exposures::InputSubjects;
 use crate::scale::Scale;
 use crate::table::{Column, matches_column};
 
@@ -37,9 +38,9 @@ pub struct InputOptions {
     /// The name of amounts that have no heading of their own, such as a pandas Series. It is checked as a heading is.
     #[serde(skip)]
     pub amount_name: Option<String>,
-    /// The headings of all of a program's inputs by ID, while one of them is read.
+    /// The names of all of a program's inputs by ID, while one of them is read.
     #[serde(skip)]
-    pub input_headings: Vec<String>,
+    pub input_subjects: InputSubjects,
 }
 
 /// The names that the option `column` can dismiss in every kind of table.
@@ -98,6 +99,18 @@ impl InputOptions {
     /// Returns the heading that the option `column` assigns to `name`. It is empty only if no other is.
     pub(crate) fn find_heading(&self, name: &str) -> Option<String> {
         self.iter_headings(name).max()
+    }
+
+    /// Lets the option `column` assign `heading` to `name`, in place of another that is not empty.
+    pub(crate) fn replace_heading(&mut self, name: &str, heading: &str) {
+        let assignments = split_assignments(self.column.as_deref()).into_iter();
+        let items = assignments.map(|(other, value)| {
+            match matches_column(other, name) && !value.trim().is_empty() {
+                true => format!("{other}={heading}"),
+                false => format!("{other}={value}"),
+            }
+        });
+        self.column = Some(Vec::from_iter(items).join(","));
     }
 
     /// Returns whether the option `column` assigns the empty heading to `name`.

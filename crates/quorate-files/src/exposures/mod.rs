@@ -1,6 +1,7 @@
 //! A bank's exposures, netted per counterparty.
 
 mod arrays;
+mod clauses;
 mod marks;
 mod other_columns;
 mod reader;
@@ -23,7 +24,7 @@ use zeroize::Zeroize;
 pub(crate) use self::arrays::ArrayRows;
 pub(crate) use self::reader::COLUMNS as EXPOSURE_COLUMNS;
 pub(crate) use self::signs::{is_negative_label, is_positive_label};
-pub(crate) use self::subjects::Subject;
+pub(crate) use self::subjects::InputSubjects;
 pub(crate) use self::terms::{check_value_column, has_scale};
 use self::totals::GroupTotals;
 pub(crate) use self::units::UnitSource;
@@ -39,7 +40,7 @@ use crate::table::{
     Column, ColumnType, MAX_ROW_COUNT, MemoryCell, OutsideRow, TableLayout, TableSource, parse_file,
 };
 
-const AMOUNT_COLUMN: Column = Column::new_required("exposure", ColumnType::Summand);
+pub(crate) const AMOUNT_COLUMN: Column = Column::new_required("exposure", ColumnType::Summand);
 
 /// Valid exposures whose IDs have not yet been compared with a counterparty list.
 #[derive(derive_more::Debug)]

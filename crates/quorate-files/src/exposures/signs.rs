@@ -3,6 +3,7 @@
 //! Whether a credit raises or lowers an exposure depends on the ledger, so the option `negative` says it.
 
 use super::other_columns::{ColumnValue, OtherColumn};
+use super::subjects::Subject;
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::group_ids::is_placeholder;
 use crate::table::AmountFormats;
@@ -62,14 +63,22 @@ const FLAG_HEADINGS: &str = "negative isnegative";
 /// Words of the headings under which `+`, `C` or `short` is no sign.
 const OTHER_HEADINGS: &str = "rating grade notch modifier outlook trend watch term tenor maturity duration horizon card product";
 
-/// Refuses a `column` that states signs which the amounts do not have.
-pub(super) fn check_sign_column(column: &OtherColumn) -> Result<(), LineError> {
+/// Refuses a `column` that states signs which the amounts of `subject` do not have.
+pub(super) fn check_sign_column(
+    column: &OtherColumn,
+    subject: &Subject<'_>,
+) -> Result<(), LineError> {
     let heading = normalize_heading(&column.heading);
     let has_word = |words| iter_words(&heading).any(|word| contains_word(words, word));
     if has_word(OTHER_HEADINGS) {
         return Ok(());
     }
-    let name = String::from_iter(iter_words(&heading));
+    // `loan_dc` is the `dc` of the loans, and `loan_cd` their code.
+    let name = (subject
+        .remove_from(&column.heading)
+        .map(|rest| rest.concat()))
+    .filter(|rest| !rest.is_empty() && rest != "cd")
+    .unwrap_or_else(|| String::from_iter(iter_words(&heading)));
     let has_name = |names: &str| {
         let is_affix = |text: &str| {
             text.is_empty()

@@ -2,6 +2,7 @@
 
 use foldhash::HashSet;
 
+use super::clauses::{Clause, split_clauses};
 use super::other_columns::OtherColumn;
 use super::subjects::Subject;
 use super::units::is_scale_heading;
@@ -58,6 +59,27 @@ pub(super) struct Statement {
     currencies: Vec<String>,
     /// See [`StatedCurrency::is_partial`].
     is_partial: bool,
+    /// The unit 1 that it states for these amounts, among those of several inputs.
+    pub(super) plain_unit: Option<PlainUnit>,
+}
+
+/// How a text says that the amounts of one input have no scale.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PlainUnit {
+    /// As in `EUR`, which leaves the scale to a title without a currency.
+    Currency,
+    /// As in `units`, or in `EUR` beside `EUR k` in one title.
+    Explicit,
+}
+
+impl PlainUnit {
+    /// Classifies `text`, which states the scale 1.
+    pub(super) fn classify_text(text: &str) -> Self {
+        match list_heading_currencies(text).is_empty() {
+            true => Self::Explicit,
+            false => Self::Currency,
+        }
+    }
 }
 
 impl Statement {
@@ -73,7 +95,12 @@ impl Statement {
             scales: Scale::list_statements(text),
             currencies,
             is_partial,
+            plain_unit: None,
         }
+    }
+
+    pub(super) fn has_currency(&self) -> bool {
+        !self.currencies.is_empty()
     }
 
     fn from_title(line: Option<usize>, text: &str) -> Self {
@@ -81,11 +108,8 @@ impl Statement {
     }
 
     /// Like [`Self::from_title`], but `Limits in EUR` states the currency under the `heading` `limit`.
-    fn from_table_title(
-        line: Option<usize>,
-        text: &str,
-        (heading, input_headings): (&str, &[String]),
-    ) -> Self {
+    fn from_table_title(line: Option<usize>, text: &str, subject: &Subject<'_>) -> Self {
+        let heading = subject.get_heading();
         let is_heading = |subject: &str| {
             matches_column(subject, heading) || matches_column(subject, &format!("{heading}s"))
         };
@@ -97,22 +121,45 @@ impl Statement {
             (statement.currencies, statement.is_partial) =
                 list_stated_currencies(&format!("amounts {rest}"));
         }
-        let find_clause = |heading: &str| Subject::new(heading, input_headings).find_clause(text);
-        match find_clause(heading).map(Scale::list_statements) {
-            Some(scales) if !scales.is_empty() => {
-                (statement.scope, statement.scales) = (Scope::Column, scales)
-            }
-            // `Loan amounts in EUR m` is not about a program's other inputs.
-            _ if (input_headings.iter().filter(|other| *other != heading)).any(|other| {
-                find_clause(other)
-                    .is_some_and(|clause| Scale::list_statements(clause) == statement.scales)
-            }) && !statement.scales.is_empty() =>
-            {
-                statement.scope = Scope::AnySubject
-            }
-            _ => {}
-        }
+        statement.select_clauses(subject);
         statement
+    }
+
+    /// Narrows a title to its clauses about `subject`, or else to those that are about no other input.
+    fn select_clauses(&mut self, subject: &Subject<'_>) {
+        let (own_clauses, other_clauses): (Vec<Clause>, _) =
+            (split_clauses(&self.text).into_iter()).partition(|clause| subject.is_named_in(clause));
+        let own_scales = Vec::from_iter(
+            (own_clauses.iter())
+                .flat_map(|clause| Scale::list_statements(&self.text[clause.range.clone()])),
+        );
+        let mut general_text = self.text.clone();
+        for clause in (other_clauses.iter().rev()).filter(|clause| subject.names_any_input(clause))
+        {
+            general_text.replace_range(clause.range.clone(), ";");
+        }
+        let general_scales = Scale::list_statements(&general_text);
+        if !own_scales.is_empty() {
+            (self.scope, self.scales) = (Scope::Column, own_scales);
+        } else if !general_scales.is_empty() {
+            self.scales = general_scales;
+        } else if !self.scales.is_empty() {
+            // `Loan amounts in EUR m` is not about a program's other inputs.
+            self.scope = Scope::AnySubject;
+        }
+        for clause in own_clauses.iter().filter(|_| subject.has_other_inputs()) {
+            let currencies = list_stated_currencies(&format!("amounts{}", clause.predicate));
+            if !currencies.0.is_empty() {
+                (self.currencies, self.is_partial) = currencies;
+            }
+            if clause.is_unscaled() {
+                let rest = self.text.replace(&self.text[clause.range.clone()], ";");
+                self.plain_unit = Some(match list_heading_currencies(&rest).is_empty() {
+                    false if !self.scales.is_empty() => PlainUnit::Explicit,
+                    _ => PlainUnit::classify_text(clause.predicate),
+                });
+            }
+        }
     }
 
     /// Reads the heading of an empty column, which like `Exposure (USD)` may be about only that column.
@@ -166,16 +213,15 @@ impl Notes {
     }
 }
 
-/// Returns the texts that state a scale or a currency, starting with the `heading` of the amounts. `headings` also
-/// has those of a program's inputs.
+/// Returns the texts that state a scale or a currency for `subject`, starting with the `heading` of its amounts.
 pub(super) fn list_statements<const N: usize>(
     summary: &TableSummary<N>,
-    headings @ (heading, _): (&str, &[String]),
+    (heading, subject): (&str, &Subject<'_>),
     columns: &[OtherColumn],
     mut notes: Notes,
 ) -> Vec<Statement> {
     let titles = (summary.outside_rows.iter())
-        .flat_map(|row| list_row_statements(row, headings, summary.column_indices[1]));
+        .flat_map(|row| list_row_statements(row, subject, summary.column_indices[1]));
     let margin_notes = columns.iter().flat_map(|column| {
         let is_note = column.values.is_empty()
             && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {
@@ -199,14 +245,18 @@ pub(super) fn list_statements<const N: usize>(
         .chain(margin_notes)
         .chain(notes.statements)
         .chain(formats)
-        .filter(|statement| !statement.scales.is_empty() || !statement.currencies.is_empty())
+        .filter(|statement| {
+            !statement.scales.is_empty()
+                || statement.has_currency()
+                || statement.plain_unit.is_some()
+        })
         .collect()
 }
 
 /// Returns each cell of `row`, and the whole row. The amounts are in the column `amount_index`.
 fn list_row_statements(
     row: &OutsideRow,
-    headings: (&str, &[String]),
+    subject: &Subject<'_>,
     amount_index: Option<usize>,
 ) -> Vec<Statement> {
     let (line, texts) = (
@@ -226,7 +276,7 @@ fn list_row_statements(
             return vec![Statement::from_title(line, &texts.join(": "))];
         }
         (_, [text]) if !has_only_units => {
-            return vec![Statement::from_table_title(line, text, headings)];
+            return vec![Statement::from_table_title(line, text, subject)];
         }
         // A longer row of another sheet belongs to another table.
         (RowLocation::OtherSheet(_), _) => return Vec::new(),
@@ -235,7 +285,7 @@ fn list_row_statements(
     // A comma splits `40,000` in a title into two cells.
     let cells = (row.cells.iter()).filter(|(_, text)| !text.starts_with("000"));
     let mut statements = Vec::from_iter(cells.map(|(index, text)| {
-        let mut statement = Statement::from_table_title(line, text, headings);
+        let mut statement = Statement::from_table_title(line, text, subject);
         // The cells of such a row may each be about their own column.
         if Some(*index) != amount_index {
             statement.currencies.clear();
@@ -259,7 +309,7 @@ fn list_row_statements(
         .iter()
         .all(|text| !list_heading_currencies(text).is_empty());
     if !(text.starts_with("000") || has_only_units && has_currencies) {
-        let mut statement = Statement::from_table_title(line, &text, headings);
+        let mut statement = Statement::from_table_title(line, &text, subject);
         if has_only_units && texts.len() > 1 {
             statement.scope = Scope::AnySubject;
         }

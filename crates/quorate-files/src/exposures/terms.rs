@@ -45,29 +45,36 @@ impl<'a> TermChecks<'a> {
         qualifiers: &mut Qualifiers,
     ) -> Result<UnitSource, LineError> {
         let heading = (self.options.amount_name.as_ref()).unwrap_or(&summary.headings[1]);
+        let subjects = &self.options.input_subjects;
+        let subject = &subjects.get_subject(heading);
+        // A column that is named after another input is examined with that one.
+        let own_columns = Vec::from_iter(columns.iter().filter(|column| {
+            subject.remove_from(&column.heading).is_some()
+                || subjects.find_owner(&column.heading).is_none()
+        }));
         let checks_unit_columns = !self.options.is_dismissed("scale");
         if checks_unit_columns {
             let scale = self.units.get_common_scale();
-            (columns.iter())
-                .try_for_each(|column| check_scale_column(column, heading, scale, parser))?;
+            (own_columns.iter())
+                .try_for_each(|column| check_scale_column(column, subject, scale, parser))?;
         }
-        let mut statements = list_statements(
-            summary,
-            (heading, &self.options.input_headings),
-            columns,
-            self.notes,
-        );
+        let mut statements = list_statements(summary, (heading, subject), columns, self.notes);
         statements.extend(
             (qualifiers.iter_currencies())
                 .map(|(line, text)| Statement::new(Some(*line), text, Scope::Rows)),
         );
-        let has_own_column = self.units.has_own_column(columns, heading, parser);
+        let unit_columns = if checks_unit_columns {
+            &own_columns[..]
+        } else {
+            &[]
+        };
+        let own_column = self.units.read_own_columns(unit_columns, subject, parser);
         let unit_source =
-            (self.units).check_statements(&statements, &summary.formats, has_own_column)?;
+            (self.units).check_statements(&statements, &summary.formats, own_column)?;
         qualifiers.accept_minor_unit();
         // The amounts have the signs of an assigned column by now, so a column that agrees with it passes.
         if !self.options.is_dismissed("sign") {
-            columns.iter().try_for_each(check_sign_column)?;
+            (own_columns.iter()).try_for_each(|column| check_sign_column(column, subject))?;
         }
         if self.options.find_heading("sign").is_none() {
             refuse_format_sign(&summary.formats)?;
@@ -86,14 +93,14 @@ impl<'a> TermChecks<'a> {
             if !has_heading && self.options.find_heading("currency").is_none() {
                 let currencies = columns
                     .iter()
-                    .flat_map(|column| list_own_currencies(column, heading));
+                    .flat_map(|column| list_own_currencies(column, subject));
                 qualifiers.add_stated_currencies(currencies);
             }
             let has_currency = qualifiers.has_general_currency();
-            let unit_currencies = (columns.iter())
+            let unit_currencies = (own_columns.iter())
                 .filter(|_| checks_unit_columns && !has_heading)
                 .filter(|column| !(has_currency && has_instrument_currencies(column)))
-                .flat_map(|column| list_unit_currencies(column, heading));
+                .flat_map(|column| list_unit_currencies(column, subject));
             qualifiers.add_stated_currencies(unit_currencies);
             // An index precedes the table. Cells after it may belong to a table of rates.
             let first_index = summary.column_indices.iter().flatten().min();

@@ -5,8 +5,8 @@
 use foldhash::HashMap;
 
 use super::other_columns::{ColumnValue, OtherColumn};
-use super::statements::{Scope, Statement};
-use super::subjects::Subject;
+use super::statements::{PlainUnit, Scope, Statement};
+use super::subjects::{InputSubjects, Subject};
 use crate::amount::{DecimalParser, Rounding};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::find_currency_code;
@@ -40,6 +40,8 @@ pub(crate) enum UnitSource {
     /// In the heading, the cell formats, or a title or a column that names the amounts. These say nothing about another column.
     Column,
     Table,
+    /// For other amounts, while a title or a column that names these states none.
+    Excluded,
 }
 
 /// Gives each row the scale that the options assign to it.
@@ -48,8 +50,7 @@ pub(super) struct UnitReader {
     scale: Option<Scale>,
     /// The heading that the option `column` assigns to `scale`.
     heading: Option<String>,
-    /// See [`InputOptions::input_headings`].
-    input_headings: Vec<String>,
+    input_subjects: InputSubjects,
     /// Knows the decimal mark of that column.
     parser: DecimalParser,
     /// The scales that the rows with an amount state, and whether one states none.
@@ -68,7 +69,7 @@ impl UnitReader {
         let reader = Self {
             scale: options.parse_scale()?,
             heading: options.find_heading("scale"),
-            input_headings: options.input_headings.clone(),
+            input_subjects: options.input_subjects.clone(),
             parser: DecimalParser::new(Rounding::Exact),
             row_scales: Vec::new(),
             has_unstated_row: false,
@@ -182,12 +183,12 @@ impl UnitReader {
     }
 
     /// Refuses the first of `statements` whose scale the options neither apply nor dismiss.
-    /// `has_own_column` tells whether a column such as `loan_unit` states the scale of these amounts.
+    /// `own_column` is what a column such as `loan_unit` states for these amounts.
     pub(super) fn check_statements(
         &self,
         statements: &[Statement],
         formats: &AmountFormats,
-        has_own_column: bool,
+        own_column: OwnUnitColumn,
     ) -> Result<UnitSource, LineError> {
         let has_no_amounts = self.row_scales.is_empty() && !self.has_unstated_row;
         if self.scale == Some(Scale::ONE) || self.reads_column() && has_no_amounts {
@@ -224,13 +225,27 @@ impl UnitReader {
             };
             return Err(LineError { line: *line, kind });
         }
-        let has_named_column = self.heading.as_deref().is_some_and(|heading| {
-            has_other_subject(heading)
-                || self
-                    .input_headings
-                    .iter()
-                    .any(|input| self.is_named_after(heading, input))
-        }) && self.row_scales.iter().any(|&scale| scale != Scale::ONE);
+        let has_row_scale = self.row_scales.iter().any(|&scale| scale != Scale::ONE);
+        let plain_unit = (statements.iter().map(|statement| statement.plain_unit))
+            .fold(own_column.plain_unit, Ord::max);
+        let has_general_currency = (statements.iter().filter(is_applied)).any(|statement| {
+            statement.has_currency()
+                && statement.scope != Scope::Column
+                && statement.plain_unit.is_none()
+        });
+        let is_excluded =
+            plain_unit.is_some_and(|unit| unit == PlainUnit::Explicit || has_general_currency);
+        let has_own_scale = own_column.has_scale
+            || [Scope::Heading, Scope::Format, Scope::Column]
+                .into_iter()
+                .any(is_applied_in);
+        if is_excluded && !has_own_scale && (self.scale.is_some() || has_row_scale) {
+            return Ok(UnitSource::Excluded);
+        }
+        let has_named_column = has_row_scale
+            && self.heading.as_deref().is_some_and(|heading| {
+                has_other_subject(heading) || self.input_subjects.find_owner(heading).is_some()
+            });
         let has_own_statement = has_heading || is_applied_in(Scope::Format);
         if self.scale.is_none() && !has_named_column
             || is_applied_in(Scope::Table)
@@ -239,7 +254,7 @@ impl UnitReader {
             return Ok(UnitSource::Table);
         }
         match formats.plain_line {
-            _ if has_own_column || is_applied_in(Scope::Column) => Ok(UnitSource::Column),
+            _ if own_column.has_scale || is_applied_in(Scope::Column) => Ok(UnitSource::Column),
             _ if !has_own_statement => Ok(UnitSource::Nowhere),
             _ if is_applied_in(Scope::AnySubject) => Ok(UnitSource::Table),
             Some(line) if !has_heading && self.scale.is_some() => {
@@ -249,38 +264,63 @@ impl UnitReader {
         }
     }
 
-    fn is_named_after(&self, heading: &str, amount_heading: &str) -> bool {
-        let subject = Subject::new(amount_heading, &self.input_headings);
-        subject.remove_from(heading).is_some()
-    }
-
-    /// Returns whether the assigned column or one of `columns` is named after the amounts under
-    /// `amount_heading`, as `loan_unit` is, and states a scale. `parser` has read the amounts.
-    pub(super) fn has_own_column(
+    /// Returns what the assigned column and those of `columns` state that are named after `subject`,
+    /// as `loan_unit` is. `parser` has read the amounts.
+    pub(super) fn read_own_columns(
         &self,
-        columns: &[OtherColumn],
-        amount_heading: &str,
+        columns: &[&OtherColumn],
+        subject: &Subject<'_>,
         parser: &DecimalParser,
-    ) -> bool {
+    ) -> OwnUnitColumn {
         let is_own = |heading: &str| {
-            self.is_named_after(heading, amount_heading)
-                && is_scale_heading(heading, amount_heading)
+            subject.remove_from(heading).is_some() && is_subject_scale_heading(heading, subject)
         };
-        let has_scale = |value: &ColumnValue| {
-            let cell = ScaleCell::classify_cell(Cell::new(&value.text, false), parser);
-            cell.get_scale().is_some_and(|scale| scale != Scale::ONE)
+        let mut own_column = OwnUnitColumn {
+            has_scale: self.heading.as_deref().is_some_and(is_own),
+            plain_unit: None,
         };
-        self.heading.as_deref().is_some_and(is_own)
-            || (columns.iter())
-                .any(|column| is_own(&column.heading) && column.values.iter().any(has_scale))
+        let columns = columns.iter().filter(|column| is_own(&column.heading));
+        for value in columns.flat_map(|column| &column.values) {
+            match ScaleCell::classify_cell(Cell::new(&value.text, false), parser).get_scale() {
+                Some(Scale::ONE) if value.is_significant() && subject.has_other_inputs() => {
+                    let plain_unit = Some(PlainUnit::classify_text(&value.text));
+                    own_column.plain_unit = own_column.plain_unit.max(plain_unit);
+                }
+                Some(Scale::ONE) | None => {}
+                Some(_) => own_column.has_scale = true,
+            }
+        }
+        own_column
     }
 }
 
+/// What the columns of units state that are named after some amounts.
+#[derive(Clone, Copy)]
+pub(super) struct OwnUnitColumn {
+    has_scale: bool,
+    plain_unit: Option<PlainUnit>,
+}
+
+fn is_subject_scale_heading(heading: &str, subject: &Subject<'_>) -> bool {
+    is_scale_heading(heading, subject.get_heading())
+        || is_scale_heading(heading, subject.get_input_name())
+}
+
+/// Returns whether `heading` is like `loan_ccy` for the `subject` `loan_amount`.
+fn is_subject_currency_heading(heading: &str, subject: &Subject<'_>) -> bool {
+    is_own_currency_heading(heading, subject.get_heading())
+        || subject
+            .remove_from(heading)
+            .is_some_and(|rest| rest.is_empty())
+            && (iter_words(&normalize_heading(heading)).last())
+                .is_some_and(|word| contains_word("currency ccy", word))
+}
+
 /// Refuses a `column` that gives a row another scale than the `applied_scale`. `parser` has read the
-/// amounts, which are under `amount_heading`.
+/// amounts of `subject`.
 pub(super) fn check_scale_column(
     column: &OtherColumn,
-    amount_heading: &str,
+    subject: &Subject<'_>,
     applied_scale: Scale,
     parser: &DecimalParser,
 ) -> Result<(), LineError> {
@@ -307,7 +347,7 @@ pub(super) fn check_scale_column(
     let has_mostly_scales = has_only_scales
         || column.has_majority(|value| get_scale(value).is_some())
             && (values.iter()).all(|value| classify_value(value) != ScaleCell::OtherNumber);
-    let has_scale_heading = is_scale_heading(&column.heading, amount_heading);
+    let has_scale_heading = is_subject_scale_heading(&column.heading, subject);
     let has_quantities = has_quantity_heading
         && values.iter().any(|value| {
             if Scale::parse_multiple(&value.text).is_some() {
@@ -322,7 +362,7 @@ pub(super) fn check_scale_column(
         // `GBp` may be the currency of a price.
         let is_stated = match Scale::find_statement(&value.text).filter(|_| is_word) {
             Some(_) if is_minor_unit(&value.text) => {
-                has_scale_heading || is_own_currency_heading(&column.heading, amount_heading)
+                has_scale_heading || is_subject_currency_heading(&column.heading, subject)
             }
             Some(_) => {
                 has_scale_heading || has_mostly_scales && !has_other_subject(&column.heading)
@@ -351,7 +391,7 @@ fn is_unit_multiple(column: &OtherColumn, value: &ColumnValue) -> bool {
 /// Returns the currencies in `column`, if it has only units and they are those of the amounts.
 pub(super) fn list_unit_currencies(
     column: &OtherColumn,
-    amount_heading: &str,
+    subject: &Subject<'_>,
 ) -> Vec<StatedCurrency> {
     let values = column.values.iter().filter(|value| value.is_significant());
     let has_scale = |value: &ColumnValue| {
@@ -361,7 +401,7 @@ pub(super) fn list_unit_currencies(
     let is_unit = |value: &ColumnValue| {
         Scale::parse_text(&value.text).is_some() || is_unit_multiple(column, value)
     };
-    let has_units = (is_scale_heading(&column.heading, amount_heading)
+    let has_units = (is_subject_scale_heading(&column.heading, subject)
         || !has_other_subject(&column.heading) && values.clone().any(has_scale))
         && values.clone().any(is_unit)
         && values
@@ -372,14 +412,14 @@ pub(super) fn list_unit_currencies(
         .collect()
 }
 
-/// Returns the currencies in `column`, if it is named after the amounts under `amount_heading`.
+/// Returns the currencies in `column`, if it is named after `subject`.
 pub(super) fn list_own_currencies(
     column: &OtherColumn,
-    amount_heading: &str,
+    subject: &Subject<'_>,
 ) -> Vec<StatedCurrency> {
     (column.values.iter())
         .filter(|value| {
-            value.is_significant() && is_own_currency_heading(&column.heading, amount_heading)
+            value.is_significant() && is_subject_currency_heading(&column.heading, subject)
         })
         .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
         .collect()

@@ -165,40 +165,44 @@ fn a_result_names_its_rows_and_keeps_their_ids_as_text() -> TestResult {
     Ok(())
 }
 
+/// Returns the swap of a `case`, which is an option, `|` and a file. The program also has `first_input`, a name and a shape.
+pub(super) fn read_swap(first_input: (&str, &[usize]), case: &str) -> TestResult<String> {
+    let (option, text) = case.split_once('|').unwrap();
+    let options = match option.split_once('=') {
+        Some(("sign", _)) if text.contains('+') => serde_json::json!({"column": option}),
+        Some(("sign", _)) => serde_json::json!({"column": option, "negative": "Cr"}),
+        Some(_) if option.starts_with("1000,") => {
+            serde_json::json!({"scale": "1000", "column": option[5..]})
+        }
+        Some(_) => serde_json::json!({"column": option}),
+        None => serde_json::json!({"scale": option}),
+    };
+    let mut builder = ProgramBuilder::new(["bank-01"]);
+    builder.declare_list(10)?;
+    for (name, shape) in [first_input, ("swap", &[])] {
+        let input = Input::new(name, shape.to_vec(), -9_000_000..=9_000_000);
+        let input = builder.declare_list_input(input)?;
+        builder.declare_output(name, input, ["risk-desk"])?;
+    }
+    let source = TableSource::Bytes(b"counterparty_id\nA\n");
+    let mut list = ListFile::parse_table("list", source, &InputOptions::default(), Vec::new())?;
+    let program = list.bind_program("list", &builder.build_program()?)?;
+    let bytes = text.replace("ID", "counterparty_id").into_bytes().into();
+    let file = InputFile::parse_bytes("in.csv", bytes, serde_json::from_value(options)?)?;
+    let target = InputTarget {
+        currency: Some("EUR"),
+        ..InputTarget::new(&program, 0, Some(&list.list))
+    };
+    Ok(format!("{:?}", file.parse_arrays(target)?.arrays["swap"]))
+}
+
 #[test]
 fn the_unit_or_sign_of_one_input_is_not_applied_to_another() {
-    let read_swap = |case: &str| {
-        let (option, text) = case.split_once('|').unwrap();
-        let options = match option.split_once('=') {
-            Some(("sign", _)) => serde_json::json!({"column": option, "negative": "Cr"}),
-            Some(_) if option.starts_with("1000,") => {
-                serde_json::json!({"scale": "1000", "column": option[5..]})
-            }
-            Some(_) => serde_json::json!({"column": option}),
-            None => serde_json::json!({"scale": option}),
-        };
-        let mut builder = ProgramBuilder::new(["bank-01"]);
-        builder.declare_list(10)?;
-        for name in ["loan", "swap"] {
-            let input = builder.declare_list_input(Input::new(name, [], -9000..=9000))?;
-            builder.declare_output(name, input, ["risk-desk"])?;
-        }
-        let source = TableSource::Bytes(b"counterparty_id\nA\n");
-        let mut list = ListFile::parse_table("list", source, &InputOptions::default(), Vec::new())?;
-        let program = list.bind_program("list", &builder.build_program()?)?;
-        let bytes = text.replace("ID", "counterparty_id").into_bytes().into();
-        let file = InputFile::parse_bytes("in.csv", bytes, serde_json::from_value(options)?)?;
-        let target = InputTarget {
-            currency: Some("EUR"),
-            ..InputTarget::new(&program, 0, Some(&list.list))
-        };
-        TestResult::Ok(format!("{:?}", file.parse_arrays(target)?.arrays["swap"]))
-    };
     let partial = "a unit for other amounts but not for these";
     let cases = [
         (
             "scale=loan_unit|ID,loan,loan_unit,swap,swap_unit\nA,1,EUR k,2,EUR",
-            partial,
+            "[2]",
         ),
         (
             "scale=loan_unit|ID,loan,loan_unit,swap\nA,1,EUR k,2",
@@ -307,6 +311,6 @@ fn the_unit_or_sign_of_one_input_is_not_applied_to_another() {
         ),
     ];
     super::assert_cases(&cases, |case| {
-        read_swap(case).unwrap_or_else(|error| error.to_string())
+        read_swap(("loan", &[]), case).unwrap_or_else(|error| error.to_string())
     });
 }

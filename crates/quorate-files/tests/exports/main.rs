@@ -11,6 +11,7 @@ mod formulas;
 mod further_columns;
 mod ids;
 mod input_files;
+mod input_subjects;
 mod lines;
 mod list_programs;
 mod list_shapes;

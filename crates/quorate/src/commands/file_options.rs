@@ -53,7 +53,7 @@ impl InputArguments {
             allow_empty: self.allow_empty,
             skip_unknown: self.skip_unknown,
             amount_name: None,
-            input_headings: Vec::new(),
+            input_subjects: Default::default(),
         }
     }
 }

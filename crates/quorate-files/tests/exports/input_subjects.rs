@@ -1,0 +1,210 @@
+//! A program's file states a unit, a sign or a currency for each of its inputs.
+
+use super::assert_cases;
+use super::list_programs::read_swap;
+
+const PARTIAL_SCALE: &str = "a unit for other amounts but not for these";
+
+fn assert_swaps(first_input: (&str, &[usize]), cases: &[(&str, &str)]) {
+    assert_cases(cases, |case| {
+        read_swap(first_input, case).unwrap_or_else(|error| error.to_string())
+    });
+}
+
+/// Reads a swap of 2 with `--scale 1000` under each title.
+fn assert_titles(first_name: &str, cases: &[(&str, &str)]) {
+    assert_cases(cases, |title| {
+        let case = format!("1000|{title}\nID,{first_name},swap\nA,1,2");
+        read_swap((first_name, &[]), &case).unwrap_or_else(|error| error.to_string())
+    });
+}
+
+#[test]
+fn each_input_has_the_signs_and_units_of_its_own_column() {
+    assert_swaps(
+        ("loan", &[]),
+        &[
+            (
+                "sign=loan_sign|ID,loan,loan_sign,swap,swap_sign\nA,1,-,2,+\nA,5,+,7,+",
+                "[9]",
+            ),
+            (
+                "sign=loan_sign|ID,loan,loan_sign,swap,swap_sign\nA,1,-,2,+\nA,5,+,7,-",
+                "[-5]",
+            ),
+            (
+                "sign=swap_dc|ID,loan,loan_dc,swap,swap_dc\nA,1,Cr,2,Dr\nA,5,Dr,7,Cr",
+                "[-5]",
+            ),
+            (
+                "sign=loan_dc|ID,Loan,Loan DC,Swap,Swap DC\nA,1,Cr,2,Dr\nA,5,Dr,7,Cr",
+                "[-5]",
+            ),
+            (
+                "1|ID,loan,swap,swap_dc\nA,1,2,D\nA,5,7,C",
+                "--column sign=swap_dc",
+            ),
+            ("1|ID,loan,swap,swap_cd\nA,1,2,D\nA,5,7,C", "[9]"),
+            ("1|ID,loan,swap,swap_type\nA,1,2,D\nA,5,7,C", "[9]"),
+            (
+                "scale=loan_unit|ID,loan,loan_unit,swap,swap_unit\nA,1,k,2,k\nA,5,m,7,m",
+                "[7002000]",
+            ),
+            (
+                "scale=loan_unit|ID,loan,loan_unit,swap,swap_unit\nA,1,EUR k,2,EUR m",
+                "[2000000]",
+            ),
+            (
+                "scale=loan_unit|ID,loan,loan_unit,swap,swap_unit\nA,1,EUR k,2,USD k",
+                "USD k",
+            ),
+            (
+                "1000|ID,loan,loan_unit,swap,swap_unit\nA,1,EUR k,2,EUR m",
+                "EUR m",
+            ),
+            (
+                "1000|Amounts in EUR k\nID,loan,swap,swap_unit\nA,1,2,units",
+                PARTIAL_SCALE,
+            ),
+            (
+                "1000|Amounts in EUR k\nID,loan,swap,swap_unit\nA,1,2,EUR",
+                PARTIAL_SCALE,
+            ),
+            (
+                "1000|In thousands\nID,loan,loan_unit,swap,swap_unit\nA,1,EUR,2,EUR",
+                "[2000]",
+            ),
+            (
+                "loan=loan_amount,swap=swap_amount|ID,loan_amount,swap_amount,swap_currency\nA,1,2,USD",
+                "USD",
+            ),
+            (
+                "loan=loan_amount,swap=swap_amount|ID,loan_amount,swap_amount,swap_currency\nA,1,2,EUR",
+                "[2]",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_text_names_an_input_with_a_shape_or_another_heading() {
+    assert_swaps(
+        ("loss", &[2]),
+        &[
+            (
+                "sign=loss_sign|ID,loss_0,loss_1,swap,loss_sign\nA,1,5,2,Cr",
+                "has the signs of",
+            ),
+            (
+                "sign=loss_sign|ID,loss_0,loss_1,swap,loss_sign,swap_sign\nA,1,5,2,Cr,Dr",
+                "[2]",
+            ),
+            (
+                "sign=loss_0_sign|ID,loss_0,loss_1,swap,loss_0_sign,swap_sign\nA,1,5,2,Cr,Dr",
+                "would also negate \"loss_1\"",
+            ),
+            (
+                "scale=loss_unit|ID,loss_0,loss_1,swap,loss_unit\nA,1,5,2,thousands",
+                PARTIAL_SCALE,
+            ),
+            (
+                "1000|Loss in EUR thousands\nID,loss_0,loss_1,swap\nA,1,5,2",
+                PARTIAL_SCALE,
+            ),
+            (
+                "1000|Losses and swaps in EUR k\nID,loss_0,loss_1,swap\nA,1,5,2",
+                "[2000]",
+            ),
+            ("1|ID,loss_0,loss_1,swap,loss_ccy\nA,1,5,2,USD", "USD"),
+        ],
+    );
+    assert_swaps(
+        ("loan", &[]),
+        &[
+            (
+                "1000,loan=Drawn|Loans in EUR k\nID,Drawn,swap\nA,1,2",
+                PARTIAL_SCALE,
+            ),
+            (
+                "loan=Drawn|ID,Drawn,loan_unit,swap\nA,1,EUR k,2",
+                "--column scale=loan_unit",
+            ),
+        ],
+    );
+    assert_swaps(
+        ("swap_fee", &[]),
+        &[
+            (
+                "sign=swap_fee_sign|ID,swap_fee,swap_fee_sign,swap\nA,1,Cr,2",
+                "has the signs of",
+            ),
+            (
+                "1000|Swap fees and swaps in EUR k\nID,swap_fee,swap\nA,1,2",
+                "[2000]",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_title_about_one_input_overrides_a_general_one() {
+    assert_titles(
+        "loan",
+        &[
+            ("Amounts in EUR thousands\nSwaps in EUR", PARTIAL_SCALE),
+            ("Amounts in EUR thousands (swaps in EUR)", PARTIAL_SCALE),
+            ("Amounts in thousands; swaps in units", PARTIAL_SCALE),
+            (
+                "Amounts in EUR thousands (swaps in millions)",
+                "swaps in millions",
+            ),
+            (
+                "Amounts in EUR millions (swaps in thousands)",
+                "Amounts in EUR millions",
+            ),
+            (
+                "LOANS IN EUR THOUSANDS\nSWAPS IN EUR MILLIONS",
+                "SWAPS IN EUR MILLIONS",
+            ),
+            (
+                "Loans are in EUR thousands\nSwaps are in EUR millions",
+                "Swaps are in EUR millions",
+            ),
+            (
+                "Gross loans in EUR k and net swaps in EUR m",
+                "net swaps in EUR m",
+            ),
+            ("Loans (EUR k) and swaps (EUR m)", "swaps (EUR m)"),
+            ("Loans in EUR k; swaps in USD k", "USD"),
+            ("Loans in EUR k, swaps in USD k", "USD"),
+        ],
+    );
+    assert_titles("loss", &[("Losses in EUR thousands", PARTIAL_SCALE)]);
+    assert_titles(
+        "security",
+        &[("Securities in EUR thousands", PARTIAL_SCALE)],
+    );
+}
+
+#[test]
+fn a_title_with_one_unit_for_all_inputs_is_accepted() {
+    let titles = [
+        "Loans and swaps by counterparty in EUR thousands",
+        "Bank AG: loans and swaps in EUR thousands",
+        "Gross loans and swaps in EUR thousands",
+        "Loans and interest rate swaps in EUR thousands",
+        "Loan book and swaps in EUR thousands",
+        "Loans (EUR k) and swaps (EUR k)",
+        "Loans and swaps in EUR (thousands)",
+        "Loans and swaps in EUR 1.000",
+        "Loans and swaps in EUR\nAmounts in EUR thousands",
+        "Loans in EUR, amounts in thousands",
+        "Loan book report in EUR thousands",
+        "Summary of loans in EUR thousands",
+        "Amounts in EUR thousands\nSwap limits in EUR millions",
+        "Amounts in EUR thousands\nSwaps in the trading book",
+        "Amounts in EUR thousands\nSwaps in EUR thousands",
+        "Amounts in EUR thousands\nSwaps in USD are converted daily",
+    ];
+    assert_titles("loan", &titles.map(|title| (title, "[2000]")));
+}
