@@ -20,3 +20,6 @@ Refusing that state would refuse every moved cluster. The same holds if the only
 `a_separate_state_file_that_is_restored_beside_the_original_directories_is_a_copy`.
 
 **Cost.** The parties of a moved cluster must all stay up until their first sync, and not only until the check. One more byte in each answer to a sync.
+
+**Model.** `copies.rs` confirms that a sync finds a decision while one of its 2t+1 acceptors has kept it, and that both exclusions are needed. It refutes the stronger claim that a sync with all parties finds
+every vote that any party still has: a peer can recover the vote after its answer, and the last acceptor can then lose it. That takes more than 2t lost or restored disks.

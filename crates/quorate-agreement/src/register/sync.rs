@@ -4,7 +4,7 @@
 //! sources, and assumes that its earlier incarnations voted like each of them.
 //!
 //! A *copy* is a disk that has either moved or been restored, and has not synced since. It counts as a source only in
-//! a sync that has read all parties, which therefore finds every vote that any party still has.
+//! a sync that has read all parties, which therefore finds every vote that any party keeps throughout.
 
 use std::collections::BTreeMap;
 

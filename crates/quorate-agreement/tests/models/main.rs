@@ -5,6 +5,7 @@
 mod acknowledgements;
 mod activation;
 mod cluster;
+mod copies;
 mod job;
 mod job_checks;
 #[path = "../../src/register/quorums.rs"]
