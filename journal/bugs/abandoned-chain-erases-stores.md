@@ -19,6 +19,4 @@ A random value in each change would give a repeated change another epoch, but `r
 **Cost.** An intact party that has missed a change of the parties learns it only from parties or from `roster.toml`. After an accepted loss, an upload no longer supplies such a change.
 A party that misses the last nonce decision erases its old store up to 10 s later.
 
-**Limit.** A party that keeps its store from an abandoned epoch, and joins an equal one, brings that log with it. An old party that restarts or is cut off during that change then still takes its retirement.
-Alone, it cannot tell that from having missed a real change, after which a removed party must erase its store on one peer's certificate. Waiting for old peers fails once they are gone.
-It [keeps its store](missed-change-erases-last-shares.md) until it has all shares of the new epoch, unless the change removes it. But the abandoned epoch can be complete. It is a [known issue](../../docs/known-issues.md), and the manual tells such a member to delete its files.
+**Limit.** A party that keeps its store from an abandoned epoch, and joins an equal one, brings that log with it. A party without a quorum still took the retirement, until it needed a [confirmation](abandoned-retirement-needs-confirmation.md).

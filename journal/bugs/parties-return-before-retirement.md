@@ -19,4 +19,4 @@ Its sync lacked sources, and the retirement needed its vote. The model took both
 **Cost.** Such a store now needs 2t+1 old parties to start before the retirement, like every other step of a change. As a damaged one it needed t+1.
 
 **Follow-up.** Two models that read the fix noted that a marked store also started intact beside another store's decided nonce, which proves a rollback of its machine. It starts as damaged then, as it did
-before the fix. The model has no such rollback, and no test shows this case.
+before the fix, now also if it learns the retirement at the same time. The model has no such rollback: `a_store_that_is_marked_as_the_first_is_damaged_if_another_nonce_is_decided`.

@@ -13,3 +13,6 @@
 **Test.** `a_wiped_party_whose_peers_were_replaced_takes_the_chain_from_a_client`.
 
 **Cost.** After a return to earlier copies, a party that starts alone with an empty disk can take an abandoned change from a client.
+
+**Follow-up.** A model that read the fix noted that every wiped party hears no peer just after its start, and a client's upload then moved it. The isolation must now have lasted 5 s:
+`a_wiped_party_takes_an_uploaded_change_only_after_its_peers_have_had_time_to_connect`. The timer permits no erasure, and such a party [confirms](abandoned-retirement-needs-confirmation.md) no retirement to others.

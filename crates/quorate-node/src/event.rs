@@ -1,11 +1,11 @@
 //! The inputs of the event loop.
 
 use quorate_api::request::Request;
-use quorate_protocol::host::{ChainUpdate, LinkFrame, LinkId};
+use quorate_protocol::host::{ChainAnswer, LinkFrame, LinkId};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyEvent;
 use quorate_transport::{InboundFrame, PartyEvent as TransportEvent};
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, MemberId, PartyId};
 use quorate_types::roster::Roster;
 use tokio::sync::{mpsc, oneshot};
 
@@ -18,7 +18,8 @@ pub(crate) enum Event {
     Party(Digest, PartyEvent, Option<InboundFrame>),
     /// A frame of a handover, from this party of the link.
     Handover((LinkId, PartyId), LinkFrame, InboundFrame),
-    Chain(ChainUpdate),
+    /// The answer at the address of this member.
+    Chain(MemberId, ChainAnswer),
     /// A client has passed this certified roster.
     UploadedRoster(Roster),
     /// The outcome of a [`crate::store_task::StoreTask`] is available.

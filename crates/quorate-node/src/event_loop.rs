@@ -163,8 +163,8 @@ impl EventLoop {
             Event::Handover(sender, message, _frame) => {
                 self.host.handle_link_frame(now, sender, message)
             }
-            Event::Chain(update) => self.host.handle_chain_update(update),
-            Event::UploadedRoster(roster) => self.host.handle_uploaded_roster(roster),
+            Event::Chain(sender, answer) => self.host.handle_chain_answer(sender, answer),
+            Event::UploadedRoster(roster) => self.host.handle_uploaded_roster(now, roster),
             Event::StoreTaskEnded => self.update_layout(),
             Event::Inspect(reply) => drop(reply.send(self.get_process_state())),
             Event::Shutdown => return ControlFlow::Break(()),
@@ -190,9 +190,9 @@ impl EventLoop {
                 HostAction::SendFrame(link, receivers, frame) => {
                     self.layout.send_frame(link, receivers, &frame)
                 }
-                HostAction::FetchChain(party) => self
+                HostAction::FetchChain(roster, party) => self
                     .layout
-                    .start_fetch(self.host.get_chain().get_roster().clone(), party),
+                    .start_fetch(self.host.get_chain().get_roster().clone(), (&roster, party)),
                 HostAction::UpdateLayout => self.update_layout(),
             }
         }

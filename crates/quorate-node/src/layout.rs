@@ -39,6 +39,8 @@ struct DiskState {
     erased_count: usize,
     /// The erasure that the task attempts.
     erasure: Option<Erasure>,
+    /// The number of confirmed retirements at the last attempt.
+    confirmation_count: usize,
 }
 
 /// Everything that the process has opened.
@@ -200,26 +202,30 @@ impl Layout {
         }
     }
 
-    /// Asks `party` for what follows `roster`, in the background.
-    pub(crate) fn start_fetch(&self, roster: Roster, party: PartyId) {
-        let identities = &self.files.identities;
+    /// Asks `party` of `party_roster` for what follows `roster`, in the background.
+    pub(crate) fn start_fetch(&self, roster: Roster, (party_roster, party): (&Roster, PartyId)) {
+        let (identities, member) = (
+            &self.files.identities,
+            party_roster.expect_party_member(party),
+        );
+        let latest = std::cmp::max_by_key(&roster, party_roster, |roster| roster.get_version());
         // The key that was valid last gets the longest part of the chain.
         let identity =
-            std::iter::successors(Some(roster.clone()), Roster::get_parent).find_map(|version| {
+            std::iter::successors(Some(latest.clone()), Roster::get_parent).find_map(|version| {
                 (identities.iter())
                     .find(|identity| version.find_by_keys(&identity.get_public_keys()).is_some())
             });
         let config = self
             .files
-            .build_transport(&roster, identity.unwrap_or(&identities[0]));
+            .build_transport(party_roster, identity.unwrap_or(&identities[0]));
         let (sender, limiter) = (self.sender.clone(), self.download_limiter.clone());
         tokio::spawn(async move {
             let answer = fetch_chain(config, party, &roster, ChainReader::Party, &limiter).await;
-            if let Some(update) = answer
+            if let Some(answer) = answer
                 .ok()
                 .and_then(|data| postcard::from_bytes(&data).ok())
             {
-                sender.send_event(Event::Chain(update));
+                sender.send_event(Event::Chain(member, answer));
             }
         });
     }
@@ -334,7 +340,7 @@ impl Layout {
                         ChainReader::Party => &party_chain,
                         ChainReader::Client => &client_chain,
                     };
-                    encode_value(&chain.restrict_to(keys).build_update(known_version))
+                    encode_value(&chain.restrict_to(keys).build_answer(known_version))
                 },
             )?;
             self.chain_server = Some((server, chain));
@@ -383,18 +389,22 @@ impl Layout {
         let erases_intact_stores = !has_role
             || (has_recovered && !self.has_unreplaced_store())
             || ((has_recovered || !self.closed_stores.is_empty()) && self.is_disk_full());
+        let confirmation_count = chain.count_confirmations();
+        let has_new_input =
+            !closed_stores.is_empty() || confirmation_count != self.disk_state.confirmation_count;
         let erasure = match erases_intact_stores {
             _ if has_all_shares => Some(Erasure::AllStores),
-            true => Some(Erasure::ExceptRestoredStores).filter(|&erasure| {
-                self.incomplete_erasure != Some(erasure) || !closed_stores.is_empty()
-            }),
-            false if self.incomplete_erasure.is_some() && closed_stores.is_empty() => None,
+            true => Some(Erasure::ExceptRestoredStores),
+            false if self.incomplete_erasure.is_some() && !has_new_input => None,
             false => Some(Erasure::OnlyIfReplaced),
         };
+        let erasure =
+            erasure.filter(|&kind| self.incomplete_erasure != Some(kind) || has_new_input);
         let state = DiskState {
             chain_files: (encode_chain(chain), versions.clone()),
             erased_count: chain.iter_retired_epochs().count(),
             erasure,
+            confirmation_count,
         };
         let task = StoreTask {
             stores: self.stores.clone(),
@@ -429,6 +439,7 @@ impl Layout {
         }
         if outcome.is_erased || outcome.has_kept_restored_store {
             self.incomplete_erasure = state.erasure.filter(|_| !outcome.is_erased);
+            self.disk_state.confirmation_count = state.confirmation_count;
         }
         self.intact_versions.extend(outcome.intact_versions);
         self.lacks_opening_space =

@@ -55,10 +55,20 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
     forward_shutdown_signals(&sender)?;
 
     let (clock, settings) = (Clock::new(), (config.engine.clone(), config.directory));
+    let stores = PartyStores::lock_files(&config.storage)?;
+    // The opening and the erasure of the stores report the errors of these files.
+    let intact_chain = stores
+        .find_intact_chain(&chain, &files.identities)
+        .ok()
+        .flatten();
+    let unconfirmed_roster = intact_chain.is_some().then(|| chain.get_roster().clone());
+    let chain = intact_chain.unwrap_or(chain);
     let mut host = Host::new(settings, chain, files.identities.clone(), || {
         Entropy::System
     });
-    let stores = PartyStores::lock_files(&config.storage)?;
+    if let Some(roster) = unconfirmed_roster {
+        host.await_confirmation(roster);
+    }
     let mut layout = Layout::new(files, stores, config.listen_address, sender.clone());
     layout.open_first_stores(&mut host, &clock)?;
     if host.iter_roles().next().is_none() {

@@ -8,6 +8,8 @@ use std::sync::mpsc::{self, Receiver};
 use quorate_component::storage::StoredState;
 use quorate_protocol::host::{Chain, Role};
 use quorate_transport::membership::MemberFiles;
+use quorate_types::ids::PartyId;
+use quorate_types::roster::Roster;
 
 use crate::NodeError;
 use crate::event::{Event, EventSender};
@@ -150,10 +152,19 @@ impl StoreTask {
         erasure: Erasure,
         intact_versions: &mut Vec<u32>,
     ) -> Result<bool, StorageError> {
-        let erase_store = |(version, owner)| {
+        let erase_store = |(roster, party): (Roster, PartyId)| {
+            let (version, owner) = (roster.get_epoch_version(), StoreOwner::new(&roster, party));
             let is_restored = erasure != Erasure::AllStores
                 && !self.intact_versions.contains(&version)
                 && self.stores.has_restored_blobs(owner)?;
+            if !self.chain.permits_erasure(&roster, party) && self.stores.has_blobs(owner)? {
+                let is_intact = !is_restored && erasure != Erasure::AllStores;
+                intact_versions.extend(is_intact.then_some(version));
+                tracing::warn!(
+                    "the store of a retired epoch is kept until another party of that epoch confirms the retirement; if none is left and the change is in effect, stop this party and delete data_directory"
+                );
+                return Ok(false);
+            }
             if is_restored
                 || (erasure == Erasure::OnlyIfReplaced
                     && self.stores.has_unreplaced_blobs(owner)?)
@@ -167,10 +178,8 @@ impl StoreTask {
             self.stores.erase_store(owner).map(|()| true)
         };
         let owners = (self.chain.iter_retired_epochs()).filter_map(|roster| {
-            Some((
-                roster.get_epoch_version(),
-                StoreOwner::find_by_name(&roster, name)?,
-            ))
+            let party = roster.get_party(roster.find_by_name(name)?)?;
+            Some((roster, party))
         });
         let outcomes = Vec::from_iter(owners.map(erase_store));
         (outcomes.into_iter()).try_fold(true, |is_erased, outcome| Ok(outcome? && is_erased))

@@ -5,7 +5,7 @@ use quorate_protocol::host::{Chain, LinkFrame, LinkId};
 use quorate_protocol::message::Message;
 use quorate_protocol::party::PartyEvent;
 use quorate_types::delivery::Delivery;
-use quorate_types::ids::{PartyId, PartySet, encode_value};
+use quorate_types::ids::{MemberId, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -117,12 +117,13 @@ impl Simulation {
                     Endpoint::Party(_) => host.get_chain(),
                     _ => &Chain::new(host.get_chain().get_effective_roster()),
                 };
-                let update = encode_value(&chain.build_update(known_version));
+                let update = encode_value(&chain.build_answer(known_version));
                 self.send_on_channel(route, Channel::ChainUpdate, update.into());
             }
-            (Channel::ChainUpdate, ..) => {
-                host.handle_chain_update(postcard::from_bytes(&frame).ok()?)
-            }
+            (Channel::ChainUpdate, Endpoint::Party(sender), _) => host.handle_chain_answer(
+                MemberId(sender.0.into()),
+                postcard::from_bytes(&frame).ok()?,
+            ),
             (Channel::Handover(link), Endpoint::Party(sender), _) => {
                 let sender = find_party(&machine.find_remote_roster(link)?, sender)?;
                 let frame = LinkFrame::from_bytes(&frame)?;

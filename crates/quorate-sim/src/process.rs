@@ -225,10 +225,9 @@ impl Simulation {
                 HostAction::SendFrame(link, receivers, frame) => {
                     _ = self.send_link_frame(id, (link, receivers), &frame)
                 }
-                HostAction::FetchChain(party) => {
-                    let roster = host.get_chain().get_roster();
-                    let channel = Channel::ChainQuery(roster.get_version());
-                    for peer in find_machines(roster, PartySet::from_iter([party])).iter() {
+                HostAction::FetchChain(roster, party) => {
+                    let channel = Channel::ChainQuery(host.get_chain().get_roster().get_version());
+                    for peer in find_machines(&roster, PartySet::from_iter([party])).iter() {
                         self.send_on_channel(
                             (Endpoint::Party(id), Endpoint::Party(peer)),
                             channel,

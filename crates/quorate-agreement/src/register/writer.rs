@@ -104,6 +104,15 @@ impl Writer {
 }
 
 impl Registers {
+    /// Returns whether the disk holds the decision of `key`.
+    pub fn has_durable_decision(&self, key: RegisterKey) -> bool {
+        let (is_decided, writer) = (self.get_decision(&key).is_some(), &self.writer);
+        let name = RecordName::Subject(Subject::Register(key));
+        is_decided
+            && !writer.dirty_records.contains(&name)
+            && (writer.pending_write.as_ref()).is_none_or(|write| !write.names.contains(&name))
+    }
+
     /// Handles the outcome of a write, and returns whether `id` belongs to the registers.
     pub fn handle_written(
         &mut self,

@@ -10,6 +10,7 @@ mod job;
 mod job_checks;
 #[path = "../../src/register/quorums.rs"]
 mod quorums;
+mod retirement;
 mod seal;
 mod search;
 mod storage;

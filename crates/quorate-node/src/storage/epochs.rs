@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use quorate_component::storage::StoredState;
-use quorate_protocol::host::{Chain, ChainUpdate};
+use quorate_protocol::host::{Chain, ChainAnswer, ChainUpdate, has_stored_seal};
+use quorate_types::identity::Identity;
 use quorate_types::ids::encode_value;
 use quorate_types::roster::Roster;
 
@@ -14,7 +15,8 @@ use super::health::MIN_HEADROOM_BYTES;
 use super::owner::derive_member_owner;
 use super::record_store::{LOG_FILE_NAME, RecordStore};
 use super::{
-    StorageConfig, StorageError, StoreOwner, WithPath, files, lock_directory, state_slots,
+    StorageConfig, StorageError, StoreOwner, WithPath, files, lock_directory, read_records,
+    state_slots,
 };
 
 /// In the data directory, it has the directories of all epochs but the first.
@@ -23,7 +25,7 @@ const EPOCHS_DIRECTORY_NAME: &str = "epochs";
 pub(super) const CHAIN_FILE_NAME: &str = "roster.chain";
 /// The first byte of a chain file. Release 0.4.0 ignores this version, and so keeps a store that was restored for it.
 const CHAIN_FORMAT_VERSION: u8 = 2;
-/// The same layout, as release 0.4.0 writes it.
+/// Release 0.4.0 writes it, without the confirmations at the end.
 const FIRST_CHAIN_FORMAT_VERSION: u8 = 1;
 
 /// The stores of one party. No other process opens or erases them while this or one of them is open.
@@ -90,17 +92,17 @@ impl StorageConfig {
     }
 
     /// Returns the path, the format version and the content of each chain file that decodes.
-    fn read_chain_files(&self) -> Result<Vec<(PathBuf, u8, ChainUpdate)>, StorageError> {
+    fn read_chain_files(&self) -> Result<Vec<(PathBuf, u8, Vec<u8>)>, StorageError> {
         let mut chain_files = Vec::new();
         for path in self.list_chain_paths(self.list_stored_epochs()?) {
             let data = match fs::read(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 outcome => outcome.with_path(&path)?,
             };
-            if let Ok((version @ FIRST_CHAIN_FORMAT_VERSION..=CHAIN_FORMAT_VERSION, update)) =
-                postcard::from_bytes(&data)
+            if let Ok((version @ FIRST_CHAIN_FORMAT_VERSION..=CHAIN_FORMAT_VERSION, _)) =
+                postcard::from_bytes::<(u8, ChainUpdate)>(&data)
             {
-                chain_files.push((path, version, update));
+                chain_files.push((path, version, data[1..].to_vec()));
             }
         }
         Ok(chain_files)
@@ -122,11 +124,22 @@ impl StorageConfig {
     /// Extends `roster` by the chain files that are not abandoned. They have their own signatures, so an invalid one is ignored.
     pub(crate) fn load_chain(&self, roster: Roster) -> Result<Chain, StorageError> {
         let (mut chain, max_version) = (Chain::new(roster), self.read_chain_version()?);
-        for (_, version, update) in self.read_chain_files()? {
-            if version <= max_version {
-                chain.apply_update(update);
+        for (_, version, data) in self.read_chain_files()? {
+            let convert_update =
+                |update| ChainAnswer::from_stored_update(update, chain.get_roster());
+            if version <= max_version
+                && let Ok(answer) = postcard::from_bytes(&data)
+                    .or_else(|_| postcard::from_bytes(&data).map(convert_update))
+            {
+                chain.apply_stored_answer(answer);
             }
         }
+        // A store from before the seal may have been restored beside a later chain file.
+        chain.retain_confirmations(|retired| {
+            let version = retired.get_epoch_version();
+            read_records(&self.get_log_path(version)).map_or(true, has_stored_seal)
+                || matches!(self.has_blobs(version), Ok(false))
+        });
         Ok(chain)
     }
 
@@ -203,6 +216,35 @@ impl PartyStores {
                 .any(|retired| retired.get_epoch() == roster.get_epoch()))
     }
 
+    /// Returns the chain that ends in the first epoch with an intact store of one of `identities`, if only the roster
+    /// file has retired that epoch. That file can be from an abandoned change.
+    pub(crate) fn find_intact_chain(
+        &self,
+        chain: &Chain,
+        identities: &[Arc<Identity>],
+    ) -> Result<Option<Chain>, StorageError> {
+        let versions = self.config.list_stored_epochs()?;
+        let mut rosters = Vec::from_iter(
+            (chain.iter_retired_epochs())
+                .filter(|roster| versions.contains(&roster.get_epoch_version())),
+        );
+        while let Some(roster) = rosters.pop() {
+            let party = (identities.iter())
+                .find_map(|identity| roster.find_party_by_keys(&identity.get_public_keys()));
+            if let Some(owner) = party.map(|party| StoreOwner::new(&roster, party))
+                && !self.may_be_rolled_back(&roster)?
+                && self.has_blobs(owner)?
+                && !self.has_restored_blobs(owner)?
+            {
+                return self
+                    .config
+                    .load_chain(roster.get_certified_ancestor())
+                    .map(Some);
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the records of the closed store of `owner`, if it is the latest one in the state file.
     pub(crate) fn load_latest_store(
         &self,
@@ -240,5 +282,5 @@ impl PartyStores {
 
 /// Returns the content of a chain file after its version.
 pub(crate) fn encode_chain(chain: &Chain) -> Vec<u8> {
-    encode_value(&chain.build_update(0))
+    encode_value(&chain.build_answer(0))
 }

@@ -13,7 +13,23 @@ use super::blob_files::{get_result_directory, is_blob_file, list_directory_names
 use super::epochs::CHAIN_FILE_NAME;
 use super::record_store::LOG_FILE_NAME;
 use super::state_slots::{self, SLOT_SIZE_BYTES};
-use super::{PartyStores, StorageError, StoreOwner, WithPath, files, frame, read_records};
+use super::{
+    PartyStores, StorageConfig, StorageError, StoreOwner, WithPath, files, frame, read_records,
+};
+
+impl StorageConfig {
+    /// Returns whether the store of the epoch that starts at `epoch_version` has any blob.
+    pub(super) fn has_blobs(&self, epoch_version: u32) -> Result<bool, StorageError> {
+        let config = self.select_version(epoch_version);
+        for name in list_directory_names() {
+            let path = config.data_directory.join(name);
+            if !list_blob_files(&path).with_path(&path)?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
 
 impl PartyStores {
     /// Returns whether the store of `owner` has blobs although the state file does not count it as intact, as
@@ -61,15 +77,9 @@ impl PartyStores {
         Ok(has_results(later_version)? || !has_results(owner.store.epoch_version)?)
     }
 
-    fn has_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
-        let config = self.config.select_version(owner.store.epoch_version);
-        for name in list_directory_names() {
-            let path = config.data_directory.join(name);
-            if !list_blob_files(&path).with_path(&path)?.is_empty() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    /// Returns whether the store of `owner` has any blob.
+    pub(crate) fn has_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
+        self.config.has_blobs(owner.store.epoch_version)
     }
 
     /// Durably deletes the closed store of `owner`, if it exists. A store that is locked or has another owner stays unchanged.

@@ -361,13 +361,16 @@ impl HandoverSource {
             return;
         }
         let registers = directory.get_registers_mut();
-        let mut open_parties = Vec::from_iter(successor.get_parties().iter());
-        open_parties.retain(|&party| read_nonce(registers, party).is_none());
-        for &party in &open_parties {
-            propose_value(registers, build_nonce_key(party), &None::<Digest>);
+        for party in successor.get_parties().iter() {
+            if read_nonce(registers, party).is_none() {
+                propose_value(registers, build_nonce_key(party), &None::<Digest>);
+            }
         }
+        // These decisions let a signer confirm the retirement, also after a restart.
+        let has_all_nonces = (successor.get_parties().iter())
+            .all(|party| registers.has_durable_decision(build_nonce_key(party)));
         let statement = EpochRetired(successor.get_epoch());
-        self.retirement = (open_parties.is_empty())
+        self.retirement = has_all_nonces
             .then(|| sign_statement(directory.get_roster(), &self.identity, &statement));
     }
 

@@ -18,21 +18,20 @@ const CONTACT_LIFETIME: Duration = SUSPICION_DURATION.saturating_mul(2);
 impl Host {
     /// Applies the certified `roster` that a client has uploaded. It changes the parties only if the live epochs
     /// have lost their records, or this process has none and hears no peer. Otherwise those records decide such a change, and the parties have it to fetch.
-    pub fn handle_uploaded_roster(&mut self, roster: Roster) {
+    pub fn handle_uploaded_roster(&mut self, now: Timestamp, roster: Roster) {
         let has_lost_records = self.iter_parties().next().is_some()
             && self.iter_parties().all(Party::lacks_intact_disks);
         // After the loss of its volume, a party's roster file may name only peers that have been removed since.
-        let is_isolated = self.iter_roles().next().is_some()
-            && self.epochs.iter().all(|hosted| match &hosted.party {
-                Some(party) => party.is_damaged_and_isolated(),
-                None => (hosted.activation.as_ref())
-                    .is_some_and(|activation| activation.stored.is_some()),
-            });
+        // A party that has just started has yet to connect to its peers.
+        let is_isolated = self.is_isolated()
+            && (self.isolated_since).is_some_and(|time| now - time >= SUSPICION_DURATION);
         if roster.get_epoch_version() <= self.chain.get_roster().get_version()
             || has_lost_records
             || is_isolated
         {
-            self.handle_chain_update(Chain::new(roster).build_update(0));
+            let mut chain = self.chain.clone();
+            chain.apply_update(Chain::new(roster).build_update(0));
+            self.admit_chain(chain);
         } else {
             tracing::warn!(
                 uploaded_version = roster.get_version(),
@@ -41,7 +40,18 @@ impl Host {
         }
     }
 
+    /// Returns whether this process has no intact party, and hears no peer.
+    fn is_isolated(&self) -> bool {
+        self.iter_roles().next().is_some()
+            && self.epochs.iter().all(|hosted| match &hosted.party {
+                Some(party) => party.is_damaged_and_isolated(),
+                None => (hosted.activation.as_ref())
+                    .is_some_and(|activation| activation.stored.is_some()),
+            })
+    }
+
     pub(super) fn update_contact_times(&mut self, now: Timestamp) {
+        self.isolated_since = (self.isolated_since.or(Some(now))).filter(|_| self.is_isolated());
         (self.contact_times).retain(|_, &mut time| now - time < CONTACT_LIFETIME);
         for hosted in &self.epochs {
             if hosted.party.as_ref().is_some_and(Party::is_in_contact) {

@@ -35,7 +35,7 @@ const STATE_KEY: [u8; 2] = [b'h', 1];
 pub(super) const WRITE_ID: WriteId = WriteId(0);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum StoreState {
+pub(super) enum StoreState {
     /// The store has this nonce, and has not started.
     Pending(Digest),
     /// It counts as damaged, whatever the storage layer reports.
@@ -59,7 +59,7 @@ impl StoreState {
         }
     }
 
-    fn encode_record(self) -> (RecordKey, Bytes) {
+    pub(super) fn encode_record(self) -> (RecordKey, Bytes) {
         (STATE_KEY.into(), encode_value(&self).into())
     }
 }
@@ -77,6 +77,15 @@ pub fn has_stored_retirement(records: BTreeMap<RecordKey, Bytes>) -> bool {
         ..StoredState::default()
     };
     has_stored_register(&stored, build_retirement_key())
+}
+
+/// Returns whether `records` have a vote for the seal of their epoch, or its decision.
+pub fn has_stored_seal(records: BTreeMap<RecordKey, Bytes>) -> bool {
+    let stored = StoredState {
+        records,
+        ..StoredState::default()
+    };
+    has_stored_register(&stored, build_seal_rules().seal_key)
 }
 
 /// Returns whether `stored` has been in use since the retirement of the previous epoch. One that has only learned
@@ -310,12 +319,12 @@ impl Activation {
         let is_marked = matches!(state, Some(StoreState::First(_)));
         let is_first = self.has_unsealed_store && self.stored.as_ref()?.is_new;
         // Another store's nonce shows that the mark is from a copy of an earlier state.
-        let is_only_store = is_marked && decision == Some(None);
+        let is_only_store = is_marked && decision.flatten().is_none();
         if is_first && !is_marked {
             self.start_write(vec![StoreState::First(self.new_nonce).encode_record()]);
         } else if nonce.is_none() {
             self.start_write(vec![StoreState::Pending(self.new_nonce).encode_record()]);
-        } else if is_predecessor_retired && (is_marked || decision == Some(nonce)) {
+        } else if is_predecessor_retired && (is_only_store || decision == Some(nonce)) {
             self.start_write(vec![StoreState::Active.encode_record()]);
         } else if is_predecessor_retired
             || (decision? != nonce && !is_only_store && !has_accepted_loss)

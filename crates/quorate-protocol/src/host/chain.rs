@@ -1,7 +1,10 @@
 //! What a process knows about the roster epochs, and how it learns more from any party.
 
+use std::collections::BTreeSet;
+
 use quorate_api::statement::Signatures;
 use quorate_types::identity::PublicKeys;
+use quorate_types::ids::Digest;
 use quorate_types::roster::{Roster, RosterChange, RosterLink};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +28,9 @@ pub struct ChainUpdate {
 pub struct Chain {
     roster: Roster,
     /// The certificate of the retirement of the epoch before that of `roster`.
-    retirement: Option<Signatures>,
+    pub(super) retirement: Option<Signatures>,
+    /// The successors of the retired epochs in which this organization had a party, and whose retirement is confirmed.
+    pub(super) confirmations: BTreeSet<Digest>,
     /// The approved rosters that would start the next epoch.
     candidates: Vec<Roster>,
     /// Whether a party of this process has seen the seal of the epoch before that of `roster`.
@@ -38,6 +43,7 @@ impl Chain {
         Self {
             roster,
             retirement: None,
+            confirmations: BTreeSet::new(),
             candidates: Vec::new(),
             has_seen_seal: false,
         }
@@ -75,7 +81,7 @@ impl Chain {
         self.roster.iter_epochs().skip(self.count_live_epochs())
     }
 
-    fn count_live_epochs(&self) -> usize {
+    pub(super) fn count_live_epochs(&self) -> usize {
         1 + usize::from(self.retirement.is_none())
     }
 
@@ -133,10 +139,13 @@ impl Chain {
         let version = proof_version.max(last_valid.get_version() + 1);
         // A chain that was read from a file has no signatures on most changes of the members, but on each of the parties.
         let roster = self.roster.get_ancestor(version).unwrap_or(last_valid);
-        Self {
+        let mut chain = Self {
             retirement,
+            confirmations: self.confirmations.clone(),
             ..Self::new(roster.get_certified_ancestor())
-        }
+        };
+        chain.retain_confirmations(|_| true);
+        chain
     }
 
     /// Applies the valid parts of `update`, and returns whether the chain has changed.
@@ -187,7 +196,7 @@ impl Chain {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use quorate_math::SharingParameters;
     use quorate_types::identity::Identity;
     use rand::SeedableRng;
@@ -195,7 +204,11 @@ mod tests {
     use super::*;
 
     /// Returns the version after `parent`, signed by all its parties, whose keys are among `identities`.
-    fn certify_change(parent: &Roster, change: RosterChange, identities: &[Identity]) -> Roster {
+    pub(crate) fn certify_change(
+        parent: &Roster,
+        change: RosterChange,
+        identities: &[Identity],
+    ) -> Roster {
         let roster = parent.apply_change(change).unwrap();
         let signatures = identities.iter().filter_map(|identity| {
             let party = parent.find_party_by_keys(&identity.get_public_keys())?;

@@ -6,16 +6,19 @@
 mod abandoned_chains;
 mod activation;
 mod chain;
+mod confirmations;
 mod links;
 mod mesh;
 mod recovery;
 mod routes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use quorate_api::request::{RequestBody, Response, ResponseBody};
-use quorate_component::peers::timeouts::{PULL_INTERVAL, REGISTER_LAG_TIMEOUT};
+use quorate_component::peers::timeouts::{MAX_RETRY_INTERVAL, PULL_INTERVAL, REGISTER_LAG_TIMEOUT};
 use quorate_component::storage::{DiskCondition, StoredState};
 use quorate_engine::engine::EngineConfig;
 use quorate_types::entropy::Entropy;
@@ -26,8 +29,12 @@ use quorate_types::time::Timestamp;
 use rand::Rng;
 
 use self::activation::{Activation, WRITE_ID, build_recovery_end, precedes_later_epochs};
-pub use self::activation::{has_stored_retirement, is_from_after_retirement, is_store_active};
+pub use self::activation::{
+    has_stored_retirement, has_stored_seal, is_from_after_retirement, is_store_active,
+};
 pub use self::chain::{Chain, ChainUpdate};
+pub use self::confirmations::ChainAnswer;
+use self::confirmations::RetirementEvidence;
 pub use self::links::HandoverLink;
 use self::mesh::Mesh;
 pub use self::mesh::{LinkFrame, LinkId};
@@ -43,8 +50,8 @@ pub enum HostAction {
     Party(Digest, Action),
     /// Queues a frame for these parties of a [`HandoverLink`].
     SendFrame(LinkId, PartySet, LinkFrame),
-    /// Asks this party of the chain's roster for a [`ChainUpdate`], for [`Host::handle_chain_update`].
-    FetchChain(PartyId),
+    /// Asks this party of this roster for the [`ChainAnswer`] to the chain's version, for [`Host::handle_chain_answer`].
+    FetchChain(Roster, PartyId),
     /// The chain has changed, and with it perhaps the roles and the links.
     UpdateLayout,
 }
@@ -88,6 +95,9 @@ pub struct Host {
     unsealed_version: Option<u32>,
     /// When the party of each epoch was last in contact with its quorum, if that was recently.
     contact_times: BTreeMap<Digest, Timestamp>,
+    /// Since when this process has had no intact party, and has heard no peer.
+    isolated_since: Option<Timestamp>,
+    evidence: RetirementEvidence,
     next_fetch_at: Timestamp,
     fetch_count: usize,
 }
@@ -112,6 +122,8 @@ impl Host {
             has_run_party: false,
             unsealed_version: None,
             contact_times: BTreeMap::new(),
+            isolated_since: None,
+            evidence: RetirementEvidence::default(),
             next_fetch_at: Timestamp::default(),
             fetch_count: 0,
         };
@@ -254,15 +266,6 @@ impl Host {
         self.advance_epochs(now);
     }
 
-    /// Applies the answer to a [`HostAction::FetchChain`].
-    pub fn handle_chain_update(&mut self, update: ChainUpdate) {
-        let mut chain = self.chain.clone();
-        if chain.apply_update(update) && !self.is_contradicted(&chain) {
-            self.chain = chain;
-            self.update_roles();
-        }
-    }
-
     /// Runs the timers. Call it every [`quorate_types::time::TICK_INTERVAL`].
     pub fn handle_tick(&mut self, now: Timestamp) {
         let (mut has_changed, mut earlier_bytes, mut is_in_contact) = (false, 0, false);
@@ -297,21 +300,13 @@ impl Host {
                 && !party.has_outdated_roster();
         }
         self.update_contact_times(now);
-        if let Some(chain) =
-            previous_chain.filter(|_| has_changed && self.is_contradicted(&self.chain))
-        {
-            self.chain = chain;
+        if let Some(previous_chain) = previous_chain.filter(|_| has_changed) {
+            let chain = std::mem::replace(&mut self.chain, previous_chain);
+            self.admit_chain(chain);
         } else if has_changed {
             self.update_roles();
         }
-        if is_in_contact {
-            self.next_fetch_at = now + REGISTER_LAG_TIMEOUT;
-        } else if now >= self.next_fetch_at {
-            (self.next_fetch_at, self.fetch_count) = (now + PULL_INTERVAL, self.fetch_count + 1);
-            let index = self.fetch_count % self.chain.get_roster().get_parties().len();
-            self.actions
-                .push_back(HostAction::FetchChain(PartyId(index as u8)));
-        }
+        self.fetch_chain(now, is_in_contact);
         self.meshes
             .values_mut()
             .for_each(|mesh| mesh.handle_tick(now));
@@ -335,6 +330,34 @@ impl Host {
         Some(HostAction::Party(hosted.epoch, action))
     }
 
+    /// Asks the parties in turn, unless this one `is_in_contact` with the latest epoch and awaits no confirmation.
+    fn fetch_chain(&mut self, now: Timestamp, is_in_contact: bool) {
+        let (evidence, head) = (&self.evidence, self.chain.get_roster());
+        if is_in_contact && !evidence.is_incomplete && evidence.refused_roster.is_none() {
+            self.next_fetch_at = now + REGISTER_LAG_TIMEOUT;
+        } else if now >= self.next_fetch_at {
+            // A confirmation may never come.
+            let round_count = self.fetch_count / head.get_parties().len();
+            let delay = match is_in_contact {
+                true => {
+                    (PULL_INTERVAL.saturating_mul(1 + round_count as u32)).min(MAX_RETRY_INTERVAL)
+                }
+                false => PULL_INTERVAL,
+            };
+            (self.next_fetch_at, self.fetch_count) = (now + delay, self.fetch_count + 1);
+            let mut rosters = vec![head.clone()];
+            if let Some(refused) = &evidence.refused_roster {
+                rosters.extend((refused.get_epoch() != head.get_epoch()).then(|| refused.clone()));
+                rosters.extend(self.chain.iter_live_epochs().skip(1));
+            }
+            for roster in rosters {
+                let party = PartyId((self.fetch_count % roster.get_parties().len()) as u8);
+                self.actions
+                    .push_back(HostAction::FetchChain(roster, party));
+            }
+        }
+    }
+
     fn find_epoch(&self, epoch: Digest) -> Option<usize> {
         self.epochs.iter().position(|hosted| hosted.epoch == epoch)
     }
@@ -352,6 +375,7 @@ impl Host {
     }
 
     fn update_roles(&mut self) {
+        self.update_evidence();
         let rosters =
             (self.chain.iter_live_epochs()).chain(self.chain.list_candidates().iter().cloned());
         let mut roles = Vec::from_iter(rosters.filter_map(|roster| self.find_role(roster)));

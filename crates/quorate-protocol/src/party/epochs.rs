@@ -170,16 +170,20 @@ impl Party {
         registers.lacks_sources(self.party)
     }
 
+    /// Returns whether the party's disk was intact at its start, or the party has recovered its records since.
+    pub(crate) fn has_intact_state(&self) -> bool {
+        let registers = self.components.resources.directory.get_registers();
+        registers.has_intact_state()
+    }
+
     /// Returns whether the party has lost its records, and hears no peer from which it could recover them.
     pub(crate) fn is_damaged_and_isolated(&self) -> bool {
-        let registers = self.components.resources.directory.get_registers();
-        !registers.has_intact_state() && self.router.get_responsive_peers().is_empty()
+        !self.has_intact_state() && self.router.get_responsive_peers().is_empty()
     }
 
     /// Returns whether the party has recovered its records, and they have the retirement of the previous epoch.
     pub fn has_intact_retirement(&self) -> bool {
-        let registers = self.components.resources.directory.get_registers();
-        registers.has_intact_state() && self.has_decided_retirement()
+        self.has_intact_state() && self.has_decided_retirement()
     }
 
     /// Returns whether the party holds all inputs and results that its log names. A proven loss does not count.

@@ -17,7 +17,7 @@ const OBSERVATION_TIME: Duration = Duration::from_secs(15);
 const DIRECTORIES: &str = "alder birch cedar deodar state";
 
 /// Runs `change_roster`, restores the files of the first members from before it, and finishes the job `later`.
-fn abandon_changes(change_roster: impl FnOnce(&mut Consortium)) -> Consortium {
+pub fn abandon_changes(change_roster: impl FnOnce(&mut Consortium)) -> Consortium {
     let mut consortium = start_with_report();
     restart_after(&mut consortium, "", &[]);
     let script = format!("mkdir copies; cp -a {DIRECTORIES} {DESK} copies");
@@ -66,7 +66,7 @@ pub fn start_joining_party(consortium: &mut Consortium, bank: &str) {
     consortium.start_party(bank);
 }
 
-fn add_party(consortium: &mut Consortium) {
+pub fn add_party(consortium: &mut Consortium) {
     start_joining_party(consortium, "elm");
     apply_change(consortium, ADDITION, &BANKS);
     consortium.wait_for_exit("deodar");
@@ -84,12 +84,16 @@ fn a_repeated_change_moves_all_results_although_its_added_party_has_the_abandone
     verify_result(consortium, "later", 2);
 }
 
+pub fn export_roster(consortium: &Consortium, path: &str) {
+    let roster = consortium.run_as(DESK, "roster export").expect_success();
+    consortium.write_file(path, roster.stdout);
+}
+
 /// Stops all parties, and starts the added one and those of `banks` with the abandoned roster.
-fn start_with_abandoned_roster(banks: &[&str]) -> Consortium {
+pub fn start_with_abandoned_roster(banks: &[&str]) -> Consortium {
     let mut consortium = abandon_changes(|consortium| {
         add_party(consortium);
-        let roster = consortium.run_as(DESK, "roster export").expect_success();
-        consortium.write_file("abandoned.toml", roster.stdout);
+        export_roster(consortium, "abandoned.toml");
     });
     restart_after(&mut consortium, "", &[]);
     consortium.start_party("elm");
@@ -124,7 +128,6 @@ fn parties_that_complete_the_quorum_of_an_abandoned_epoch_keep_their_stores() {
 
 #[test]
 #[ignore = "second tier"]
-#[should_panic(expected = "the intact store is erased")]
 fn a_party_that_an_abandoned_change_removes_keeps_its_store() {
     let consortium = &start_with_abandoned_roster(&["deodar"]);
     assert!(

@@ -47,6 +47,7 @@ mod report_sets;
 mod resources;
 mod restored_epochs;
 mod results;
+mod retirement_confirmations;
 mod roster_following;
 mod seal_conditions;
 mod series_results;

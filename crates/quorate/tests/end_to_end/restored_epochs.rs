@@ -288,7 +288,7 @@ fn one_backup_from_after_the_retirement_erases_no_earlier_one() {
 }
 
 /// Changes the parties while deodar is stopped. Its store is then the only intact one of the first epoch.
-fn change_without_last_party(consortium: &mut Consortium) {
+pub fn change_without_last_party(consortium: &mut Consortium) {
     back_up_data(consortium, &BANKS);
     (consortium.run_as(DESK, "cluster status --wait --min-slack 1")).expect_success();
     consortium.stop_party("deodar");
@@ -308,7 +308,9 @@ pub fn wait_for_erasure_attempt(
         .join("data/records.log");
     wait_until("the party has handled the retirement", || {
         let log = consortium.read_file(&format!("{bank}/party.log"));
-        !path.exists() || log.contains("store of a retired epoch is kept")
+        !path.exists()
+            || log.contains("store of a retired epoch is kept")
+            || log.contains("this party stays in its epoch")
     });
     path.exists()
 }
