@@ -107,7 +107,7 @@ impl Machine {
     }
 
     /// Returns the monotonic time, which is far below the wall time and lower after every restart.
-    fn read_clock(&self, time: Duration) -> Timestamp {
+    pub(crate) fn read_clock(&self, time: Duration) -> Timestamp {
         Timestamp(START_TIMESTAMP.0 / (self.incarnation + 1)) + time
     }
 

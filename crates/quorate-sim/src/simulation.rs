@@ -141,6 +141,13 @@ impl Simulation {
         )
     }
 
+    /// Returns whether `party` holds all that lets it erase the store of an epoch whose end it has missed.
+    pub fn check_recovered_shares(&mut self, party: PartyId) -> bool {
+        let now = self.machines[party.to_index()].read_clock(self.get_time());
+        let host = self.machines[party.to_index()].host.as_mut();
+        host.is_some_and(|host| host.check_recovered_shares(now))
+    }
+
     /// Returns the number of events so far for which `is_match` holds.
     pub fn count_events(&self, is_match: impl Fn(&EventKind) -> bool) -> usize {
         self.clients

@@ -72,12 +72,15 @@ impl Resources {
             || self.inputs.is_lost(&self.content, bundle.header.digest)
     }
 
-    /// Returns whether a result, or an input that a job still references, is proven to be gone.
+    /// Returns whether a result, or an input that a job still references, is proven to be gone. An input that a
+    /// change of the parties has dropped does not count.
     pub(crate) fn has_lost_shares(&self) -> bool {
+        let reshared = self.inputs.get_reshared();
+        let is_dropped = |header| reshared.is_some_and(|inputs| inputs.is_dropped(header));
         let has_lost_input = |job: &Job| {
             (0..job.get_slots().len())
                 .flat_map(|bank| job.iter_bank_bundles(bank))
-                .any(|bundle| self.is_input_lost(bundle))
+                .any(|bundle| self.is_input_lost(bundle) && !is_dropped(bundle.header.digest))
         };
         self.results.has_lost_results() || self.directory.iter_jobs().any(has_lost_input)
     }

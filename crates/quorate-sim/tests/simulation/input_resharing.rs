@@ -8,7 +8,7 @@ use quorate_sim::oracle::ReportShape;
 use quorate_sim::party_changes::PartyChange;
 use quorate_sim::random_program::RandomProgram;
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
-use quorate_types::ids::{BankId, BankSet, PartySet};
+use quorate_types::ids::{BankId, BankSet, PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::party_changes::{
@@ -302,6 +302,28 @@ fn an_unapproved_input_of_the_previous_change_blocks_no_change_that_drops_it() {
     let is_prompt = has_changed(simulation);
     (simulation.run_until("the second change is in effect", 2 * TIMEOUT, has_changed)).unwrap();
     assert!(is_prompt, "the second change waits for the silent bank");
+}
+
+#[test]
+fn a_dropped_input_keeps_no_party_that_missed_the_change_from_erasing_its_store() -> TestResult {
+    let (simulation, absent) = (&mut start_parties(4, 8)?, select_parties([2]));
+    simulation.start_job(build_open_job("open", 4, 2 * TIMEOUT));
+    wait_for_inputs(simulation, 3)?;
+    let outage = simulation.start_fault(FaultKind::Kill, absent);
+    simulation.start_party_changes(&[PartyChange {
+        silent_banks: BankSet::from_iter([SILENT_BANK]),
+        drops_unapproved_inputs: true,
+        ..rekey_parties([0])
+    }]);
+    wait_for_retirement(simulation, 1, absent)?;
+    simulation.end_fault(outage);
+    simulation.run_for(30 * SECOND);
+    assert!(simulation.check_recovered_shares(PartyId(2)));
+    // An approval after the retirement moves nothing.
+    simulation.start_approval(SILENT_BANK);
+    simulation.run_for(10 * SECOND);
+    assert!(simulation.check_recovered_shares(PartyId(2)));
+    Ok(())
 }
 
 #[test]

@@ -96,6 +96,11 @@ impl ResharedInputs {
         self.queue.lacks_approval(header)
     }
 
+    /// Returns whether the retirement of the previous epoch erases the input with `header` on purpose.
+    pub(crate) fn is_dropped(&self, header: Digest) -> bool {
+        self.queue.is_dropped(header)
+    }
+
     /// Returns whether the input with `header` waits for the parties of the previous epoch.
     pub(crate) fn is_moving(&self, header: Digest) -> bool {
         self.queue.get_state(header) == Some(queue::MoveState::Pending)

@@ -166,6 +166,12 @@ impl MoveQueue {
         self.inputs.contains_key(&header) && self.get_approval(header).is_none()
     }
 
+    /// Returns whether the retirement need not have waited for the input with `header`, which has not moved.
+    pub(super) fn is_dropped(&self, header: Digest) -> bool {
+        self.lacks_approval(header)
+            || (self.inputs.get(&header)).is_some_and(|input| !input.awaits_approval)
+    }
+
     /// Returns the approval that lets the input with `header` move.
     pub(super) fn get_approval(&self, header: Digest) -> Option<&Signed<RosterApproval>> {
         self.approvals.get(&self.inputs.get(&header)?.need.bank)
