@@ -2,29 +2,24 @@
 
 **Found by** a model testing changes of the members.
 
-**How it shows.** A series with `--min-holders` starts with 4 banks, and its rule counts 16. After a 17th has joined, every occurrence fails once its inputs are saved.
+**How it showed.** A series with `--min-holders` started with 4 banks, and its rule counted 16. After a 17th had joined, every occurrence failed once its inputs were saved.
 
 **Cause.** The width of the count is part of the signed program, and a bank encodes its input for it: `amount + is_nonzero * 2^s`. The totals of a set can widen because no input depends on their width.
 
-**Fix.** None yet. These designs were traced through the code, and none was built.
+**Fix.** A plan with more inputs than the rule counts adds them up in batches that it does count, converts each batch to bits, and adds the totals and the counts separately.
+That design was first set aside, because every algorithm assumes one conversion per row. But the stages for the inputs of release 0.1.0 already precede an unchanged report and hand it
+one derived input, and the batches now use them. No encoding, client or stored value changes, and only plans that used to fail get other stages, so the compiler version stays.
+An amendment or a restatement may keep a rule that the roster has outgrown.
 
-| design | obstacle |
+| rejected | objection |
 | --- | --- |
 | Convert a saved input to a wider count. | That separates `is_nonzero` from the amount, which is not linear. It needs a conversion to bits per bank and row. |
 | Use the slack of the present encoding. | It holds 2^b + M - 1 holders, and the totals of 18 banks for b = 4. That only moves the limit. |
 | Give every series the widest count. | Amounts must then be below 10^8 instead of 10^13. |
-| Add up batches of at most 2^b banks, and add their converted totals and counts. | It is exact for carried inputs, and changes only jobs that fail today. But every algorithm and its preparation assume one conversion per row. |
-| Derive the rule from the occurrence's slots. | See below. |
+| Derive the rule from the occurrence's slots. | The first such occurrence would fail if any bank is late, and the amount limit would drop without any amendment. Clients would have to build an input again under other masks, and plans of release 0.4.0 would need a stored marker. |
+| Separate the count in the prime field. | By count about 145 opened elements per row and batch, which is 25 times the bytes of the main job. |
 
-The last one is the smallest. The rule would be that for the most banks that any roster version up to the occurrence's had at once, so that removed banks do not count.
-`check_use` already refuses an input of another rule by its bank's name, and would have to run for series without an amendment too. Four things remain:
+**Tests.** `scenarios/members/holder_rule.rs`, and `report/holder_batches.rs` of the circuits.
 
-1. A client builds its bundle before it knows the number of slots, and then learns it from one party. The parties would have to refuse an input of the wrong rule, and the client to build it again.
-2. A bundle's masks derive from its seed, the job's digest and the amounts, and not from the rule. Two encodings under the same masks would show the parties which rows are nonzero. The rule must enter that derivation.
-3. Release 0.4.0 runs a single report whenever the *included* banks fit, as before an added bank's first input. Its stored results and running jobs have the earlier rule, although their slots give the later one.
-   So the rule cannot follow from the slots alone, and needs a stored marker.
-4. A restatement has the slots of another roster version than its source, and its new input has no terms that would reveal a mismatch.
-
-The first occurrence under the wider rule would still fail if any bank is late.
-
-**Test.** `the_holder_rule_of_a_series_counts_the_banks_that_join_later` is an expected failure. It runs a series that grows to 16 banks, which works, and to 33.
+**Cost.** Such a plan is prepared only once it is due, has three more stages, and stores no checkpoint. Those stages cover all rows at once, so a list that needs chunks can exceed the memory budget.
+A qualifying total beyond what the rule's own banks can reach, such as 1.6 × 10^14, is reported as an overflow. An amendment with `--min-holders` removes all of these costs.

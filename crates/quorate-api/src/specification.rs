@@ -256,7 +256,6 @@ impl Specification {
         reports::adapt_program(&mut program, roster.get_parameters(), cluster);
         program
             .validate_parameters()
-            .and_then(|()| program.validate_bank_count(roster.get_bank_count()))
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         if let Program::Custom(custom) = &mut program {
             assign_bank_indices(custom, roster)?;

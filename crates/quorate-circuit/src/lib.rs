@@ -8,6 +8,7 @@ pub mod stage;
 
 mod checksum;
 mod compiler;
+mod conversion;
 mod dealt_mask;
 pub mod gadgets;
 mod integer;

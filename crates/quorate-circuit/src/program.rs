@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::compiler::Builder;
+use crate::conversion::ConvertedReport;
 use crate::custom::{CustomProgram, FilteredPlan};
 use crate::dealt_mask::draw_integers;
-use crate::migration::ConvertedReport;
 use crate::report::filter_first::{self, Dimensions, FilterFirst, FilteredReport, PackedMask};
 use crate::report::{self, BundleLayout, HolderRule, ReportParameters, ReportSet, RowMap};
 use crate::stage::{InputId, Stage, Step};
@@ -321,11 +321,6 @@ impl Program {
         }
     }
 
-    /// Checks that the program can run for `bank_count` banks.
-    pub fn validate_bank_count(&self, bank_count: usize) -> Result<(), ProgramError> {
-        (self.get_holder_rule()).map_or(Ok(()), |rule| rule.validate_bank_count(bank_count))
-    }
-
     /// Like [`ProgramContext::from_cluster`], with `bank_count` banks and as many dealers as this program needs.
     pub fn create_context(&self, cluster: SharingParameters, bank_count: usize) -> ProgramContext {
         ProgramContext {
@@ -497,7 +492,9 @@ impl Program {
 
     /// Returns the report if its own stages are the first ones.
     fn get_unconverted_report(&self) -> Option<&ReportParameters> {
-        (self.get_report()).filter(|report| report.converted_banks.is_empty())
+        (self.get_report()).filter(|report| {
+            report.converted_banks.is_empty() && report.holder_batch_count.is_none()
+        })
     }
 
     fn get_shuffle_report(&self) -> Option<&ReportParameters> {

@@ -47,11 +47,9 @@ pub fn decode_table<'a>(
         .map_err(|error| SpecificationError::Program(error.to_string()))?;
     mapping.widen_totals(bank_count);
     (report.attach_mapping(mapping).map(Program::Report))
-        .and_then(|mut program| {
+        .map(|mut program| {
             program.adapt_algorithm(roster.get_parameters());
-            program
-                .validate_bank_count(bank_count)
-                .map(|()| (program, rest))
+            (program, rest)
         })
         .map_err(|error| SpecificationError::Program(error.to_string()))
 }

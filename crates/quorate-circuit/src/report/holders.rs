@@ -71,7 +71,7 @@ impl HolderRule {
             .unwrap_or(create_rule(*COUNT_BIT_COUNTS.end()))
     }
 
-    /// Returns the most banks whose holders can be counted.
+    /// Returns the most banks whose holders one sum can count.
     pub fn get_bank_capacity(self) -> usize {
         1 << self.count_bit_count
     }
@@ -82,12 +82,11 @@ impl HolderRule {
     }
 
     /// Checks that the count of `bank_count` banks fits its field.
-    pub fn validate_bank_count(self, bank_count: usize) -> Result<(), ProgramError> {
+    pub(super) fn validate_bank_count(self, bank_count: usize) -> Result<(), ProgramError> {
         let capacity = self.get_bank_capacity();
         (bank_count <= capacity).then_some(()).ok_or_else(|| {
             ProgramError::InvalidParameters(format!(
-                "min_holders was set for at most {capacity} banks, and the job has {bank_count}; amend the series \
-                 with min_holders to count them all"
+                "min_holders was set for at most {capacity} banks, and the job has {bank_count}"
             ))
         })
     }
@@ -107,13 +106,18 @@ impl HolderRule {
                 "min_holders is {min_count}, expected 1 to {capacity}"
             ));
         }
-        let room = self.get_max_magnitude() - capacity as u64 * self.get_amount_limit() as u64;
+        let room = self.get_max_magnitude() - self.get_max_total();
         if max_limit > room {
             return refuse(format!(
                 "the largest limit is {max_limit} hundredths, expected at most {room} with min_holders"
             ));
         }
         Ok(())
+    }
+
+    /// Returns a bound of the absolute total of as many banks as the rule can count.
+    pub(super) fn get_max_total(self) -> u64 {
+        self.get_bank_capacity() as u64 * self.get_amount_limit() as u64
     }
 
     /// Returns the integer that a bank submits for `amount`.

@@ -53,7 +53,7 @@ impl ReportParameters {
     pub(super) fn validate_inputs(&self, context: &ProgramContext) -> Result<(), ProgramError> {
         if let Some(rule) = self
             .holder_rule
-            .filter(|_| context.phase != Phase::Preparation)
+            .filter(|_| context.phase != Phase::Preparation && self.holder_batch_count.is_none())
         {
             rule.validate_bank_count(context.included_banks.len())?;
         }

@@ -90,10 +90,15 @@ impl Layout {
         !index & ((1 << self.index_bit_count) - 1)
     }
 
+    /// Returns the offset of a total with a fixed `bit_count`.
+    pub fn compute_fixed_offset(bit_count: usize) -> u64 {
+        (1 << (bit_count - 1)) - 1
+    }
+
     /// Returns the smallest multiple of `unit` that is at least the offset of `bank_count` amounts.
     pub fn get_total_offset(&self, bank_count: usize, unit: u64) -> u64 {
         let offset = match self.fixed_bit_count {
-            Some(bit_count) => (1 << (bit_count - 1)) - 1,
+            Some(bit_count) => Self::compute_fixed_offset(bit_count),
             None => (bank_count as u64 * self.amount_offset).min(MAX_TOTAL_OFFSET),
         };
         offset.next_multiple_of(unit)

@@ -12,6 +12,7 @@ mod cost;
 mod digits;
 mod encoding;
 pub(crate) mod filter_first;
+mod holder_batches;
 mod holders;
 mod ids;
 mod input;
@@ -52,6 +53,7 @@ pub use utilization::{BreachOrder, MAX_UTILIZATION_ROW_COUNT};
 pub(crate) use bundle::BundleLayout;
 pub(crate) use contributors::count_dealers;
 pub(crate) use cost::estimate_reveals;
+pub(crate) use holder_batches::HolderBatches;
 pub(crate) use stages::count_dealer_stages;
 
 use self::filter_first::FilteredReport;

@@ -51,6 +51,9 @@ pub struct ReportParameters {
     pub unavailable_algorithm_number: Option<u32>,
     /// The banks of one plan whose stored inputs [`crate::migration`] converts first. The parties set it.
     pub converted_banks: Vec<usize>,
+    /// The number of batches in which a plan's inputs are added up first, if `holder_rule` cannot count them at once.
+    /// The parties set it.
+    pub holder_batch_count: Option<usize>,
     /// Whether a report in a set declares [`ReportMapping::has_large_groups`], so that banks check its groups.
     pub has_large_groups: bool,
     /// The rows of a report in a set, which [`super::SetReport::attach_mapping`] adds.
@@ -123,6 +126,7 @@ impl ReportParameters {
             algorithm: TopKAlgorithm::Shuffle,
             unavailable_algorithm_number: None,
             converted_banks: Vec::new(),
+            holder_batch_count: None,
             has_large_groups: false,
             mapping: None,
         }

@@ -82,19 +82,9 @@ impl<'a> Totals<'a> {
     /// Returns the bit planes of the keys without their indices.
     pub fn compute_planes(&self, builder: &mut Builder) -> Vec<NodeId> {
         let length = self.layout.counterparty_count;
-        let masked = Vec::from_iter(
-            (0..PRIME_BIT_COUNT).map(|bit| builder.read_published_bits(MASKED_SUM, bit, length)),
-        );
+        let masked = read_masked_planes(builder, length);
         let summands = self.get_mask().read_summands(builder);
-        let (addends, carry) = compress_difference(builder, masked, summands);
-        let columns = (0..PRIME_BIT_COUNT).map(|bit| vec![addends[0][bit], addends[1][bit]]);
-        let totals = sum_columns_with_carry(
-            builder,
-            columns.collect(),
-            Some(carry),
-            length,
-            SumReader::NextLayer,
-        );
+        let totals = subtract_summands(builder, masked, summands);
         self.layout.compute_key_planes(builder, totals)
     }
 
@@ -104,4 +94,29 @@ impl<'a> Totals<'a> {
             contributors: self.contributors,
         }
     }
+}
+
+/// Returns the bit planes of the `length` integers in [`MASKED_SUM`].
+pub(super) fn read_masked_planes(builder: &mut Builder, length: usize) -> Vec<NodeId> {
+    Vec::from_iter(
+        (0..PRIME_BIT_COUNT).map(|bit| builder.read_published_bits(MASKED_SUM, bit, length)),
+    )
+}
+
+/// Returns the bit planes of `masked` minus the `summands` of its mask, modulo the prime.
+pub(super) fn subtract_summands(
+    builder: &mut Builder,
+    masked: Vec<NodeId>,
+    summands: Vec<Vec<NodeId>>,
+) -> Vec<NodeId> {
+    let length = builder.get_length(masked[0]);
+    let (addends, carry) = compress_difference(builder, masked, summands);
+    let columns = (0..PRIME_BIT_COUNT).map(|bit| vec![addends[0][bit], addends[1][bit]]);
+    sum_columns_with_carry(
+        builder,
+        columns.collect(),
+        Some(carry),
+        length,
+        SumReader::NextLayer,
+    )
 }

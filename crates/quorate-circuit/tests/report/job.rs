@@ -287,7 +287,8 @@ impl Job {
             ));
         };
         let views = evaluator.evaluate_release(&release)?;
-        let is_converted = !self.bit_input_banks.is_empty();
+        let is_converted =
+            !self.bit_input_banks.is_empty() || self.parameters.holder_batch_count.is_some();
         assert_eq!(program.needs_dealers(&context, &revealed), is_converted);
         Ok(Outcome {
             revealed,

@@ -3,6 +3,7 @@
 mod chunked_filter;
 mod dealers;
 mod filter_first;
+mod holder_batches;
 mod holders;
 mod job;
 mod mapping;

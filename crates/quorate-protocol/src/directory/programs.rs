@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::specification::decode_table;
+use quorate_circuit::report::HolderRule;
 use quorate_circuit::{InputPart, Program};
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_engine::job_order::compute_size_delay;
@@ -54,6 +55,8 @@ pub(crate) struct InputLayouts {
     pub ranges: Vec<Vec<RangeClaim>>,
     /// The size of an input to a report, of which the parties need only the sum.
     pub summand_bytes: Option<usize>,
+    /// It limits the number of inputs in one sum.
+    pub holder_rule: Option<HolderRule>,
     /// See [`compute_size_delay`].
     size_delay: Duration,
     /// See [`estimate_plan_bytes`].
@@ -68,6 +71,7 @@ impl InputLayouts {
             banks: banks.map(|bank| program.get_input_layout(bank)).collect(),
             summand_bytes: (!matches!(program, Program::Custom(_)))
                 .then(|| program.get_input_layout(0)[0].get_size_bytes()),
+            holder_rule: program.get_holder_rule(),
             size_delay: compute_size_delay(program),
             plan_bytes: estimate_plan_bytes(program),
         }

@@ -5,13 +5,18 @@ use std::collections::BTreeMap;
 use quorate_api::plan::{InputRecord, Plan, is_earlier_tag};
 use quorate_types::ids::{BankId, BankSet, Digest};
 
-/// Names the rows of an input to a report. Inputs with equal keys have the same row map in every job.
+use crate::directory::Job;
+
+/// Names the rows of the input of `bank` to a report, and its batch under the holder rule of `job`. Inputs with
+/// equal keys have the same row map in every job.
 ///
 /// An input of release 0.2.0 or earlier has none, because it may have another encoding.
-pub(super) fn find_rows_key(record: &InputRecord) -> Option<Digest> {
+pub(super) fn find_rows_key(job: &Job, bank: usize, record: &InputRecord) -> Option<Digest> {
     let rows = record.get_terms().and_then(|terms| terms.rows);
+    let holder_rule = job.input_layouts.as_ref()?.holder_rule;
+    let batch_index = holder_rule.map(|rule| rule.get_batch_index(bank));
     (!is_earlier_tag(record.amounts_tag))
-        .then(|| Digest::from_value("quorate v1 input rows", &rows))
+        .then(|| Digest::from_value("quorate v1 input rows", &(rows, batch_index)))
 }
 
 /// The included banks of a report's plan, in ascending order by [`find_rows_key`]. The engine reads the sum of
@@ -19,10 +24,13 @@ pub(super) fn find_rows_key(record: &InputRecord) -> Option<Digest> {
 pub(crate) struct InputGroups(BTreeMap<Digest, Vec<usize>>);
 
 impl InputGroups {
-    pub(crate) fn from_plan(plan: &Plan) -> Self {
+    pub(crate) fn from_plan(job: &Job, plan: &Plan) -> Self {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for bank in plan.get_included_banks() {
-            if let Some(key) = plan.inputs[bank].as_ref().and_then(find_rows_key) {
+            if let Some(key) = plan.inputs[bank]
+                .as_ref()
+                .and_then(|record| find_rows_key(job, bank, record))
+            {
                 groups.entry(key).or_default().push(bank);
             }
         }

@@ -14,12 +14,12 @@ use quorate_transfer::content::Content;
 use quorate_types::ids::{JobDigest, PartyId, PlanDigest};
 
 use super::lost_programs::find_decided_failure;
+use super::plan_program::find_plan_program;
 use super::randomness::{bind_dealt_randomness, pass_decision, pass_decisions};
 use super::{FailureVote, Resources, Runs};
 use crate::context::Context;
 use crate::directory::{Directory, InputMaps, Job, JobRegister, JobRegisters};
 use crate::inputs::InputGroups;
-use crate::migration::bit_inputs::find_converting_program;
 
 impl Runs {
     /// Lets the due jobs that wait for memory load their programs, in the job order.
@@ -307,7 +307,7 @@ fn assign_plan(
     let included_banks = plan.value.get_included_banks();
     let parameters = directory.get_roster().get_parameters();
     let program =
-        find_converting_program(&program, &plan.value, directory.get_roster()).unwrap_or(program);
+        find_plan_program(&program, &plan.value, directory.get_roster()).unwrap_or(program);
     let needs_dealers = program.get_dealer_count(parameters) > 0;
     Assignment {
         plan: plan.digest,
@@ -319,7 +319,7 @@ fn assign_plan(
         program_context: ProgramContext {
             included_banks,
             summed_banks: match job.has_summed_inputs() {
-                true => InputGroups::from_plan(&plan.value).list_summed_banks(),
+                true => InputGroups::from_plan(job, &plan.value).list_summed_banks(),
                 false => Vec::new(),
             },
             input_maps,

@@ -8,6 +8,7 @@ mod inherited;
 mod inputs;
 mod lost_programs;
 mod outcomes;
+mod plan_program;
 mod preparation;
 mod randomness;
 mod register_lag;

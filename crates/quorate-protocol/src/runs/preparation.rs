@@ -14,11 +14,11 @@ use quorate_engine::preparation::{
 use quorate_types::ids::JobDigest;
 use quorate_types::time::Timestamp;
 
+use super::plan_program::find_plan_program;
 use super::randomness::bind_decided_plan;
 use super::{Resources, Runs};
 use crate::context::Context;
 use crate::directory::{Directory, Job, JobRegister};
-use crate::migration::bit_inputs::find_converting_program;
 
 /// Returns what the dealers prepare for `job`, or for its `plan` if that is known.
 fn find_prepared_program(
@@ -27,7 +27,7 @@ fn find_prepared_program(
     plan: Option<&Plan>,
 ) -> Option<PreparedProgram> {
     let program = job.get_program()?;
-    match plan.and_then(|plan| find_converting_program(&program, plan, directory.get_roster())) {
+    match plan.and_then(|plan| find_plan_program(&program, plan, directory.get_roster())) {
         Some(program) => directory.build_prepared_program(&program),
         None => job.get_prepared_program().cloned(),
     }

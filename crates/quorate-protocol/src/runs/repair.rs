@@ -257,7 +257,7 @@ impl RepairOrder {
         }
         if self.update_loss(context.now, &id, &lost_banks) {
             if job.has_summed_inputs() {
-                lost_banks = InputGroups::from_plan(&plan.value).add_first_banks(&lost_banks);
+                lost_banks = InputGroups::from_plan(job, &plan.value).add_first_banks(&lost_banks);
             }
             (resources.engine).handle_lost_inputs(context, plan.digest, lost_banks);
         }

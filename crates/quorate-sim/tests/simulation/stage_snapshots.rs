@@ -98,7 +98,6 @@ fn list_programs(cluster: SharingParameters) -> Vec<Program> {
     let custom = (0..).map(|seed| RandomProgram { seed, bank_count }.build_program());
     let filtered = custom.clone().filter_map(|program| program.to_filtered());
     programs.extend(custom.take(40).chain(filtered.take(4)).map(Program::Custom));
-    programs.retain(|program| program.validate_bank_count(BANK_COUNT).is_ok());
     programs
 }
 

@@ -81,7 +81,7 @@ impl InputSums {
             let Some(record) = end.record.filter(|_| end.fresh_count > 0) else {
                 continue;
             };
-            let Some(rows_key) = find_rows_key(record) else {
+            let Some(rows_key) = find_rows_key(job, bank, record) else {
                 continue;
             };
             if index.is_none()
@@ -113,7 +113,7 @@ impl InputSums {
         request: InputRequest,
     ) -> Option<()> {
         let size_bytes = job.input_layouts.as_ref()?.summand_bytes?;
-        let groups = InputGroups::from_plan(plan);
+        let groups = InputGroups::from_plan(job, plan);
         let (rows_key, banks) = groups.find_group(request.input.source.get_party())?;
         let get_input = |&bank: &usize| {
             Some((

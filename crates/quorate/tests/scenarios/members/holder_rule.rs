@@ -1,21 +1,41 @@
 //! A series with `min_holders` while banks join.
 
 use futures_util::future::join_all;
-use quorate_client::{ClientError, Series};
+use quorate_client::{AmendmentOptions, Job, JobOptions, format_time};
 
 use super::*;
-use crate::cluster::build_parameters;
+use crate::amendments::restate_occurrence;
 use crate::series::{PERIOD, wait_for_occurrence};
 
-/// Returns the largest total of the occurrence after a series has grown from 5 to `bank_count` banks, each of which submits 1.
-async fn compute_total_after_additions(bank_count: u8) -> Result<i128, ClientError> {
-    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
-    let mut parameters = build_parameters("hourly");
-    (parameters.min_holder_count, parameters.deadline) = (Some(2), PERIOD / 2);
-    parameters.series = Some(Series::new(PERIOD, PERIOD).with_start_at_creation());
+const MIN_HOLDER_COUNT: usize = 3;
+const REPORTS: &str = "[[report]]\nname = \"all\"\n";
+
+/// Starts a series with 5 banks, whose rule counts 16, and adds banks up to `bank_count` after its first occurrence.
+async fn start_outgrown_series(
+    is_dealt: bool,
+    reports: Option<&str>,
+    bank_count: u8,
+) -> (Cluster, Job) {
+    let mut cluster = start_cluster(is_dealt, DirectoryConfig::default()).await;
+    let mut options = JobOptions {
+        every: Some(PERIOD),
+        deadline: Some(PERIOD / 2),
+        start_at: Some(format_time(
+            cluster.desk.compute_deadline(Default::default()),
+        )),
+        top: Some(3),
+        min_holders: Some(MIN_HOLDER_COUNT),
+        reports: reports.map(str::to_owned),
+        ..JobOptions::default()
+    };
+    let list = options
+        .parse_list("list", b"counterparty_id\nC0\nC1\nC2\n")
+        .unwrap();
+    let parameters = options
+        .build_report("hourly".parse().unwrap(), list)
+        .unwrap();
     let series = cluster.create_job(&parameters).await.unwrap();
-    cluster.submit_inputs(&series, 0..5, 1).await;
-    cluster.wait_for_result(&series).await.unwrap();
+    submit_inputs(&cluster, &series, 0..5).await;
 
     let seeds = 6..=bank_count;
     let change = RosterChange {
@@ -29,19 +49,77 @@ async fn compute_total_after_additions(bank_count: u8) -> Result<i128, ClientErr
         let client = connect_client(&cluster, &roster, derive_identity(seed), &[]);
         cluster.banks.push(client);
     }
-    let job = wait_for_occurrence(&cluster, &series, 2).await;
-    join_all((0..bank_count.into()).map(|bank| cluster.submit_inputs(&job, [bank], 1))).await;
-    let result = cluster.wait_for_result(&job).await;
-    cluster.stop_parties(0..4);
-    Ok(result?.to_report()?.rows[0].total_exposure.unwrap())
+    (cluster, series)
+}
+
+/// Every bank holds row 0. Row 1 has just enough holders, and row 2 one fewer, each with one in the second batch.
+async fn submit_inputs(cluster: &Cluster, job: &Job, banks: std::ops::Range<usize>) {
+    let submit_input = async |bank: usize| {
+        let amounts = vec![
+            1,
+            -7 * i64::from([0, 1, 16].contains(&bank)),
+            900 * i64::from([0, 16].contains(&bank)),
+        ];
+        let submission =
+            cluster.banks[bank].submit_input(job, amounts, false, cluster.get_deadline());
+        submission.await.unwrap();
+    };
+    join_all(banks.map(submit_input)).await;
+}
+
+async fn fetch_totals(cluster: &Cluster, job: &Job) -> Vec<i128> {
+    let result = cluster.wait_for_result(job).await.unwrap();
+    Vec::from_iter((result.to_report().unwrap().rows.iter()).map(|row| row.total_exposure.unwrap()))
 }
 
 #[tokio::test(start_paused = true)]
 #[ignore = "second tier"]
-#[should_panic(expected = "min_holders was set for at most 16 banks, and the job has 33")]
 async fn the_holder_rule_of_a_series_counts_the_banks_that_join_later() {
-    for bank_count in [16, 33] {
-        let total = compute_total_after_additions(bank_count).await.unwrap();
-        assert_eq!(total, i128::from(bank_count));
+    for (is_dealt, reports, bank_count) in [
+        (false, None, 33),
+        (true, None, 17),
+        (false, Some(REPORTS), 17),
+        (true, Some(REPORTS), 33),
+    ] {
+        let (cluster, series) = &start_outgrown_series(is_dealt, reports, bank_count).await;
+        // The input of the first bank is carried.
+        let job = wait_for_occurrence(cluster, series, 2).await;
+        submit_inputs(cluster, &job, 1..bank_count.into()).await;
+        assert_eq!(fetch_totals(cluster, &job).await, [bank_count.into(), -21]);
+        cluster.stop_parties(0..4);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "second tier"]
+async fn an_outgrown_series_runs_with_few_inputs_and_can_be_restated_and_amended() {
+    let (cluster, series) = &start_outgrown_series(false, None, 18).await;
+    let job = wait_for_occurrence(cluster, series, 2).await;
+    submit_inputs(cluster, &job, 10..18).await;
+    assert_eq!(fetch_totals(cluster, &job).await, [13, -21]);
+
+    let job = wait_for_occurrence(cluster, series, 3).await;
+    submit_inputs(cluster, &job, 0..18).await;
+    assert_eq!(fetch_totals(cluster, &job).await, [18, -21]);
+    let job = restate_occurrence(cluster, "hourly@3", "restated")
+        .await
+        .unwrap();
+    let submission =
+        cluster.banks[0].submit_input(&job, vec![5, 0, 0], false, cluster.get_deadline());
+    submission.await.unwrap();
+    assert_eq!(fetch_totals(cluster, &job).await, [22]);
+
+    let options = AmendmentOptions {
+        top: Some(1),
+        ..AmendmentOptions::default()
+    };
+    let id = series.get_id().with_occurrence(None);
+    let job = cluster
+        .desk
+        .amend_series(&id, options, None, cluster.get_deadline());
+    let job = job.await.unwrap();
+    let job = wait_for_occurrence(cluster, &job, job.get_id().get_occurrence().unwrap()).await;
+    submit_inputs(cluster, &job, 0..18).await;
+    assert_eq!(fetch_totals(cluster, &job).await, [18]);
+    cluster.stop_parties(0..4);
 }
