@@ -1,17 +1,22 @@
-# `committed_layer` fell to 0 after a total restart
+# `committed_layer` fell
 
-**Found by** a model testing the core.
+**Found by** models that tested lost snapshots and changes of the parties.
 
-**Symptom.** In the first second after all parties restarted, a status with `has_quorum` had `committed_layer` 0. It had been 8.
+**How it showed.** A finished job had fewer layers after its dealt result was computed again, and 0 while its archived result had yet to move to new parties.
+After a restart of all parties, a job of the previous parties had layer 0, with `has_quorum` false.
 
-**Cause.** A party learns the committed layer from its peers' reports, and gave 0 until it had 2t of them.
+**Causes.** Only the result had the number of its layers, which depends on the randomness. And a party that had not finished its sync answered for an inherited job
+before it had asked the previous parties.
 
-**Fix.** Reporting "unknown" until then would not have sufficed: the first 2t+1 parties to return may include few that stored layer 8, and they
-then know a lower layer. So each view also has what the party itself has stored. A layer that any status has shown is stored at 2t+1
-parties, so the answers bound it from above, with each silent party counted as having stored everything. The client asks again, every
-100 ms for up to 5 s, until some party knows that this bound is committed. Otherwise `has_quorum` is false. The bound comes from each party's first answer,
-so it does not run ahead with the job. A set has the lowest layer of its started reports, which can still fall when another report starts.
+**Fix.** The register of the end time also decides the number of layers, and the archive entry takes it over. A client has that register decided before it shows the end.
+Where only a missing result has the number, the status has `has_quorum` false. The status of an inherited job waits for the previous parties also during the first 5 s of a sync.
 
-**Test.** `the_committed_layer_does_not_fall_after_a_total_restart` in `quorate/tests/scenarios/results/quorum_views.rs`.
+| rejected | objection |
+| --- | --- |
+| Ask the previous parties for archived jobs too | One query per job of a list, and no help for a recomputed or lost result. |
+| The greater of the decided number and that of the result | It would fall again when that result moves. |
+| Repeat a list until the number is known | A lost result of an earlier release would block every export. |
 
-**Cost.** A status or list that meets a commit in progress takes a further round trip and 100 ms.
+**Tests.** `a_result_that_is_computed_again_keeps_its_committed_layer`, `simulation/inherited_layers.rs`, and `an_archived_set_without_its_results_has_its_layers_and_a_report_says_that_it_lacks_them`.
+
+**Cost.** The value of the register and the archive entry each gain a field at their end. Those of earlier releases are read without it.

@@ -15,9 +15,7 @@ A follower yields a failed job for lost content, and `--changes` skips such an o
 
 A change of the status alone was rejected: the job would never have ended, and so never have expired.
 
-**Limit.** A set that loses its own program before its end time is decided, or after one of its reports has failed, stays `running`, with `has_quorum` false, until the program is stored again.
-That **is open**: its stored results may be a part of its reports, and a failure would discard results that a repeated creation makes readable.
-`a_set_that_loses_its_program_before_its_end_time_is_decided_ends` is expected to fail.
+A set that loses its program before its end time is decided has [its own entry](set-without-program-stays-running.md).
 
 **Tests.** `a_finished_set_keeps_its_status_after_a_table_is_lost`, `a_finished_job_keeps_its_status_while_only_a_stopped_party_has_its_program`
 and `a_follower_continues_after_a_report_whose_table_is_lost`.

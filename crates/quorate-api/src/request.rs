@@ -435,7 +435,7 @@ pub enum StoredProgress {
     Layer(u32),
     /// The result is stored.
     Result,
-    /// The party has yet to read what it has stored.
+    /// The party has yet to read what it has stored, or lacks the result that alone has the layers of an archived job.
     Unknown,
 }
 

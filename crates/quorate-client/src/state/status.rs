@@ -9,7 +9,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::plan::{JobFailure, Participation};
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody};
+use quorate_api::request::{JobState, JobView, RequestBody, ResponseBody, StoredProgress};
 use quorate_api::specification::JobInstance;
 use quorate_files::StaleInput;
 use quorate_types::ids::{BankId, BankSet, PartySet};
@@ -236,6 +236,7 @@ async fn read_latest_status<E: Environment>(
             let mut status = merge_views(client, &views, median_id)
                 .ok_or_else(|| exchange.build_timeout_error())?;
             finalize_end_times(client, &views, std::slice::from_mut(&mut status), deadline).await?;
+            mark_unknown_layer(&views, &mut status);
             return Ok(status);
         }
         id = median_id.clone();
@@ -383,12 +384,21 @@ async fn read_page<E: Environment>(
         let is_confirmed = views.is_confirmed() && page.iter().all(|status| status.has_quorum);
         if is_confirmed || is_sufficient(&page) {
             finalize_end_times(client, &views, &mut page, deadline).await?;
+            (page.iter_mut()).for_each(|status| mark_unknown_layer(&views, status));
             return Ok(page);
         }
         for party in client.roster.get_parties().iter() {
             exchange.repeat_request(party, PAGE_RETRY_DELAY);
         }
     }
+}
+
+/// Clears `has_quorum` if the job has finished, and no party knows after how many layers. Its state is final all
+/// the same, so no request is repeated for that.
+fn mark_unknown_layer(answers: &JobViews, status: &mut JobStatus) {
+    let is_known = |view: &&JobView| view.stored_progress != StoredProgress::Unknown;
+    status.has_quorum &=
+        status.state != JobState::Finished || answers.list_views(&status.id).iter().any(is_known);
 }
 
 /// Returns whether only the clocks of a minority of at most `threshold` parties say that the occurrence
@@ -608,7 +618,6 @@ fn select_committee<'a>(views: impl Iterator<Item = &'a JobView>, quorum_size: u
 
 #[cfg(test)]
 pub(super) mod tests {
-    use quorate_api::request::StoredProgress;
     use quorate_types::ids::PartyId;
 
     use super::*;

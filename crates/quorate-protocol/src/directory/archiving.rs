@@ -15,7 +15,7 @@ use quorate_types::time::Timestamp;
 
 use super::amendments::encode_tombstone;
 use super::archive::{
-    ArchiveEntry, PlanSummary, decode_versioned, encode_versioned, find_encoding,
+    ArchiveEntry, EntryDetails, PlanSummary, decode_versioned, encode_versioned, find_encoding,
 };
 use super::list_changes::iter_carried_lists;
 use super::{Directory, FAILURE_PREFIX, Job, JobRegisters, LocalEndTimes, SUCCESS_PREFIX};
@@ -41,10 +41,14 @@ impl Directory {
         let public_blobs = BTreeMap::from_iter(public_blobs.map(|blob| (blob.digest, blob)));
         let record = encode_versioned(&job.build_record()?);
         let entry = ArchiveEntry {
-            missed_times: list_missed_times(
-                &plan.value.job,
-                plan.value.inputs.iter().map(Option::as_ref),
-            ),
+            details: EntryDetails {
+                missed_times: list_missed_times(
+                    &plan.value.job,
+                    plan.value.inputs.iter().map(Option::as_ref),
+                ),
+                layer_count: (self.find_decided_layer_count(&job.get_id()))
+                    .filter(|_| job.get_failure().is_none()),
+            },
             record: ContentId::from_bytes(&record),
             public_blobs: public_blobs.into_values().collect(),
             plan: plan.digest,

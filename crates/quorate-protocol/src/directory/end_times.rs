@@ -1,4 +1,4 @@
-//! When a job ended. A register keeps that time until the archive entry has it.
+//! When a job ended, and after how many layers. A register keeps both until the archive entry has them.
 //!
 //! A party sees the end later after an absence or a lost disk, and uses only a confirmed clock.
 //! Its own time is therefore an upper bound, so the parties with the earliest times propose first.
@@ -28,6 +28,9 @@ struct EndTime {
     time: Timestamp,
     /// A party can fail alone, before the others finish.
     has_failed: bool,
+    /// The layers of the result, or of the longest report. A result that is computed again can have another number.
+    /// It is 0 after a failure, and in a value of release 0.4.0 or earlier, which omits it.
+    layer_count: u32,
 }
 
 /// The ended jobs whose registers may be undecided.
@@ -83,16 +86,34 @@ impl Directory {
         (end.has_failed == has_failed).then_some(end.time)
     }
 
+    /// Returns the decided number of layers of the finished job `id`. A report has none.
+    pub(crate) fn find_decided_layer_count(&self, id: &JobId) -> Option<u32> {
+        let end = self
+            .get_decided_end(id)
+            .filter(|_| id.get_report().is_none())?;
+        (end.layer_count > 0).then_some(end.layer_count)
+    }
+
     /// Returns whether the register of the end time of the job `id`, or of its set, is decided.
     pub(crate) fn is_end_time_decided(&self, id: &JobId) -> bool {
         let key = id.with_report(None).to_register_key(JobRegister::EndTime);
         self.registers.get_decision(&key).is_some()
     }
 
-    /// Proposes that the job `id` has ended at `time`, unless its register has a proposal.
-    pub(crate) fn propose_end_time(&mut self, id: &JobId, time: Timestamp, has_failed: bool) {
+    /// Proposes that the job `id` has ended at `time`, unless its register has a proposal. A job without
+    /// a `layer_count` has failed.
+    pub(crate) fn propose_end_time(
+        &mut self,
+        id: &JobId,
+        time: Timestamp,
+        layer_count: Option<u32>,
+    ) {
         let key = id.to_register_key(JobRegister::EndTime);
-        let value = encode_value(&EndTime { time, has_failed });
+        let value = encode_value(&EndTime {
+            time,
+            has_failed: layer_count.is_none(),
+            layer_count: layer_count.unwrap_or(0),
+        });
         if !self.registers.is_pending(&key)
             && let Err(error) = self.registers.propose_value(key, value.into())
         {
@@ -107,15 +128,16 @@ impl Directory {
 
     fn get_decided_end(&self, id: &JobId) -> Option<EndTime> {
         let key = id.with_report(None).to_register_key(JobRegister::EndTime);
-        postcard::from_bytes(self.registers.get_decision(&key)?).ok()
+        // The appended byte stands for an omitted `layer_count`.
+        postcard::from_bytes(&[&self.registers.get_decision(&key)?[..], &[0]].concat()).ok()
     }
 
-    /// Proposes the end times that no other party has. `get_result_time` returns when this party
-    /// stored the committed result of a plan, if it has.
+    /// Proposes the end times that no other party has. `get_result` returns when this party
+    /// stored the committed result of a plan, if it has, and the number of its layers.
     pub(crate) fn propose_end_times(
         &mut self,
         context: &Context,
-        get_result_time: impl Fn(&Context, PlanDigest) -> Option<Timestamp>,
+        get_result: impl Fn(&Context, PlanDigest) -> Option<(Timestamp, u32)>,
     ) {
         if context.wall_clock.is_unconfirmed || !self.is_synced() || !self.has_quorum(context) {
             return;
@@ -136,33 +158,34 @@ impl Directory {
                 continue;
             };
             if !self.registers.is_pending(&key)
-                && let Some(end) = self.build_end_time(context, job, &get_result_time)
+                && let Some((time, layer_count)) = self.build_end_time(context, job, &get_result)
             {
                 proposal_count += 1;
-                self.propose_end_time(&id, end.time, end.has_failed);
+                self.propose_end_time(&id, time, layer_count);
             }
             (self.end_time_proposals.queue).insert((context.now + RETRY_DELAY, id));
         }
     }
 
-    /// Returns `None` while this party lacks a committed result of the finished `job`.
+    /// Returns the arguments of [`Self::propose_end_time`], or `None` while this party lacks a committed result of the finished `job`.
     fn build_end_time(
         &self,
         context: &Context,
         job: &Job,
-        get_result_time: impl Fn(&Context, PlanDigest) -> Option<Timestamp>,
-    ) -> Option<EndTime> {
-        let mut time = self.find_end_time(context, job)?;
-        let has_failed = job.get_failure().is_some();
-        if !has_failed {
-            let mut reports = self.iter_reports(&job.get_id()).peekable();
-            let single_job = reports.peek().is_none().then_some(job);
-            let mut latest_time = Timestamp::default();
-            for report in reports.chain(single_job) {
-                latest_time = latest_time.max(get_result_time(context, report.get_plan()?.digest)?);
-            }
-            time = time.min(latest_time);
+        get_result: impl Fn(&Context, PlanDigest) -> Option<(Timestamp, u32)>,
+    ) -> Option<(Timestamp, Option<u32>)> {
+        let time = self.find_end_time(context, job)?;
+        if job.get_failure().is_some() {
+            return Some((time, None));
         }
-        Some(EndTime { time, has_failed })
+        let mut reports = self.iter_reports(&job.get_id()).peekable();
+        let single_job = reports.peek().is_none().then_some(job);
+        let (mut latest_time, mut max_layer_count) = (Timestamp::default(), 0);
+        for report in reports.chain(single_job) {
+            let (stored_at, layer_count) = get_result(context, report.get_plan()?.digest)?;
+            latest_time = latest_time.max(stored_at);
+            max_layer_count = max_layer_count.max(layer_count);
+        }
+        Some((time.min(latest_time), Some(max_layer_count)))
     }
 }

@@ -29,6 +29,11 @@ pub(super) struct LocalEndTimes {
 }
 
 impl Directory {
+    /// Returns whether this party has recorded that it had every result of the job `id`, also before it started.
+    pub(crate) fn has_local_success(&self, id: &JobId) -> bool {
+        self.success_times.get_time(id).is_some()
+    }
+
     /// Returns whether this party has recorded a failure of the job `id`, also before it started.
     pub(crate) fn has_recorded_failure(&self, id: &JobId) -> bool {
         self.failure_times.get_time(id).is_some()

@@ -369,7 +369,8 @@ impl Job {
         self.program.is_some()
             || self.program_state.was_deferred
             || self.program_state.has_own_result
-            || matches!(self.failure, Some(JobFailure::Execution(_)))
+            || (matches!(self.failure, Some(JobFailure::Execution(_)))
+                && !self.is_outcome_provisional())
     }
 
     /// Returns whether the job is known to be no set.
@@ -659,7 +660,7 @@ impl Job {
         self.program_state.has_own_result = true;
     }
 
-    /// Returns whether the job has finished without its program or a list, so that the engine does not have it.
+    /// Returns whether the job has ended with a result but without its program or a list, so that the engine does not have it.
     pub(crate) fn is_outcome_provisional(&self) -> bool {
         self.program_state.is_outcome_provisional
     }

@@ -1,5 +1,6 @@
 //! The outcomes that a party records or revokes because a job has, or may have, a stored result.
 
+use quorate_api::plan::JobFailure;
 use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 
@@ -9,7 +10,26 @@ use crate::context::Context;
 impl Directory {
     /// Records that the job `id` has finished. It runs again once its program and its lists are available.
     pub(crate) fn record_provisional_success(&mut self, now: Timestamp, id: &JobId) {
-        self.record_outcome(now, id, None);
+        self.record_provisional_outcome(now, id, None);
+    }
+
+    /// Records the failure of the set `id`. It is not archived until its program names the results to keep.
+    pub(crate) fn record_provisional_failure(
+        &mut self,
+        now: Timestamp,
+        id: &JobId,
+        failure: JobFailure,
+    ) {
+        self.record_provisional_outcome(now, id, Some(failure));
+    }
+
+    fn record_provisional_outcome(
+        &mut self,
+        now: Timestamp,
+        id: &JobId,
+        failure: Option<JobFailure>,
+    ) {
+        self.record_outcome(now, id, failure);
         if let Some(job) = self.jobs.get_mut(id) {
             job.mark_outcome_provisional();
         }

@@ -30,6 +30,7 @@ pub(super) fn answer_query(
 }
 
 pub(super) fn send_queries(now: Timestamp, runs: &mut Runs, predecessor: &mut Predecessor) {
+    runs.queries_started_at.get_or_insert(now);
     runs.inherited_progress.retain(|id, progress| {
         let is_awaited = progress.confirmed_at < progress.requested_at;
         if is_awaited

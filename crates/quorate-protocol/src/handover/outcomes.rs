@@ -43,7 +43,7 @@ pub(super) fn list_outcomes(
                 let failure = match resources.has_result(plan) {
                     true => None,
                     false
-                        if directory.has_recorded_failure(&id)
+                        if (directory.has_recorded_failure(&id) || set.get_failure().is_some())
                             && resources.content.is_lost(set.get_program_blob().digest) =>
                     {
                         Some(JobFailure::Execution(UNKNOWN_CAUSE.to_owned()))
@@ -59,8 +59,9 @@ pub(super) fn list_outcomes(
                         report.has_ended() && report.get_failure().is_some() == has_failed
                     })
                 };
-                let failure = (job.get_failure().cloned())
-                    .filter(|_| !(has_report(true) && has_report(false)));
+                let failure = (job.get_failure().cloned()).filter(|_| {
+                    !(job.is_outcome_provisional() || has_report(true) && has_report(false))
+                });
                 let plan = job.get_plan()?.digest;
                 (plan, failure, job.is_single() || resources.has_result(plan))
             }

@@ -42,7 +42,7 @@ use crate::message::{DirectoryMessage, Message};
 use crate::migration::register_index::migrate_index;
 use crate::migration::results::Migration;
 use crate::results::Results;
-use crate::runs::{Outcomes, Randomness, Resources, Runs};
+use crate::runs::{Outcomes, Randomness, Resources, Runs, find_run_status};
 use crate::service::{Requester, Service, ServiceOutput, ViewShare};
 
 pub(super) struct Components {
@@ -283,7 +283,10 @@ impl Components {
         let (engine, results) = (&resources.engine, &resources.results);
         let get_result_time =
             |context: &Context, plan| self.runs.get_result_time(context, (engine, results), plan);
-        (resources.directory).propose_end_times(context, get_result_time);
+        (resources.directory).propose_end_times(context, |context, plan| {
+            let run = find_run_status(context, (engine, results), plan)?;
+            Some((get_result_time(context, plan)?, run.committed_layer))
+        });
         (self.archiver).handle_tick(
             context,
             &mut resources.directory,

@@ -15,7 +15,17 @@ impl Resources {
     /// Returns whether this party has the committed result of `job`, or of a report that it may have. A file that
     /// it cannot read now counts too.
     pub(super) fn has_any_result(&self, job: &Job) -> bool {
-        let reports = (0..MAX_REPORT_COUNT as u8).map(Some).chain([None]);
+        self.has_result_among(job, (0..MAX_REPORT_COUNT as u8).map(Some).chain([None]))
+    }
+
+    /// Returns whether `job` lacks its program, and this party has a result that shows it to be a set.
+    pub(super) fn has_unlisted_reports(&self, job: &Job) -> bool {
+        job.get_program().is_none()
+            && job.get_report().is_none()
+            && self.has_result_among(job, (0..MAX_REPORT_COUNT as u8).map(Some))
+    }
+
+    fn has_result_among(&self, job: &Job, reports: impl Iterator<Item = Option<u8>>) -> bool {
         job.get_plan().is_some_and(|plan| {
             (reports.map(|index| plan.digest.derive_report(index)))
                 .any(|plan| self.has_result(plan) || self.results.has_unchecked_file(plan))

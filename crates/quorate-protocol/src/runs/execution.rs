@@ -137,7 +137,13 @@ impl Runs {
                     return Some(());
                 }
                 tracing::info!(job = %id, %failure, "the job failed");
-                (resources.directory).record_outcome(context.now, id, Some(failure));
+                let job = resources.directory.get_job(id)?;
+                match resources.has_unlisted_reports(job) && !job.is_program_rejected() {
+                    true => {
+                        (resources.directory).record_provisional_failure(context.now, id, failure)
+                    }
+                    false => (resources.directory).record_outcome(context.now, id, Some(failure)),
+                }
                 if !self.started_plans.contains_key(id) {
                     self.randomness.stop_dealing(context, resources, id);
                 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_api::request::{JobState, JobView, StoredProgress};
+use quorate_component::peers::timeouts::ANNOUNCEMENT_LIFETIME;
 use quorate_types::ids::PartySet;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -87,6 +88,15 @@ pub(crate) struct InheritedProgress {
 }
 
 impl Runs {
+    /// Returns whether a status should wait for the previous epoch's progress. A party learns that the old parties
+    /// lack a quorum only after its own sync, so it waits for that sync no longer than a start takes.
+    pub(crate) fn expects_inherited_progress(&self, now: Timestamp, resources: &Resources) -> bool {
+        let is_starting =
+            (self.queries_started_at).is_none_or(|time| now - time <= ANNOUNCEMENT_LIFETIME);
+        self.missing_old_party_count == 0
+            && (is_starting || resources.directory.has_recovered_decisions())
+    }
+
     /// Adds the previous epoch's progress to `view`, if its job is inherited. Returns false until a quorum of
     /// that epoch has reported after `requested_at`, because a status must not fall behind an earlier one.
     pub(crate) fn add_inherited_progress(

@@ -26,7 +26,8 @@ fn iter_awaited_blobs<'a>(
 }
 
 /// Returns the decided failure of a job that lacks its program or a list, or that of the set of a report.
-/// It overrides a committed result only if the program is lost.
+/// It overrides a committed result only if the program is lost. The reports of a set that has failed without its
+/// program keep their results when that returns, and the others stay failed.
 pub(super) fn find_decided_failure(resources: &Resources, job: &Job) -> Option<JobFailure> {
     let directory = &resources.directory;
     let own_id = iter_awaited_blobs(resources, job)
@@ -39,13 +40,28 @@ pub(super) fn find_decided_failure(resources: &Resources, job: &Job) -> Option<J
         .chain(set_id)
         .find_map(|id| match resources.find_outcome(&id)? {
             Outcome::Failed(cause) => {
-                let job = directory.get_job(&id)?;
-                (resources.content.is_lost(job.get_program_blob().digest)
-                    || !resources.has_any_result(job))
+                let failed_job = directory.get_job(&id)?;
+                let owner = match directory.has_recorded_success(&id) {
+                    true => failed_job,
+                    false => job,
+                };
+                (resources
+                    .content
+                    .is_lost(failed_job.get_program_blob().digest)
+                    || !resources.has_any_result(owner))
                 .then_some(JobFailure::Execution(cause))
             }
             Outcome::Finished => None,
         })
+}
+
+/// Returns whether this party knows that `job` has had all of its results, and has one of them.
+fn has_stored_success(resources: &Resources, job: &Job) -> bool {
+    let (directory, id) = (&resources.directory, job.get_id());
+    // Only the program tells how many reports a set has, so its stored results prove nothing.
+    (job.get_plan()).is_some_and(|plan| resources.has_result(plan.digest))
+        || ((directory.has_recorded_success(&id) || directory.has_local_success(&id))
+            && resources.has_any_result(job))
 }
 
 /// Ends those of the unended jobs `ids` that had finished before their program or a list became unavailable.
@@ -64,12 +80,7 @@ pub(super) fn end_stored_jobs<'a>(
         };
         // Until the retirement, an inherited job ends only with the results that have to move.
         let is_moving = content.has_predecessor() && directory.find_inherited_plan(job).is_some();
-        // Only the program tells how many reports a set has, so its stored results prove nothing.
-        let has_finished = job.get_failure().is_none()
-            && (job.get_plan()).is_some_and(|plan| {
-                resources.has_result(plan.digest)
-                    || (directory.has_recorded_success(id) && resources.has_any_result(job))
-            });
+        let has_finished = job.get_failure().is_none() && has_stored_success(resources, job);
         if has_finished && !is_moving {
             resources.directory.record_provisional_success(now, id);
         }
@@ -89,7 +100,7 @@ impl LostPrograms {
     }
 
     /// Announces those of the unended jobs `ids` whose program or list is lost, and proposes the failure of
-    /// those that 2t peers have announced too. A job with a stored result is left to [`end_stored_jobs`].
+    /// those that 2t peers have announced too. A job that has finished is left to [`end_stored_jobs`].
     pub(super) fn propose_failures<'a>(
         &self,
         context: &mut Context,
@@ -102,7 +113,9 @@ impl LostPrograms {
             let blob = iter_awaited_blobs(resources, job).find(|&blob| content.is_lost(blob))?;
             let may_fail = job.get_plan().is_some()
                 && directory.find_inherited_plan(job).is_none()
-                && !resources.has_any_result(job);
+                && (!resources.has_any_result(job)
+                    || (resources.has_unlisted_reports(job)
+                        && !has_stored_success(resources, job)));
             let cause = match blob == job.get_program_blob().digest {
                 true => FAILURE_CAUSE,
                 false => LOST_LIST_CAUSE,

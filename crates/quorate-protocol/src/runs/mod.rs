@@ -38,6 +38,7 @@ use self::register_lag::RegisterLag;
 pub(crate) use self::repair::LostInputs;
 use self::repair::RepairOrder;
 pub(crate) use self::resources::Resources;
+pub(crate) use self::resources::find_run_status;
 use self::result_check::ResultCheck;
 
 use crate::context::Context;
@@ -72,6 +73,8 @@ pub(crate) struct Runs {
     /// The plans of the unarchived jobs that have a result, although they cannot run again.
     unrunnable_results: BTreeSet<PlanDigest>,
     pub(crate) inherited_progress: BTreeMap<JobId, inherited::InheritedProgress>,
+    /// The time from which this process could ask the previous roster epoch for that progress.
+    pub(crate) queries_started_at: Option<Timestamp>,
     /// Whether the jobs without a plan continue in the next roster epoch.
     pub(crate) has_moved: bool,
     /// The number of parties that the quorum of the previous roster epoch lacks, until that has retired.
@@ -98,6 +101,7 @@ impl Runs {
             inherited_results: BTreeSet::new(),
             unrunnable_results: BTreeSet::new(),
             inherited_progress: BTreeMap::new(),
+            queries_started_at: None,
             has_moved: false,
             missing_old_party_count: 0,
             other_epoch_bytes: 0,

@@ -29,6 +29,25 @@ pub(crate) struct Resources {
     pub(crate) outcomes: Outcomes,
 }
 
+/// See [`Resources::get_run_status`].
+pub(crate) fn find_run_status(
+    context: &Context,
+    (engine, results): (&Engine, &Results),
+    plan: PlanDigest,
+) -> Option<RunStatus> {
+    engine.get_stored_status(context, plan).or_else(|| {
+        let ResultRecord { sharing, run, .. } = results.get_record(plan)?;
+        Some(RunStatus {
+            state: RunState::Finished,
+            layer: sharing.layer_count,
+            committed_layer: sharing.layer_count,
+            committee: run.committee,
+            handoff_counts: run.handoff_counts,
+            finished_at: Some(run.finished_at.unwrap_or(RunStatus::UNKNOWN_TIME)),
+        })
+    })
+}
+
 impl Resources {
     /// Proposes `value` for a register of a job, on the request of a client or a dealer.
     pub(crate) fn propose_value(
@@ -47,17 +66,7 @@ impl Resources {
 
     /// Returns this party's view of the run of `plan`, if that is started or has a result.
     pub(crate) fn get_run_status(&self, context: &Context, plan: PlanDigest) -> Option<RunStatus> {
-        self.engine.get_stored_status(context, plan).or_else(|| {
-            let ResultRecord { sharing, run, .. } = self.results.get_record(plan)?;
-            Some(RunStatus {
-                state: RunState::Finished,
-                layer: sharing.layer_count,
-                committed_layer: sharing.layer_count,
-                committee: run.committee,
-                handoff_counts: run.handoff_counts,
-                finished_at: Some(run.finished_at.unwrap_or(RunStatus::UNKNOWN_TIME)),
-            })
-        })
+        find_run_status(context, (&self.engine, &self.results), plan)
     }
 
     /// Deletes the snapshots and the result of `plan`.

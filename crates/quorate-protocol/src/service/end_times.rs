@@ -35,7 +35,8 @@ pub(super) fn decide_end_times(
         if view.is_end_time_final {
             final_times.push((view.id, own_time));
         } else if (own_time - *time).max(*time - own_time) <= MAX_TIME_DIFFERENCE {
-            (resources.directory).propose_end_time(&view.id, *time, view.state == JobState::Failed);
+            let layer_count = (view.state == JobState::Finished).then_some(view.committed_layer);
+            (resources.directory).propose_end_time(&view.id, *time, layer_count);
         }
     }
     ResponseBody::EndTimes(final_times)

@@ -504,16 +504,14 @@ impl Service {
                 cancel_job(context, resources, (member, *received_at), (id, *signature))
             }
             RequestBody::GetStatus(_) => match read_status(context, resources, runs, id) {
-                Ok(Some(ResponseBody::Status(view))) if may_be_outdated(&resources.directory) => {
-                    Ok(Some(ResponseBody::ProvisionalJobs(vec![*view])))
-                }
-                Ok(Some(ResponseBody::Status(mut view))) if self.host.has_predecessor => {
-                    let is_current =
-                        runs.add_inherited_progress(resources, &mut view, *received_at);
-                    Ok(match is_current {
+                Ok(Some(ResponseBody::Status(mut view))) => {
+                    let is_current = !self.host.has_predecessor
+                        || runs.add_inherited_progress(resources, &mut view, *received_at);
+                    Ok(match is_current && !may_be_outdated(&resources.directory) {
                         true => Some(ResponseBody::Status(view)),
-                        false => (runs.missing_old_party_count > 0)
-                            .then(|| ResponseBody::ProvisionalJobs(vec![*view])),
+                        false => (is_current
+                            || !runs.expects_inherited_progress(context.now, resources))
+                        .then(|| ResponseBody::ProvisionalJobs(vec![*view])),
                     })
                 }
                 outcome => outcome,

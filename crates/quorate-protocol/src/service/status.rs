@@ -240,6 +240,13 @@ fn select_run(
     })
 }
 
+/// Returns the opened and the committed layers. The decided number outlasts the result that it was taken from.
+fn select_layers(decided_count: Option<u32>, run: Option<&RunStatus>) -> (u32, u32) {
+    (decided_count.map(|count| (count, count)))
+        .or(run.map(|run| (run.layer, run.committed_layer)))
+        .unwrap_or_default()
+}
+
 pub(super) fn build_archived_view(
     context: &Context,
     resources: &Resources,
@@ -248,7 +255,12 @@ pub(super) fn build_archived_view(
 ) -> JobView {
     let plan = entry.plan.derive_report(id.get_report());
     let plans = (id.get_report()).map_or_else(|| entry.list_results(), |_| vec![plan]);
+    let layer_count = (entry.details.layer_count).filter(|_| id.get_report().is_none());
+    let is_layer_unknown = layer_count.is_none()
+        && entry.get_failure(id.get_report()).is_none()
+        && (plans.iter()).any(|&plan| resources.get_run_status(context, plan).is_none());
     let run = select_run(context, resources, plans);
+    let (layer, committed_layer) = select_layers(layer_count, run.as_ref());
     // A report can end before its set, and an entry of release 0.2.0 can have the time of a restart.
     let stored_time = (run.as_ref().and_then(|run| run.finished_at))
         .filter(|_| entry.get_failure(id.get_report()).is_none())
@@ -272,9 +284,12 @@ pub(super) fn build_archived_view(
         is_end_of_series: entry.closing.is_end_of_series(),
         restated_job: entry.restated_job,
         plan: Some(plan),
-        layer: run.as_ref().map_or(0, |run| run.layer),
-        committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),
-        stored_progress: StoredProgress::Result,
+        layer,
+        committed_layer,
+        stored_progress: match is_layer_unknown {
+            true => StoredProgress::Unknown,
+            false => StoredProgress::Result,
+        },
         amendment_number: None,
         is_due_by_clock: false,
         submitters: summary.absent_banks.clone(),
@@ -283,7 +298,7 @@ pub(super) fn build_archived_view(
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
         participation: summary.list_participation(),
         input_times: summary.input_times,
-        missed_times: entry.missed_times,
+        missed_times: entry.details.missed_times,
         skip_flags,
         input_lifetimes: Vec::new(),
         lost_banks: BankSet::default(),
@@ -372,6 +387,9 @@ pub(super) fn build_view(
         _ if directory.has_quorum(context) => JobState::Running,
         _ => JobState::Paused,
     };
+    let layer_count =
+        (directory.find_decided_layer_count(&job.get_id())).filter(|_| state == JobState::Finished);
+    let (layer, committed_layer) = select_layers(layer_count, run.as_ref());
     let result_time = (run.as_ref().and_then(|run| run.finished_at))
         .filter(|_| job.has_ended() && job.get_failure().is_none())
         .filter(|_| {
@@ -401,8 +419,8 @@ pub(super) fn build_view(
         restated_job: (job.instance.get_specification().get_restatement())
             .map(|restatement| restatement.source.clone()),
         plan: job.get_plan().map(|plan| plan.digest),
-        layer: run.as_ref().map_or(0, |run| run.layer),
-        committed_layer: run.as_ref().map_or(0, |run| run.committed_layer),
+        layer,
+        committed_layer,
         stored_progress,
         amendment_number: Some(job.instance.get_specification().get_amendment_number()),
         is_due_by_clock: state != JobState::Collecting && is_open_at(Timestamp::default()),

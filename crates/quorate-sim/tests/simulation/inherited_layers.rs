@@ -65,7 +65,6 @@ fn the_status_of_an_inherited_set_has_no_quorum_until_the_old_parties_know_its_l
 }
 
 #[test]
-#[should_panic(expected = "the status is behind the committed layer")]
 fn a_status_without_a_quorum_shows_the_committed_layer_of_an_inherited_job() {
     let simulation = &mut start_inherited_job(None).expect("the job is inherited");
     simulation.run_for(3 * SECOND);
@@ -76,7 +75,6 @@ fn a_status_without_a_quorum_shows_the_committed_layer_of_an_inherited_job() {
 }
 
 #[test]
-#[should_panic(expected = "the archived job is behind its committed layer")]
 fn an_archived_job_keeps_its_committed_layer_until_its_result_has_moved() {
     let mut config = ClusterConfig::new(SharingParameters::with_default_threshold(4).unwrap());
     config.directory.archive_delay = SECOND;
@@ -89,8 +87,21 @@ fn an_archived_job_keeps_its_committed_layer_until_its_result_has_moved() {
     for _ in 0..200 {
         let status = fetch_status(simulation).unwrap();
         assert!(
-            !status.has_quorum || status.committed_layer == expected_layer,
+            status.committed_layer == expected_layer,
             "the archived job is behind its committed layer"
         );
     }
+}
+
+#[test]
+fn parties_that_restart_below_quorum_answer_for_an_inherited_job() -> TestResult {
+    let simulation = &mut start_inherited_job(None)?;
+    simulation.run_for(3 * SECOND);
+    simulation.start_fault(FaultKind::Kill, select_parties(2..4));
+    let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
+    simulation.run_for(SECOND);
+    simulation.end_fault(outage);
+    let status = simulation.fetch_status("job".parse().expect("the ID is valid"), 15 * SECOND)?;
+    assert!(!status.has_quorum, "{status:?}");
+    Ok(())
 }

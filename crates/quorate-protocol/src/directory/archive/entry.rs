@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 /// The first byte of an entry and of a record. Version 2 adds a missed range to the tombstone of an entry,
 /// and expired inputs, maximum ranks and kept options to a record. Version 3 adds skip flags to both.
-/// Version 4 adds missed times to an entry, and approvals and late terms to a record.
+/// Version 4 adds [`EntryDetails`] to an entry, and approvals and late terms to a record.
 const FORMAT_VERSION: u8 = 4;
 
 pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
@@ -102,16 +102,31 @@ pub(crate) struct ArchiveEntry {
     pub skip_flags: Vec<Option<bool>>,
     /// The occurrence that the job restates. An entry of version 1 or 2 does not record it.
     pub restated_job: Option<JobId>,
-    /// See [`quorate_api::request::JobView::missed_times`]. If empty it is omitted, so the votes for earlier versions hold.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    /// If empty it is omitted, so the votes for earlier versions hold.
+    #[serde(skip_serializing_if = "EntryDetails::is_empty")]
+    pub details: EntryDetails,
+}
+
+/// The fields that an entry of version 1 to 3 lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EntryDetails {
+    /// See [`quorate_api::request::JobView::missed_times`].
     pub missed_times: Vec<(usize, Timestamp)>,
+    /// The number of layers that was decided with the end time of a finished job.
+    pub layer_count: Option<u32>,
+}
+
+impl EntryDetails {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl ArchiveEntry {
     /// Decodes an entry of any version.
     pub(crate) fn decode_bytes(data: &[u8]) -> Option<Self> {
-        // The appended bytes stand for an omitted `skip_flags`, `restated_job` and `missed_times`.
-        decode_versioned(&[data, &[0; 3]].concat())
+        // The appended bytes stand for an omitted `skip_flags`, `restated_job` and `details`.
+        decode_versioned(&[data, &[0; 4]].concat())
     }
 
     /// Returns whether the job has a counterparty list, and not only a program.
@@ -138,14 +153,18 @@ impl ArchiveEntry {
             .collect()
     }
 
-    /// Returns the digest that parties sign. It omits the end time and the causes of failures, which
-    /// can differ between them.
+    /// Returns the digest that parties sign. It omits the end time, the number of layers and the causes of
+    /// failures, which can differ between them.
     pub(crate) fn compute_vote(&self) -> Digest {
         let omit_cause = |failure: &Option<_>| failure.as_ref().map(|_| JobFailure::Cancelled);
         let content = Self {
             ended_at: Timestamp::default(),
             failure: omit_cause(&self.failure),
             report_failures: self.report_failures.iter().map(omit_cause).collect(),
+            details: EntryDetails {
+                layer_count: None,
+                ..self.details.clone()
+            },
             ..self.clone()
         };
         Digest::from_value("quorate v4 archive vote", &content)
@@ -158,7 +177,7 @@ pub(super) mod tests {
 
     pub(crate) fn build_entry(byte: u8, report_failures: Vec<Option<JobFailure>>) -> ArchiveEntry {
         ArchiveEntry {
-            missed_times: Vec::new(),
+            details: EntryDetails::default(),
             record: ContentId {
                 digest: Digest([byte; 32]),
                 size_bytes: 9,
@@ -194,11 +213,14 @@ pub(super) mod tests {
             assert_eq!(decoded, matches!(version, 3 | 4).then(|| entry.clone()));
         }
         let late_entry = ArchiveEntry {
-            missed_times: vec![(1, Timestamp(2))],
+            details: EntryDetails {
+                missed_times: vec![(1, Timestamp(2))],
+                layer_count: Some(14),
+            },
             ..entry.clone()
         };
         let data = encode_versioned(&late_entry);
-        assert_eq!(data, [&expected[..], &[1, 1, 2]].concat());
+        assert_eq!(data, [&expected[..], &[1, 1, 2, 1, 14]].concat());
         assert_eq!(ArchiveEntry::decode_bytes(&data), Some(late_entry));
         let earlier_entry = ArchiveEntry {
             skip_flags: Vec::new(),

@@ -11,7 +11,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::Closing;
 use quorate_types::ids::PlanDigest;
 
-pub(crate) use self::entry::{ArchiveEntry, JobRecord, PlanSummary};
+pub(crate) use self::entry::{ArchiveEntry, EntryDetails, JobRecord, PlanSummary};
 pub(super) use self::entry::{decode_versioned, encode_versioned, find_encoding};
 pub(super) use self::loads::ArchiveLoads;
 

@@ -62,26 +62,35 @@ async fn a_lost_list_is_an_error_until_the_creation_is_repeated() {
     get_job().await.unwrap();
 }
 
-/// Submits all inputs of `set@1`. Returns it with the name of the table of its report `parents`.
-async fn start_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
+/// Returns `set` or `set@1` with the name of the table of its report `parents`.
+async fn create_set(cluster: &Cluster, is_series: bool) -> (JobParameters, Job, BlobName) {
     let mut options = JobOptions {
         top: Some(3),
-        every: Some(Duration::from_secs(3600)),
+        every: is_series.then_some(Duration::from_secs(3600)),
         reports: Some(REPORTS.to_owned()),
         ..JobOptions::default()
     };
     let list = options.parse_list("list", b"counterparty_id,parent\nC1,P\nC2,P\nC3,Q\nC4,R\n");
     let parameters = (options.build_report("set".parse().unwrap(), list.unwrap())).unwrap();
     let job = cluster.create_job(&parameters).await.unwrap();
-    for bank in 0..4 {
-        submit_input(cluster, &job, bank, 1).await.unwrap();
-    }
     let Program::ReportSet(set) = &*job.program else {
         panic!("the program is not a report set");
     };
     let report = set.reports.iter().find(|report| report.name == "parents");
     let table = BlobName::Content(get_table_id(report.unwrap()).digest);
     (parameters, job, table)
+}
+
+async fn submit_set_inputs(cluster: &Cluster, job: &Job) {
+    for bank in 0..4 {
+        submit_input(cluster, job, bank, 1).await.unwrap();
+    }
+}
+
+async fn start_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
+    let set = create_set(cluster, true).await;
+    submit_set_inputs(cluster, &set.1).await;
+    set
 }
 
 async fn finish_set(cluster: &Cluster) -> (JobParameters, Job, BlobName) {
@@ -167,23 +176,103 @@ async fn a_follower_continues_after_a_report_whose_table_is_lost() {
     assert_eq!(failed.failure, Refusal::ContentMissing.to_string());
 }
 
-/// A known issue: only the program, or the register of the end time, proves that all reports have a result.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the set has no outcome")]
-async fn a_set_that_loses_its_program_before_its_end_time_is_decided_ends() {
-    let cluster = &start_archiving_cluster(false, 3600).await;
-    let (_, job, _) = start_set(cluster).await;
-    let id = job.get_id();
-    for name in ["all", "parents"] {
-        fetch_report(cluster, &id, name).await;
-    }
+async fn lose_program_now(cluster: &Cluster, job: &Job) {
     cluster.stop_parties(0..4);
     for node in &mut cluster.lock_world().nodes {
-        node.blobs.remove(&get_program_name(&job)).unwrap();
+        node.blobs.remove(&get_program_name(job)).unwrap();
     }
     cluster.start_parties(0..4);
     sleep_seconds(120).await;
-    let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
-    let state = status.unwrap().state;
-    assert!(state >= JobState::Failed, "the set has no outcome");
+}
+
+async fn fetch_state(cluster: &Cluster, id: &JobId) -> JobState {
+    let status = cluster.desk.get_status(id, cluster.get_deadline()).await;
+    let status = status.unwrap();
+    assert!(status.has_quorum, "the set has no outcome");
+    status.state
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_that_loses_its_program_before_its_end_time_is_decided_ends() {
+    // At first, the parties have not recorded that these are all results.
+    for (delay, min_state) in [
+        (Duration::ZERO, JobState::Failed),
+        (Duration::from_millis(500), JobState::Finished),
+    ] {
+        let cluster = &start_archiving_cluster(false, 3600).await;
+        let (_, job, _) = start_set(cluster).await;
+        let id = job.get_id();
+        for name in ["all", "parents"] {
+            fetch_report(cluster, &id, name).await;
+        }
+        tokio::time::sleep(delay).await;
+        lose_program_now(cluster, &job).await;
+        assert!(fetch_state(cluster, &id).await >= min_state);
+        cluster.stop_parties(0..4);
+    }
+}
+
+/// The report `parents` lacks its table, and either fails for that or still waits for a party that may have it.
+#[tokio::test(start_paused = true)]
+#[ignore = "second tier"]
+async fn a_set_that_loses_its_program_with_some_results_fails_and_keeps_them() {
+    for (is_dealt, has_failed_report) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let cluster = &start_archiving_cluster(is_dealt, 10).await;
+        let (parameters, job, table) = create_set(cluster, false).await;
+        let id = job.get_id();
+        lose_blobs(cluster, |name| *name == table).await;
+        if !has_failed_report {
+            cluster.stop_parties(0..4);
+            cluster.start_parties(0..3);
+        }
+        submit_set_inputs(cluster, &job).await;
+        let expected = fetch_report(cluster, &id, "all").await;
+        sleep_seconds(6).await;
+        let status = cluster.desk.get_status(&id, cluster.get_deadline()).await;
+        assert_eq!(status.unwrap().state == JobState::Failed, has_failed_report);
+        if !has_failed_report {
+            cluster.start_parties(3..4);
+        }
+
+        lose_program_now(cluster, &job).await;
+        assert_eq!(fetch_state(cluster, &id).await, JobState::Failed);
+        cluster.create_job(&parameters).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(fetch_report(cluster, &id, "all").await, expected);
+            assert_eq!(fetch_state(cluster, &id).await, JobState::Failed);
+            sleep_seconds(60).await;
+        }
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archived_set_without_its_results_has_its_layers_and_a_report_says_that_it_lacks_them() {
+    let cluster = &start_archiving_cluster(false, 1).await;
+    let (_, job, _) = create_set(cluster, false).await;
+    submit_set_inputs(cluster, &job).await;
+    fetch_report(cluster, &job.get_id(), "all").await;
+    sleep_seconds(1).await;
+    let (id, desk) = (job.get_id(), &cluster.desk);
+    let expected = desk.get_status(&id, cluster.get_deadline()).await.unwrap();
+    sleep_seconds(30).await;
+    assert!(cluster.count_archived_jobs()[0] > 0);
+    lose_blobs(cluster, |name| {
+        matches!(name, BlobName::Result(_) | BlobName::Checkpoint(_))
+    })
+    .await;
+    let status = desk.get_status(&id, cluster.get_deadline()).await.unwrap();
+    assert!(status.has_quorum && status.committed_layer > 0);
+    assert_eq!(status.committed_layer, expected.committed_layer);
+    let report_id = id.with_report(Some(0));
+    let status = desk
+        .get_status(&report_id, cluster.get_deadline())
+        .await
+        .unwrap();
+    assert_eq!(
+        (status.state, status.has_quorum),
+        (JobState::Finished, false)
+    );
 }

@@ -245,9 +245,8 @@ async fn a_job_stays_finished_while_its_result_is_computed_again() {
     assert_eq!(cluster.wait_for_total(&job).await, 4);
 }
 
-/// A known issue: the number of layers depends on the randomness of the attempt.
+/// The number of layers depends on the randomness of the attempt.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "committed_layer has fallen")]
 #[ignore = "second tier"]
 async fn a_result_that_is_computed_again_keeps_its_committed_layer() {
     let parameters = SharingParameters::new(4, 1).unwrap();

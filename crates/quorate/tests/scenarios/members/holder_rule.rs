@@ -68,7 +68,12 @@ async fn submit_inputs(cluster: &Cluster, job: &Job, banks: std::ops::Range<usiz
 }
 
 async fn fetch_totals(cluster: &Cluster, job: &Job) -> Vec<i128> {
-    let result = cluster.wait_for_result(job).await.unwrap();
+    let (id, name) = (
+        job.get_id(),
+        job.program.get_report().is_none().then_some("all"),
+    );
+    let result = (cluster.desk).get_named_result(&id, name, true, cluster.get_deadline());
+    let result = result.await.unwrap();
     Vec::from_iter((result.to_report().unwrap().rows.iter()).map(|row| row.total_exposure.unwrap()))
 }
 
@@ -104,6 +109,7 @@ async fn an_outgrown_series_runs_with_few_inputs_and_can_be_restated_and_amended
     let job = restate_occurrence(cluster, "hourly@3", "restated")
         .await
         .unwrap();
+    let job = job.with_restatement_consent(true);
     let submission =
         cluster.banks[0].submit_input(&job, vec![5, 0, 0], false, cluster.get_deadline());
     submission.await.unwrap();
