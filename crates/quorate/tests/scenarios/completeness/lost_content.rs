@@ -66,6 +66,8 @@ async fn a_lost_list_is_an_error_until_the_creation_is_repeated() {
 async fn create_set(cluster: &Cluster, is_series: bool) -> (JobParameters, Job, BlobName) {
     let mut options = JobOptions {
         top: Some(3),
+        // A failed job is archived only after its deadline.
+        deadline: Some(Duration::from_secs(100)),
         every: is_series.then_some(Duration::from_secs(3600)),
         reports: Some(REPORTS.to_owned()),
         ..JobOptions::default()
