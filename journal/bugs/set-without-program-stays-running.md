@@ -11,6 +11,7 @@ That failure is provisional in one respect: the set is not archived, and is hand
 
 **Rejected.** A stored number of reports, which would be one more record per set for a window of one tick.
 
-**Tests.** `a_set_that_loses_its_program_before_its_end_time_is_decided_ends` and `a_set_that_loses_its_program_with_some_results_fails_and_keeps_them`.
+**Tests.** `a_set_that_loses_its_program_before_its_end_time_is_decided_ends`, `a_set_that_loses_its_program_with_some_results_fails_and_keeps_them` and
+`the_result_of_a_failed_set_with_a_lost_program_stays_with_the_old_parties`.
 
 **Cost.** If all parties stop within that tick and lose the program, a complete set is `failed`, and becomes `finished` when the program returns. A set with a failed report names the lost program as its cause until then.

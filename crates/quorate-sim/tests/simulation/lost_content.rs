@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quorate_client::JobState;
+use quorate_component::storage::BlobName;
 use quorate_sim::{JobScript, Simulation};
 use quorate_types::ids::{BankSet, Digest, PartySet};
 
@@ -110,5 +111,36 @@ fn the_reports_of_a_set_that_failed_without_its_program_block_no_later_retiremen
     simulation.start_party_changes(&[rekey_parties([1])]);
     wait_for_retirement(simulation, 2, PartySet::default())?;
     assert_eq!(fetch_state(simulation, "set")?, JobState::Failed);
+    Ok(())
+}
+
+#[test]
+fn the_result_of_a_failed_set_with_a_lost_program_stays_with_the_old_parties() -> TestResult {
+    let simulation = &mut start_parties(4, 5)?;
+    let is_result = |name| matches!(name, BlobName::Result(_));
+    simulation.start_job(JobScript {
+        report_count: Some(2),
+        deadline: 10 * SECOND,
+        ..JobScript::new("set", SHAPE, BankSet::with_all(3).iter())
+    });
+    simulation.run_for(7 * SECOND);
+    let content = simulation.get_job_content("set");
+    simulation.delete_public_blob(content.tables[1]);
+    simulation.run_for(15 * SECOND);
+    assert_eq!(simulation.count_stored_blobs(is_result), 4);
+    simulation.delete_public_blob(content.program);
+    simulation.run_for(15 * SECOND);
+    assert_eq!(fetch_state(simulation, "set")?, JobState::Failed);
+
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    simulation.run_for(TIMEOUT);
+    assert_eq!(simulation.list_unerased_machines(), PartySet::with_all(4));
+    for digest in content.tables.into_iter().chain([content.program]) {
+        simulation.restore_public_blob(digest);
+    }
+    wait_for_retirement(simulation, 1, PartySet::default())?;
+    simulation.run_for(10 * SECOND);
+    assert_eq!(fetch_state(simulation, "set")?, JobState::Failed);
+    assert_eq!(simulation.count_stored_blobs(is_result), 4);
     Ok(())
 }
