@@ -222,9 +222,11 @@ impl Party {
         self.read_retries.start_due_reads(now, &mut self.outbox);
         let changes = self.router.update_routes(now);
         let engine = &self.components.resources.engine;
+        let registers = self.components.resources.directory.get_registers();
+        let failing_party = PartySet::from_iter(registers.has_failed_write().then_some(self.party));
         (self.router).update_health(
             now,
-            engine.get_slow_parties(now),
+            engine.get_slow_parties(now) | failing_party,
             engine.get_faulty_parties(),
         );
         (self.clocks).compare_clocks(now, self.router.list_clock_offsets(now));

@@ -33,6 +33,7 @@ mod value_versions;
 mod vote;
 mod vote_batch;
 mod vote_delay;
+mod voters;
 mod voting;
 mod witnesses;
 mod writer;
@@ -47,7 +48,7 @@ use quorate_component::storage::{
 use quorate_types::continuity::ContinuityValue;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{PartyId, PlanDigest};
+use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 use rand::Rng;
 
@@ -158,6 +159,8 @@ pub struct Registers {
     open_registers: BTreeMap<RegisterKey, OpenRegister>,
     /// The open registers to which the voting rules must be applied again.
     changed_keys: BTreeSet<RegisterKey>,
+    /// The [voters](voters::select_voters) of the last tick.
+    last_voters: Option<PartySet>,
     log: DecisionLog,
     catch_up: CatchUp,
     writer: Writer,
@@ -199,6 +202,7 @@ impl Registers {
             changed_keys: BTreeSet::new(),
             log: DecisionLog::default(),
             catch_up: CatchUp::default(),
+            last_voters: None,
             vote_delay: VoteDelay::default(),
             writer: Writer::default(),
             continuity: Continuity::new(context, quorums, entropy),
@@ -368,6 +372,7 @@ impl Registers {
         self.finish_proven_reads(context);
         self.poll_sync_timer(context);
         self.apply_seal(context);
+        self.update_voters(context);
         self.poll_voting_timers(context);
         self.poll_pull_timer(context);
         self.poll_review_timer(context);

@@ -44,6 +44,8 @@ pub struct Node {
     pub extra_write_ms: u64,
     /// The events of the current process.
     pub events: Vec<RegisterEvent>,
+    /// What this party's link adds to the latency of each message that it sends or receives.
+    pub extra_latency_ms: u64,
     pub write_count: usize,
     pub sent_message_count: usize,
     pub sent_bytes: usize,
@@ -73,6 +75,8 @@ pub struct Cluster {
     pub max_message_bytes: usize,
     pub standbys: PartySet,
     pub self_suspects: PartySet,
+    /// The parties that all others take for late voters.
+    pub late_voters: PartySet,
     /// The first decision that any party reported for each register.
     pub decisions: BTreeMap<RegisterKey, Bytes>,
     roster: Arc<Roster>,
@@ -102,6 +106,7 @@ impl Cluster {
             max_message_bytes: 0,
             standbys: PartySet::default(),
             self_suspects: PartySet::default(),
+            late_voters: PartySet::default(),
             decisions: BTreeMap::new(),
             roster: roster.into(),
             identities: identities.into_iter().map(Arc::new).collect(),
@@ -364,6 +369,10 @@ impl Cluster {
             peer_view: quorate_component::peers::PeerView {
                 standbys: self.standbys,
                 self_suspects: self.self_suspects,
+                late_voters: match self.late_voters.contains(id) {
+                    true => PartySet::default(),
+                    false => self.late_voters,
+                },
                 ..Default::default()
             },
             outbox: &mut node.outbox,
@@ -421,6 +430,7 @@ impl Cluster {
             }
             for node in [from, to] {
                 let (node, now_us) = (&mut self.nodes[node], self.now_ms * 1000);
+                delay_ms += node.extra_latency_ms;
                 if let Some(bytes_per_ms) = node.bytes_per_ms {
                     node.link_idle_at_us = node.link_idle_at_us.max(now_us)
                         + encoding.len() as u64 * 1000 / bytes_per_ms;

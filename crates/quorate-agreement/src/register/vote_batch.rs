@@ -115,13 +115,21 @@ impl Registers {
         batch: VoteBatch,
     ) {
         let mut queries = BTreeMap::<_, ValueNames>::new();
+        let mut late_promises = Vec::new();
         for (group, runs) in batch {
             for (vote, indices) in runs {
                 for index in indices {
                     let group = group.clone();
                     let key = RegisterKey { group, index };
-                    if (self.is_pending(&key) || self.log.find_outcome(&key).is_none())
-                        && !matches!(&vote, ShortVote::Whole(vote) if !self.screen_ballot(context, &key, vote))
+                    if !self.is_pending(&key) && self.log.find_outcome(&key).is_some() {
+                        // This party no longer votes, so the peer's ballot may never complete.
+                        if let ShortVote::Whole(vote) = &vote
+                            && vote.promised.round > 0
+                            && vote.get_acceptance().is_none()
+                        {
+                            late_promises.push((key, vote.clone()));
+                        }
+                    } else if !matches!(&vote, ShortVote::Whole(vote) if !self.screen_ballot(context, &key, vote))
                         && let Some(digest) = self.record_short_vote(key.clone(), peer, &vote)
                         && let Some(holder) = self.select_value_holder(context, &key, digest)
                     {
@@ -130,6 +138,7 @@ impl Registers {
                 }
             }
         }
+        self.handle_votes(context, peer, late_promises);
         for (holder, names) in queries {
             let (receivers, delivery) =
                 (PartySet::from_iter([holder]), select_page_delivery(&names));

@@ -22,6 +22,7 @@ use super::rotation::{BallotSchedule, PromiseCounter};
 use super::vote::{MOVED, Proposal, ProposalKind, Vote};
 use super::vote_batch::{ShortVote, build_batch};
 use super::vote_delay::{get_standby_delay, list_spared_parties};
+use super::voters::select_voters;
 use super::{RegisterEvent, Registers};
 use crate::register::context::Context;
 
@@ -196,7 +197,7 @@ impl Registers {
         let mut covered_votes = Vec::new();
         let is_synced = self.is_synced();
         let is_sealed = !self.changed_keys.is_empty() && self.is_sealed();
-        let voters = self.get_responsive_quorum(context);
+        let voters = select_voters(context, &self.quorums);
         for key in std::mem::take(&mut self.changed_keys) {
             let Some(register) = self.open_registers.get_mut(&key) else {
                 continue;
@@ -223,8 +224,9 @@ impl Registers {
                             || self.value_versions.refuses_value(party, &key, value)
                     },
                 );
-                if voters.is_some_and(|voters| instance.is_contested(&self.quorums, voters))
-                    || self.unproven.blocks_ballot(&key, &instance.vote)
+                if voters.is_some_and(|voters| {
+                    instance.needs_ballot(&self.quorums, voters, &self.incarnations)
+                }) || self.unproven.blocks_ballot(&key, &instance.vote)
                 {
                     let schedule = BallotSchedule::new(context, &self.incarnations);
                     register.start_ballot(&self.quorums, self.incarnation.nonce, &schedule);
@@ -288,7 +290,7 @@ impl Registers {
         if !self.is_synced() {
             return;
         }
-        let has_quorum = self.get_responsive_quorum(context).is_some();
+        let has_quorum = context.get_responsive_parties().len() >= self.quorums.vote_count;
         let queueing_time = scale_timeout(BALLOT_QUEUEING_TIME, context.peers.len() + 1)
             - BALLOT_QUEUEING_TIME
             + get_standby_delay(context);
@@ -462,12 +464,6 @@ impl Registers {
             btree_map::Entry::Vacant(_) if !has_capacity => None,
             entry => Some(entry.or_default()),
         }
-    }
-
-    /// Returns this party and its responsive peers, if they are a quorum.
-    fn get_responsive_quorum(&self, context: &Context) -> Option<PartySet> {
-        let parties = context.get_responsive_parties();
-        (parties.len() >= self.quorums.vote_count).then_some(parties)
     }
 }
 

@@ -113,6 +113,11 @@ impl Registers {
             && (writer.pending_write.as_ref()).is_none_or(|write| !write.names.contains(&name))
     }
 
+    /// Returns whether the last write has failed, so that this party casts no vote.
+    pub fn has_failed_write(&self) -> bool {
+        self.writer.has_failed
+    }
+
     /// Handles the outcome of a write, and returns whether `id` belongs to the registers.
     pub fn handle_written(
         &mut self,

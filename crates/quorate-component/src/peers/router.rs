@@ -114,6 +114,9 @@ pub struct PeerView<'a> {
     /// The healthy peers that are much further away than the nearest healthy quorum. Late pieces reveal
     /// such a peer only after a timeout, which can be longer than a whole job.
     pub distant_peers: PartySet,
+    /// The responsive parties, with this one, whose votes may be late: those that are unhealthy or distant, and
+    /// the peers that have not synced.
+    pub late_voters: PartySet,
     /// Whether the heartbeats of most peers are delayed, which this party's own link explains best.
     pub is_link_congested: bool,
     /// Whether any healthy party does not hear another one directly.
@@ -585,6 +588,12 @@ impl Router {
             true => PartySet::default(),
             false => self.view.self_suspects,
         };
+        let is_unsynced = |&peer: &PartyId| {
+            (self.get_report(now, peer)).is_some_and(|report| report.roster_version.is_none())
+        };
+        self.view.late_voters = (responsive_parties - healthy_parties)
+            | self.view.distant_peers
+            | self.responsive_peers.iter().filter(is_unsynced).collect();
         self.view.punctual_peers = healthy_parties.iter().filter(is_punctual).collect();
         // A link that falls silent without a queueing delay is cut. Health is ignored, because a congested
         // party suspects itself, which would make its peers count as congested too.

@@ -4,6 +4,7 @@ mod continuity;
 mod continuity_model;
 mod copies;
 mod formats;
+mod late_voters;
 mod model;
 mod model_checks;
 mod preemption;
