@@ -126,17 +126,38 @@ async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
         ..shape.build_parameters(build_job_id(number)?)?
     };
     let job = create_job(run, &parameters, shape, random).await?;
-    if is_held {
-        run.gate.wait_until_open().await;
+    let clients = async {
+        if is_held {
+            run.gate.wait_until_open().await;
+        }
+        start_clients(run, (number, &job), parameters, due_cause, random)
+    };
+    // A held job can reach its deadline at the gate, so the desk awaits its outcome from the creation on.
+    tokio::try_join!(clients, await_outcome(run, &job))?;
+    if random.random_bool(IRREGULAR_PROBABILITY) {
+        let earlier_number = random.random_range(0..=number);
+        if run.jobs.have_ended(earlier_number + 1) {
+            reuse_job_id(run, shape.build_parameters(build_job_id(earlier_number)?)?).await?;
+        }
     }
+    Ok(())
+}
 
+/// Starts the banks' submissions to `job`, and sometimes the repetition of its requests.
+fn start_clients(
+    run: &Arc<Run>,
+    (number, job): (u64, &CreatedJob),
+    parameters: JobParameters,
+    due_cause: Option<DueCause>,
+    random: &mut ChaCha8Rng,
+) -> anyhow::Result<()> {
     let banks = Vec::from_iter(run.testbed.cluster.get_banks().iter());
     let absent_count = match (due_cause, random.random_bool(ABSENT_BANK_PROBABILITY)) {
         (Some(DueCause::Deadline), _) => 1,
         (None, true) => random.random_range(1..=banks.len() * 2 / 3),
         _ => 0,
     };
-    submit_as_added_bank(run, &job, number);
+    submit_as_added_bank(run, job, number);
     let is_punctual = due_cause == Some(DueCause::LastInput);
     for &bank in banks.choose_multiple(random, banks.len() - absent_count) {
         let submitter = Submitter::new(run.clone(), job.clone(), bank, random.random());
@@ -153,18 +174,16 @@ async fn run_job(run: &Arc<Run>, number: u64) -> anyhow::Result<()> {
             }
         });
     }
-    let fetch = fetch_result(run, &run.testbed.desk, &job);
-    tokio::select! {
-        outcome = fetch => outcome.map(drop).context("fetching the result")?,
-        Err(error) = watch_status(run, &job) => return Err(error.context("reading the status")),
-    }
-    if random.random_bool(IRREGULAR_PROBABILITY) {
-        let earlier_number = random.random_range(0..=number);
-        if run.jobs.have_ended(earlier_number + 1) {
-            reuse_job_id(run, shape.build_parameters(build_job_id(earlier_number)?)?).await?;
-        }
-    }
     Ok(())
+}
+
+/// Records the progress and the outcome of `job`.
+async fn await_outcome(run: &Run, job: &CreatedJob) -> anyhow::Result<()> {
+    let fetch = fetch_result(run, &run.testbed.desk, job);
+    tokio::select! {
+        outcome = fetch => outcome.map(drop).context("fetching the result"),
+        Err(error) = watch_status(run, job) => Err(error.context("reading the status")),
+    }
 }
 
 fn build_job_id(number: u64) -> anyhow::Result<JobId> {
