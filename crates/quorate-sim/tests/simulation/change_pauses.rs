@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use quorate_math::SharingParameters;
 use quorate_sim::checker::measure_job_times;
-use quorate_sim::history::FaultKind;
+use quorate_sim::history::{EventKind, FaultKind, SubmitOutcome};
+use quorate_sim::random_program::RandomProgram;
 use quorate_sim::{ClusterConfig, JobScript};
 use quorate_types::ids::BankSet;
 
@@ -91,6 +92,50 @@ fn a_job_whose_deadline_meets_a_change_takes_at_most_three_times_its_no_fault_ti
         &measure_slowdowns(true, Disturbance::None, Disturbance::Change),
         7.5,
     );
+}
+
+/// The same issue. The job ends at the old parties on time, but clients ask only the new ones.
+#[test]
+#[should_panic(expected = "late jobs")]
+#[ignore = "second tier"]
+fn a_job_that_runs_at_the_seal_takes_at_most_three_times_its_no_fault_time() {
+    let measure_time = |has_change| -> TestResult<Duration> {
+        let parameters = SharingParameters::new(PARTY_COUNT, 1).expect("the size is allowed");
+        let mut simulation = start_cluster(ClusterConfig::new(parameters), 1)?;
+        // One of these jobs gets its last input just before the seal.
+        let delays = Vec::from_iter((0..12).map(|step| CHANGE_DELAY + step * SECOND / 4));
+        for (index, &delay) in delays.iter().enumerate() {
+            let banks = BankSet::with_all(PARTY_COUNT).iter();
+            let mut job = JobScript::new(&format!("job-{index}"), SHAPE, banks);
+            job.program = Some(RandomProgram {
+                seed: 7,
+                bank_count: PARTY_COUNT,
+            });
+            job.submissions[0].delay = delay;
+            simulation.start_job(job);
+        }
+        simulation.run_for(CHANGE_DELAY);
+        if has_change {
+            simulation.start_party_changes(&[rekey_parties([1])]);
+            simulation.run_until("the epoch is sealed", TIMEOUT, is_sealed)?;
+        } else {
+            simulation.run_for(TIMEOUT);
+        }
+        let is_due = |index: &usize| {
+            let saved_count = simulation.count_events(|kind| {
+                matches!(kind, EventKind::SubmitEnded(submission, SubmitOutcome::Saved)
+                    if submission.job == format!("job-{index}"))
+            });
+            saved_count == PARTY_COUNT
+        };
+        let due_indices = Vec::from_iter((0..delays.len()).filter(is_due));
+        let times = measure_job_times(&simulation.finish_run()?);
+        let due_times = (due_indices.iter()).map(|index| times[&format!("job-{index}")]);
+        Ok(due_times.max().expect("a job is due before the seal"))
+    };
+    let [no_fault_time, time] = [false, true]
+        .map(|has_change| measure_time(has_change).expect("the run keeps every other promise"));
+    assert_slowdowns(&[time.div_duration_f64(no_fault_time)], 8.5);
 }
 
 #[test]
