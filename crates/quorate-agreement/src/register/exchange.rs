@@ -68,6 +68,12 @@ impl Registers {
                 (self.removals.support).record_announcement(context.now, (from, kind), signatures)
             }
             Body::RemovalQuery(subjects) => self.answer_removal_query(context, from, subjects),
+            Body::HolderQuery(id, subjects) => {
+                self.answer_holder_query(context, from, (id, subjects))
+            }
+            Body::HolderSignatures(id, signatures) => {
+                self.handle_holder_signatures(from, (id, signatures))
+            }
             Body::Attestations(attestations) => {
                 self.handle_attestations(context, from, attestations);
                 self.finish_proven_reads(context);

@@ -159,6 +159,23 @@ impl DecisionLog {
         self.certificates.get(&self.get_entry(subject)?.0)
     }
 
+    /// Returns the entry of `subject` if it is a removal without a certificate.
+    pub(super) fn find_uncertified_removal(&self, subject: &Subject) -> Option<Entry> {
+        if matches!(subject, Subject::Register(_)) || self.get_certificate(subject).is_some() {
+            return None;
+        }
+        let (subject, value) = (subject.clone(), self.get_entry(subject)?.1.clone());
+        Some(Entry { subject, value })
+    }
+
+    /// Iterates over the subjects from `first_sequence` on, with their sequence numbers.
+    pub(super) fn iter_subjects(
+        &self,
+        first_sequence: u64,
+    ) -> impl Iterator<Item = (u64, &Subject)> {
+        (self.subjects.range(first_sequence..)).map(|(&sequence, subject)| (sequence, subject))
+    }
+
     pub(super) fn get_certificate_bytes(&self) -> usize {
         self.certificate_bytes
     }

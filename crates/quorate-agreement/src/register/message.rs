@@ -77,6 +77,10 @@ pub(super) enum Body {
     WitnessQuery(ValueNames),
     /// The answer to a `WitnessQuery`.
     WitnessReports(Vec<(WitnessReport, (RegisterKey, Digest))>),
+    /// Asks for a signature on each of these removals that the receiver holds. The number identifies the query.
+    HolderQuery(u64, Vec<Subject>),
+    /// The answer to a `HolderQuery`.
+    HolderSignatures(u64, Signatures),
 }
 
 impl Body {

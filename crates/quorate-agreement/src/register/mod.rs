@@ -377,6 +377,7 @@ impl Registers {
         self.poll_pull_timer(context);
         self.poll_review_timer(context);
         self.poll_inquiry_timers(context);
+        self.poll_holder_certification(context);
         let is_pending = |key: &RegisterKey| self.open_registers.contains_key(key);
         let votes = self
             .vote_delay

@@ -14,6 +14,7 @@ use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::holder_certificates::compute_holder_digest;
 use super::{EndTimes, RemovalStatement, Removals};
 use crate::register::Registers;
 use crate::register::log::{Cursor, Subject};
@@ -65,7 +66,7 @@ impl Removals {
         }
     }
 
-    /// Returns the signed times if `encoding` is a certificate for the removal `digest` of `subject`.
+    /// Returns the signed times if `encoding` is a certificate, of supporters or of holders, for the removal `digest` of `subject`.
     pub(super) fn verify_certificate(
         &self,
         subject: &Subject,
@@ -73,13 +74,16 @@ impl Removals {
         encoding: &[u8],
     ) -> Option<EndTimes> {
         let certificate = Certificate(postcard::from_bytes(encoding).ok()?);
-        let is_signed = |(&party, support): (&PartyId, &SignedSupport)| {
-            let ended_at = support.ended_at;
-            let statement = RemovalStatement { digest, ended_at };
-            verify_statement(&self.roster, party, &statement, &support.signature).is_ok()
+        let is_signed = |digest, required_count| {
+            certificate.0.len() == required_count
+                && certificate.0.iter().all(|(&party, support)| {
+                    let ended_at = support.ended_at;
+                    let statement = RemovalStatement { digest, ended_at };
+                    verify_statement(&self.roster, party, &statement, &support.signature).is_ok()
+                })
         };
-        (certificate.0.len() == self.get_required_count(subject)
-            && certificate.0.iter().all(is_signed))
+        (is_signed(digest, self.get_required_count(subject))
+            || is_signed(compute_holder_digest(digest), self.get_threshold() + 1))
         .then(|| certificate.list_end_times())
     }
 }
@@ -88,6 +92,13 @@ pub(in crate::register) struct CertificateRetention {
     pub retained_bytes: usize,
     /// Each peer holds the entries of this party's log before this sequence number.
     read_sequences: BTreeMap<PartyId, u64>,
+}
+
+impl CertificateRetention {
+    /// Returns the first sequence number of this party's log that `peer` may lack.
+    pub(super) fn get_read_sequence(&self, peer: PartyId) -> u64 {
+        self.read_sequences.get(&peer).copied().unwrap_or(0)
+    }
 }
 
 impl Default for CertificateRetention {

@@ -5,10 +5,12 @@
 //! - The current [`support`] of t+1 parties for the tombstone of a job or for a retirement, and of 2t+1
 //!   for an archive entry or the tombstone of a key epoch. A party that holds the removal supports it.
 //! - A [`certificate`], which has the signatures of that many supporters.
-//! - The [`claims`] of t+1 peers that they hold the removal. One of them has had a proof.
+//! - The [`claims`] of t+1 peers that they hold the removal. One of them has had a proof. A
+//!   [certificate of t+1 holders](holder_certificates) proves the same.
 
 mod certificate;
 mod claims;
+mod holder_certificates;
 pub(super) mod predecessor;
 mod support;
 #[cfg(test)]
@@ -28,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use self::certificate::CertificateRetention;
 pub(super) use self::claims::Attestation;
 use self::claims::Claims;
+use self::holder_certificates::HolderCertification;
 pub(super) use self::support::Signatures;
 use self::support::Support;
 use super::Registers;
@@ -107,6 +110,7 @@ pub(super) struct Removals {
     pub support: Support,
     pub claims: Claims,
     pub retention: CertificateRetention,
+    certification: HolderCertification,
 }
 
 impl Removals {
@@ -118,6 +122,7 @@ impl Removals {
             support: Support::default(),
             claims: Claims::default(),
             retention: CertificateRetention::default(),
+            certification: HolderCertification::default(),
         }
     }
 

@@ -386,6 +386,110 @@ fn invented_incarnation_does_not_silence_a_party_for_good() {
     cluster.wait_for_decision(1);
 }
 
+/// Returns a cluster whose `holders` have inherited `entries` from another roster epoch. The others have not started.
+fn inherit_entries(
+    (party_count, threshold): (usize, usize),
+    holders: Range<usize>,
+    entries: &[Entry],
+) -> Cluster {
+    let mut cluster = Cluster::new(party_count, threshold, 0);
+    cluster.rules = TIMED_RULES;
+    let entries = entries
+        .iter()
+        .map(|entry| (entry.subject.clone(), entry.value.clone()));
+    let records = crate::register::records::encode_log(entries, 1, PartySet::default());
+    for node in &mut cluster.nodes[holders.clone()] {
+        node.disk.records.extend(records.clone());
+    }
+    cluster.start_parties(holders);
+    cluster.run_for(1000);
+    cluster
+}
+
+/// More than a page of each kind.
+fn build_inherited_entries() -> Vec<Entry> {
+    Vec::from_iter((0..300u32).map(|index| {
+        let kind = [RemovalKind::Expiry, RemovalKind::Archiving][index as usize % 2];
+        kind.build_entry(format!("job-{index}").into(), vec![7].into())
+    }))
+}
+
+#[track_caller]
+fn assert_entries_spread(cluster: &mut Cluster, entries: &[Entry]) {
+    cluster.run_for(10_000);
+    for registers in cluster.iter_running() {
+        let is_held = |entry: &&Entry| {
+            (registers.log.get_entry(&entry.subject))
+                .is_some_and(|(_, value)| *value == entry.value)
+        };
+        assert_eq!(entries.iter().filter(is_held).count(), entries.len());
+        assert!(registers.is_synced());
+    }
+}
+
+#[test]
+fn inherited_removals_reach_a_quorum_that_has_only_t_holders() {
+    let entries = build_inherited_entries();
+    let mut cluster = inherit_entries((8, 2), 0..5, &entries);
+    cluster.crash_parties(0..5);
+    cluster.start_parties(3..8);
+    assert_entries_spread(&mut cluster, &entries);
+}
+
+#[test]
+fn a_wiped_party_gets_inherited_removals_from_their_only_running_holder() {
+    let entries = build_inherited_entries();
+    let mut cluster = inherit_entries((4, 1), 0..3, &entries);
+    cluster.crash_parties(1..3);
+    cluster.wipe_parties([1]);
+    cluster.start_parties([1, 3]);
+    assert_entries_spread(&mut cluster, &entries);
+}
+
+#[test]
+fn t_holders_get_no_certificate_for_their_removal() {
+    let (mut cluster, entry) = (start_cluster(11, 3), build_tombstone());
+    cluster.crash_parties(7..11);
+    insert_entry(&mut cluster, FORGERS, &entry);
+    cluster.run_for(10_000);
+    assert!((cluster.iter_running()).all(|registers| registers.log.get_certificate_bytes() == 0));
+    cluster.start_parties(7..11);
+    cluster.run_for(10_000);
+    assert_eq!(count_holders(&cluster, &entry), FORGERS.len());
+}
+
+#[test]
+fn the_signatures_of_t_plus_one_supporters_are_no_certificate_of_holders() {
+    let cluster = start_cluster(4, 1);
+    let entry = RemovalKind::Archiving.build_entry(JOB.into(), vec![7].into());
+    let removals = &cluster.get_registers(0).removals;
+    let statement = removals.describe_entry(&entry).unwrap();
+    let is_certificate = |digest| {
+        let signatures = [0, 1].map(|party| {
+            let identity = &cluster.get_registers(party.into()).removals.identity;
+            let statement = RemovalStatement {
+                digest,
+                ..statement
+            };
+            (PartyId(party), removals.sign_statement(identity, statement))
+        });
+        let encoding = certificate::Certificate(signatures.into())
+            .encode_signatures(2)
+            .unwrap();
+        (removals.verify_certificate(&entry.subject, statement.digest, &encoding)).is_some()
+    };
+    assert!(is_certificate(holder_certificates::compute_holder_digest(
+        statement.digest
+    )));
+    assert!(!is_certificate(statement.digest));
+}
+
+#[test]
+fn no_certificate_is_made_while_every_party_runs() {
+    let cluster = inherit_entries((4, 1), 0..4, &build_inherited_entries());
+    assert!((cluster.iter_running()).all(|registers| registers.log.get_certificate_bytes() == 0));
+}
+
 /// A known issue: the parties that return cannot tell the t holders from forgers.
 #[test]
 #[should_panic(expected = "the returning parties lack the removal")]
