@@ -398,6 +398,11 @@ pub enum FileErrorKind {
     /// The rows of one counterparty add up to an amount out of range.
     #[error("the net exposure to {0:?} is out of range: its absolute value must be below 10^{1}")]
     NetOutOfRange(String, u32),
+    /// A list of release 0.3.0 has two Unicode forms of this ID, and so has the file.
+    #[error(
+        "counterparty_id {0:?} has two rows in the job's list, which differ only in their Unicode form (NFC or NFD), and the file has both; the list's creator must give them distinct IDs"
+    )]
+    AmbiguousForm(String),
     /// An ID is not in the job's list.
     #[error("unknown counterparty_id {0:?}: it is not in the job's counterparty list")]
     UnknownId(String),

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
+use quorate_circuit::report::fold_id_case;
 use zeroize::Zeroizing;
 
 use crate::counterparties::normalize_id;
@@ -23,12 +24,22 @@ pub(crate) struct NetExposure {
     spelling_size_bytes: u16,
     pub(crate) first_line: u32,
     pub(crate) last_line: u32,
+    /// Whether the rows spell the ID in several Unicode forms.
+    pub(crate) has_mixed_forms: bool,
     pub(crate) hundredths: Zeroizing<i128>,
 }
 
 impl NetExposure {
     fn get_id<'a>(&self, text: &'a str) -> &'a [u8] {
         &text.as_bytes()[self.id_offset as usize..][..self.id_size_bytes as usize]
+    }
+
+    fn get_spelling<'a>(&self, text: &'a str) -> &'a str {
+        let (id, rest) = text[self.id_offset as usize..].split_at(self.id_size_bytes as usize);
+        match self.spelling_size_bytes {
+            0 => id,
+            size_bytes => &rest[..size_bytes as usize],
+        }
     }
 }
 
@@ -69,6 +80,7 @@ impl NetTable {
             spelling_size_bytes: spelling.len() as u16,
             first_line: line as u32,
             last_line: line as u32,
+            has_mixed_forms: false,
             hundredths: Zeroizing::new(hundredths.into()),
         });
         self.batch_text.push_str(&id);
@@ -98,6 +110,9 @@ impl NetTable {
                 net.first_line = net.first_line.min(row.first_line);
                 net.last_line = net.last_line.max(row.last_line);
                 *net.hundredths += *row.hundredths;
+                net.has_mixed_forms |= !row.get_id(&self.batch_text).is_ascii()
+                    && fold_id_case(row.get_spelling(&self.batch_text))
+                        != fold_id_case(net.get_spelling(&self.text));
             } else {
                 let offset = std::mem::replace(&mut row.id_offset, self.text.len() as u32) as usize;
                 let size_bytes = (row.id_size_bytes + row.spelling_size_bytes) as usize;
@@ -122,11 +137,7 @@ impl NetTable {
 
     /// Returns the ID of `net` as its first row spells it.
     pub(crate) fn get_spelling(&self, net: &NetExposure) -> &str {
-        let (id, rest) = self.text[net.id_offset as usize..].split_at(net.id_size_bytes as usize);
-        match net.spelling_size_bytes {
-            0 => id,
-            size_bytes => &rest[..size_bytes as usize],
-        }
+        net.get_spelling(&self.text)
     }
 
     /// Looks up normalized `ids`. A lookup has three dependent cache misses: the table, the entry

@@ -15,6 +15,7 @@ mod terms;
 mod totals;
 mod units;
 
+use quorate_circuit::report::fold_id_case;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -31,7 +32,7 @@ pub(crate) use self::units::UnitSource;
 use crate::counterparties::{CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError};
 use crate::file_source::FileSource;
-use crate::net_table::{BATCH_SIZE, NetTable};
+use crate::net_table::{BATCH_SIZE, NetExposure, NetTable};
 use crate::options::InputOptions;
 use crate::output::unescape_formula;
 use crate::qualifiers::Qualifiers;
@@ -284,9 +285,11 @@ impl Exposures {
         for first_row in (0..list.len() as u32).step_by(BATCH_SIZE) {
             let batch = Vec::from_iter(ids.by_ref().take(BATCH_SIZE));
             for (net, row) in table.find_entries(&batch).zip(first_row..) {
-                if let Some(index) = net.and_then(|net| table.get_entries().element_offset(net)) {
-                    // A stored list can have two Unicode forms of one ID. Only the first gets the amount.
-                    rows[index].get_or_insert(row);
+                if let Some(net) = net
+                    && let Some(index) = table.get_entries().element_offset(net)
+                    && (rows[index].is_none() || self.has_listed_form(net, list, row)?)
+                {
+                    rows[index] = Some(row);
                 }
             }
         }
@@ -310,6 +313,22 @@ impl Exposures {
             },
         };
         Err(kind.attach_line(line).attach_file(&self.file_name))
+    }
+
+    /// Returns whether the rows of `net` have the Unicode form of `row`. A stored `list` can have two forms of one ID.
+    fn has_listed_form(
+        &self,
+        net: &NetExposure,
+        list: &CounterpartyList,
+        row: u32,
+    ) -> Result<bool, FileError> {
+        let spelling = self.net_exposures.get_spelling(net);
+        if net.has_mixed_forms {
+            return Err(
+                self.build_id_error(spelling, FileErrorKind::AmbiguousForm(spelling.to_owned()))
+            );
+        }
+        Ok(fold_id_case(list.get_counterparty(row as usize).id) == fold_id_case(spelling))
     }
 
     /// Finds the `rows` of the unlisted IDs that a data frame has kept as CSV output escapes them.

@@ -209,12 +209,23 @@ fn the_unicode_form_of_an_id_does_not_matter_in_a_new_list() {
 }
 
 #[test]
-fn a_stored_list_with_two_unicode_forms_keeps_its_groups_and_doubles_no_amount() {
+fn a_stored_list_with_two_unicode_forms_keeps_its_groups_and_merges_no_amounts() {
     let rows = [("\u{e9}", "\u{fc}"), ("e\u{301}", "u\u{308}")]
         .map(|(id, group_id)| Some(Counterparty::from((id, "", Some(group_id)))));
     let list = CounterpartyList::from_stored_rows(rows.into_iter(), 0, 0).unwrap();
     assert_eq!(list.get_groups().indices, [0, 1]);
-    let file = "counterparty_id,exposure\ne\u{301},1\n\u{c9},2\n";
-    let exposures = Exposures::parse_bytes("input", file.as_bytes()).unwrap();
-    assert_eq!(exposures.compute_listed_amounts(&list).unwrap().0, [300, 0]);
+    let cases = [
+        ("\u{c9},2\n\u{e9},1", "[300, 0]"),
+        ("e\u{301},1\nE\u{301},2", "[0, 300]"),
+        ("e\u{301},1\n\u{c9},2", "has two rows in the job's list"),
+        ("e\u{301},1\n\u{c9},-1", "has two rows in the job's list"),
+    ];
+    assert_cases(&cases, |rows| {
+        let file = format!("counterparty_id,exposure\n{rows}\n");
+        let exposures = Exposures::parse_bytes("input", file.as_bytes()).unwrap();
+        (exposures.compute_listed_amounts(&list)).map_or_else(
+            |error| error.to_string(),
+            |(amounts, _)| format!("{amounts:?}"),
+        )
+    });
 }
