@@ -1,6 +1,6 @@
 //! Whether a bank's policy refuses anything that the policy in its saved input accepts.
 
-use super::{FloorRule, Policy};
+use super::{DEFAULT_OMITTED_PERCENT, FloorRule, Policy};
 
 impl Policy {
     /// Returns whether any key accepts less than it does in `other`.
@@ -20,8 +20,7 @@ impl Policy {
             max_input_age_seconds,
             currencies,
             programs,
-            // It limits the file, and no later use of the input.
-            max_skipped_percent: _,
+            max_skipped_percent,
             max_removed_percent,
             allow_regrouping,
             restatement_window_seconds,
@@ -39,6 +38,8 @@ impl Policy {
             || is_lower_limit(*max_input_age_seconds, other.max_input_age_seconds)
             || is_lower_limit(other.min_bank_count, *min_bank_count)
             || *max_top_count < other.max_top_count
+            // Up to the default, it also limits the ranks that a later report may show.
+            || (*max_skipped_percent..other.max_skipped_percent).contains(&DEFAULT_OMITTED_PERCENT)
             || *max_removed_percent < other.max_removed_percent
             || *restatement_window_seconds < other.restatement_window_seconds
             || *min_holder_count > other.min_holder_count
@@ -65,9 +66,10 @@ mod tests {
             allow_all_totals: true,
             allow_regrouping: true,
             restatement_window_seconds: 60,
+            max_skipped_percent: 5,
             ..Policy::new_for_local_cluster()
         };
-        let restrictions: [fn(&mut Policy); 16] = [
+        let restrictions: [fn(&mut Policy); 17] = [
             |policy| policy.creators.clear(),
             |policy| policy.recipients.clear(),
             |policy| policy.currencies.push("EUR".to_owned()),
@@ -76,6 +78,7 @@ mod tests {
             |policy| policy.max_report_top_count = Some(1),
             |policy| policy.max_input_age_seconds = Some(1),
             |policy| policy.min_bank_count = None,
+            |policy| policy.max_skipped_percent = 1,
             |policy| policy.max_removed_percent = 0,
             |policy| policy.restatement_window_seconds = 0,
             |policy| policy.min_holder_count = 2,
