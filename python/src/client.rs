@@ -646,7 +646,7 @@ async fn process_table<T: Send + 'static>(
     task: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
 ) -> Result<T, ClientError> {
     client
-        .run_local_step("reading the table", deadline, run_blocking(task))
+        .run_computation("reading the table", deadline, run_blocking(task))
         .await?
 }
 

@@ -260,13 +260,15 @@ impl Environment for NetworkEnvironment {
         self.files.update_policy(Some(roster), recipients)
     }
 
-    fn read_recipients(&self, roster: &Roster) -> Option<Vec<String>> {
-        let config = self.files.read_config().ok()?;
-        Some(
-            config
-                .consent
-                .select_recipients(roster, config.policy.recipients),
-        )
+    fn read_recipients(&self, roster: &Roster) -> Result<Option<Vec<String>>, ConfigError> {
+        match self.files.read_config() {
+            Ok(config) => Ok(Some(
+                (config.consent).select_recipients(roster, config.policy.recipients),
+            )),
+            // A program may delete a temporary file once its client has started.
+            Err(error) if error.path.try_exists().is_ok_and(|exists| !exists) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     fn read_listed_recipients(&self) -> Vec<String> {

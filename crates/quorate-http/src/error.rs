@@ -135,6 +135,7 @@ impl From<TokenError> for ApiError {
             TokenError::File(_) => ErrorCode::Internal,
             TokenError::InvalidName(_) | TokenError::ReservedName => ErrorCode::InvalidRequest,
             TokenError::DuplicateName(_) | TokenError::TooManyTokens => ErrorCode::Conflict,
+            TokenError::Unauthorized(_) => ErrorCode::Unauthorized,
             TokenError::UnknownName(_) => ErrorCode::NotFound,
         };
         Self::new(code, error)

@@ -54,6 +54,8 @@ impl<E: Environment> Client<E> {
             is_series: specification.series.is_some(),
             ..InputTarget::new(program, bank, job.find_program_list()?)
         })?;
+        // A pass per column can outlast the timeout without progress.
+        self.progress.record_activity(self.environment.get_time());
         (self
             .policy
             .check_skipped_ids(input.skipped_ids.len(), input.id_count))

@@ -181,15 +181,13 @@ impl<E: Environment> Client<E> {
         });
     }
 
-    /// Returns the policy, with the recipients that approvals have added since the client was created.
-    pub(crate) fn get_policy(&self) -> Policy {
+    /// Returns the policy, with the recipients that its file has now.
+    pub(crate) fn get_policy(&self) -> Result<Policy, ClientError> {
         let mut policy = Policy::clone(&self.policy);
-        if self.roster.get_version() > 0
-            && let Some(recipients) = self.environment.read_recipients(&self.roster)
-        {
+        if let Some(recipients) = self.environment.read_recipients(&self.roster)? {
             policy.recipients = recipients;
         }
-        policy
+        Ok(policy)
     }
 
     /// Returns the organization that the client acts for.
@@ -221,7 +219,7 @@ impl<E: Environment> Client<E> {
             }
         }
         self.environment.check_parties(&self.roster)?;
-        let mut policy = self.get_policy();
+        let mut policy = self.get_policy()?;
         policy
             .programs
             .extend(job.approved_program.map(|digest| digest.to_string()));

@@ -18,6 +18,7 @@ use super::config_files::ClientConfig;
 
 /// The name under which the token of the server's own token file is logged.
 pub const OWNER_TOKEN_NAME: &str = "owner";
+use crate::ProposalGuard;
 
 const FILE_NAME: &str = "api-tokens.toml";
 const FILE_VERSION: u32 = 1;
@@ -74,6 +75,9 @@ pub enum TokenError {
     /// The file cannot be used.
     #[error(transparent)]
     File(#[from] ConfigError),
+    /// The guard of [`TokenStore::with_guard`] has refused the change.
+    #[error("{0}")]
+    Unauthorized(String),
     /// The name is malformed.
     #[error(
         "token name {0:?} must be 1 to {MAX_NAME_LENGTH} of the characters A-Z, a-z, 0-9 and \"-_.@\""
@@ -112,10 +116,20 @@ struct TokenFile {
 }
 
 /// The file of tokens beside a `client.toml`. Every call reads it, so a change applies to running servers at once.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct TokenStore {
     path: PathBuf,
     config_path: PathBuf,
+    guard: Option<ProposalGuard>,
+}
+
+impl std::fmt::Debug for TokenStore {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_tuple("TokenStore")
+            .field(&self.path)
+            .finish()
+    }
 }
 
 impl TokenStore {
@@ -124,7 +138,19 @@ impl TokenStore {
         read_toml_file::<ClientConfig>(config_path)?;
         let path = config_path.with_file_name(FILE_NAME);
         let config_path = config_path.to_owned();
-        Ok(Self { path, config_path })
+        Ok(Self {
+            path,
+            config_path,
+            guard: None,
+        })
+    }
+
+    /// Returns a store that calls `guard` before each change, while no other process can make one.
+    pub fn with_guard(self, guard: ProposalGuard) -> Self {
+        Self {
+            guard: Some(guard),
+            ..self
+        }
     }
 
     /// Adds a token, and returns its secret, which cannot be read again.
@@ -212,7 +238,10 @@ impl TokenStore {
         let mut outcome = Ok(());
         update_file(&self.path, |text| {
             let mut file = self.parse_file(text)?;
-            (file.version, outcome) = (FILE_VERSION, update(&mut file.tokens));
+            file.version = FILE_VERSION;
+            outcome = (self.guard.as_ref().map_or(Ok(()), |guard| guard()))
+                .map_err(TokenError::Unauthorized)
+                .and_then(|()| update(&mut file.tokens));
             let text = outcome.is_ok().then(|| toml::to_string(&file));
             (text.transpose()).map_err(|error| ConfigError::new(&self.path, error))
         })?;

@@ -80,9 +80,9 @@ pub trait Environment: Sized + Send + Sync {
         Ok(())
     }
 
-    /// Returns the recipients that the stored policy accepts under `roster`. Another process may have added some.
-    fn read_recipients(&self, _roster: &Roster) -> Option<Vec<String>> {
-        None
+    /// Returns the recipients that the stored policy accepts under `roster`. Another process may have changed them.
+    fn read_recipients(&self, _roster: &Roster) -> Result<Option<Vec<String>>, ConfigError> {
+        Ok(None)
     }
 
     /// Returns all recipients of the stored policy, also those whose additions are not in effect.

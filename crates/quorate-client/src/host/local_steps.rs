@@ -43,6 +43,22 @@ impl NetworkClient {
         }
     }
 
+    /// Like [`Self::run_local_step`], for a `computation` such as parsing. It waits for nothing, so all
+    /// of its time counts as progress.
+    pub async fn run_computation<T>(
+        &self,
+        activity: &'static str,
+        deadline: Timestamp,
+        computation: impl Future<Output = T>,
+    ) -> Result<T, ClientError> {
+        if !self.progress.has_timeout() {
+            return self.run_local_step(activity, deadline, computation).await;
+        }
+        let output = computation.await;
+        self.record_progress();
+        Ok(output)
+    }
+
     /// Restarts the timeout of [`Self::with_progress_timeout`], if the client has one.
     pub fn record_progress(&self) {
         self.progress.record_activity(self.environment.get_time());

@@ -287,8 +287,9 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         check_approvals(client, job, status.approved_version)?;
     }
     let bounds = check_bounds(client, job, amounts, status.slot_count, deadline).await?;
-    let terms = job.instance.occurrence.map(|_| {
-        let (policy, approvals) = split_recipients(client, status.approved_version);
+    let recipients =
+        (job.instance.occurrence).map(|_| split_recipients(client, status.approved_version));
+    let terms = recipients.transpose()?.map(|(policy, approvals)| {
         let terms = InputTerms {
             bounds,
             approvals: Some(approvals),

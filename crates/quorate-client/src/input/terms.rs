@@ -38,8 +38,8 @@ pub(crate) fn check_approvals<E: Environment>(
 pub(super) fn split_recipients<E: Environment>(
     client: &Client<E>,
     approved_version: u32,
-) -> (Policy, RecipientApprovals) {
-    let mut policy = client.get_policy();
+) -> Result<(Policy, RecipientApprovals), ClientError> {
+    let mut policy = client.get_policy()?;
     let mut names = client.environment.read_listed_recipients();
     names.extend(policy.recipients.iter().cloned());
     policy.recipients.retain(|name| {
@@ -53,7 +53,7 @@ pub(super) fn split_recipients<E: Environment>(
         approved_version,
         unapproved_recipients: names,
     };
-    (policy, approvals)
+    Ok((policy, approvals))
 }
 
 /// Only the operator lists a bank as a recipient, so that needs no approval.

@@ -118,7 +118,7 @@ impl ApiState {
             .await
         };
         (client
-            .run_local_step("processing a file", deadline, run_task)
+            .run_computation("processing a file", deadline, run_task)
             .await?)
             .map_err(|_| ApiError::new(ErrorCode::Internal, "the request's task panicked"))?
     }

@@ -1,10 +1,10 @@
 //! The named tokens.
 
-use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use quorate_client::{TokenError, TokenRole, TokenSummary};
+use axum::{Extension, Json};
+use quorate_client::{ProposalGuard, TokenError, TokenRole, TokenSummary};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -55,12 +55,13 @@ async fn list_tokens(State(state): State<ApiState>) -> Result<Json<Vec<TokenSumm
     responses((status = 200, description = "The token is valid.", body = CreatedToken), ErrorResponses))]
 async fn create_token(
     State(state): State<ApiState>,
+    Extension(guard): Extension<ProposalGuard>,
     name: Result<Path<String>, PathRejection>,
     Parameters {
         query, deadline, ..
     }: Parameters<CreateQuery>,
 ) -> Result<Json<CreatedToken>, ApiError> {
-    let (Path(name), store) = (name?, state.token_store.clone());
+    let (Path(name), store) = (name?, state.token_store.clone().with_guard(guard));
     let create = move || Ok(store.create_token(&name, query.role)?.to_string());
     let token = state.run_blocking(&state.client, deadline, create).await?;
     Ok(Json(CreatedToken { token }))
@@ -72,10 +73,11 @@ async fn create_token(
     responses((status = 204, description = "The token is refused from now on."), ErrorResponses))]
 async fn revoke_token(
     State(state): State<ApiState>,
+    Extension(guard): Extension<ProposalGuard>,
     name: Result<Path<String>, PathRejection>,
     Parameters { deadline, .. }: Parameters,
 ) -> Result<StatusCode, ApiError> {
-    let (Path(name), store) = (name?, state.token_store.clone());
+    let (Path(name), store) = (name?, state.token_store.clone().with_guard(guard));
     let revoke = move || Ok(store.revoke_token(&name)?);
     state.run_blocking(&state.client, deadline, revoke).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -1,10 +1,11 @@
 //! A request takes effect only with a valid token, and after its line in the access log.
 
+use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
 
-use crate::command::{TIMEOUT, build_command};
+use crate::command::{TIMEOUT, build_command, wait_until};
 use crate::harness::{RISK_DESK, TestCluster};
 use crate::http_server::TestServer;
 use crate::http_tokens::{INPUT, LIST, create_token, format_command};
@@ -36,6 +37,33 @@ fn a_token_that_is_revoked_before_its_body_arrives_submits_nothing() {
         status.parse_json()["submitted_banks"],
         serde_json::json!([])
     );
+}
+
+#[test]
+fn a_token_that_is_revoked_while_its_request_waits_creates_no_token() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let authorization = create_token(&cluster, "bank-01", "former", "administrator");
+    let server = TestServer::start_server(&cluster, "bank-01");
+    let directory = cluster.get_directory().join("bank-01");
+    // The test takes the lock of `token revoke`, and then makes its change.
+    let lock = fs::File::open(&directory).unwrap();
+    lock.lock().unwrap();
+    std::thread::scope(|scope| {
+        let request = scope.spawn(|| {
+            let headers = [("Authorization", &*authorization)];
+            server.send_request("POST /v1/tokens/later?role=administrator", &headers, b"")
+        });
+        let process_id = format!(" {} ", server.process.id());
+        wait_until("the server waits for the lock", || {
+            (fs::read_to_string("/proc/locks").unwrap().lines())
+                .any(|line| line.contains("->") && line.contains(&process_id))
+        });
+        fs::write(directory.join("api-tokens.toml"), "").unwrap();
+        drop(lock);
+        (request.join().unwrap()).expect_error(401, "unauthorized", "revoked");
+    });
+    let tokens = server.call_api("GET /v1/tokens", "").parse_json();
+    assert_eq!(tokens, serde_json::json!([]));
 }
 
 #[test]

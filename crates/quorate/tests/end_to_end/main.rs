@@ -49,6 +49,7 @@ mod restored_epochs;
 mod results;
 mod retirement_confirmations;
 mod roster_following;
+mod running_clients;
 mod seal_conditions;
 mod series_results;
 mod submission_traffic;

@@ -1,0 +1,65 @@
+//! What changes while a client runs: its policy file, and the time that a file takes.
+
+use std::fs;
+use std::time::Duration;
+
+use quorate_client::{ClientError, NetworkClient};
+
+use crate::harness::{RISK_DESK, TestCluster};
+use crate::http_server::TestServer;
+use crate::http_tokens::{INPUT, LIST};
+
+#[test]
+fn a_running_server_submits_for_no_recipient_that_its_policy_has_lost() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    cluster.write_file("list.csv", LIST);
+    (cluster.run_as(RISK_DESK, "job create daily --counterparties list.csv")).expect_success();
+    let server = TestServer::start_server(&cluster, "bank-01");
+    let path = cluster.get_directory().join("bank-01/client.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let submit_with_config = |text: &str| {
+        fs::write(&path, text).unwrap();
+        server.call_api("PUT /v1/jobs/daily/input", INPUT)
+    };
+    let recipients = format!("recipients = [\"{RISK_DESK}\"]");
+    submit_with_config(&text.replace(&recipients, "recipients = []")).expect_error(
+        403,
+        "outside_policy",
+        RISK_DESK,
+    );
+    submit_with_config(&text.replace(&recipients, "recipients = [")).expect_error(
+        422,
+        "invalid_input",
+        "client.toml",
+    );
+    submit_with_config(&text).expect_success();
+}
+
+#[test]
+fn only_a_fixed_timeout_ends_the_parsing_of_a_file() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let path = cluster.get_directory().join("bank-01/client.toml");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        let client = NetworkClient::connect_from_file(&path).unwrap();
+        let (timeout, expired) = (
+            Duration::from_secs(3600),
+            client.compute_deadline(Duration::ZERO),
+        );
+        let parse_file = || tokio::time::sleep(Duration::from_millis(50));
+        let outcome = client
+            .run_computation("parsing", expired, std::future::pending::<()>())
+            .await;
+        assert!(matches!(outcome, Err(ClientError::LocalTimeout("parsing"))));
+
+        let client = client.with_progress_timeout(timeout);
+        (client
+            .run_computation("parsing", expired, parse_file())
+            .await)
+            .unwrap();
+        (client
+            .run_local_step("the next step", expired, parse_file())
+            .await)
+            .unwrap();
+    });
+}
