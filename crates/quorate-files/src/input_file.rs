@@ -4,13 +4,15 @@ use std::path::Path;
 
 use zeroize::Zeroizing;
 
+use crate::counterparties::ID_COLUMN;
 use crate::error::{FileError, FileErrorKind};
 use crate::exposures::Exposures;
 use crate::file_source::FileSource;
 use crate::list_input::{InputTarget, ProgramInput, has_id_column};
 use crate::options::InputOptions;
 use crate::program_input::{has_program_header, read_positional_file};
-use crate::table::{TableSource, read_file_bytes};
+use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN};
+use crate::table::{Column, ColumnType, TableSource, read_file_bytes, read_table_with_headings};
 
 /// An input file that is validated as far as that is possible without its job.
 pub struct InputFile {
@@ -80,6 +82,29 @@ fn may_fit_program(error: &FileError, bytes: &[u8], options: &InputOptions) -> b
         }
         // A program may round its input `exposure` to fewer decimal places.
         FileErrorKind::UnexpectedTotal { .. } if options.round => true,
-        _ => names_totals,
+        _ => names_totals || has_further_columns(bytes, options),
     }
+}
+
+/// Returns whether the table has a column besides those of a report, which a program may read in place of `exposure`.
+fn has_further_columns(bytes: &[u8], options: &InputOptions) -> bool {
+    let columns = [
+        ID_COLUMN,
+        Column::new_required("exposure", ColumnType::Text),
+        CURRENCY_COLUMN,
+        AS_OF_COLUMN,
+    ];
+    let headings = columns
+        .each_ref()
+        .map(|column| options.find_heading(column.name));
+    // A program refuses an option that assigns `exposure`, unless that is its input.
+    headings[1].is_none()
+        && read_table_with_headings(
+            TableSource::Bytes(bytes),
+            &columns,
+            headings,
+            options,
+            |_| Ok(()),
+        )
+        .is_ok_and(|summary| !summary.layout.ignored_columns.is_empty())
 }

@@ -165,7 +165,7 @@ impl<'a> ListColumns<'a> {
                 &columns,
                 headings,
                 &options,
-                "--column scale=",
+                true,
                 &is_selected,
             )
         };

@@ -10,7 +10,9 @@ use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
 use crate::counterparties::{Counterparty, CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::exposures::{AMOUNT_COLUMN, Exposures, InputSubjects, UnitSource};
+use crate::exposures::{
+    AMOUNT_COLUMN, Exposures, InputSubjects, UnitSource, is_subject_currency_heading,
+};
 use crate::file_source::FileSource;
 use crate::options::{InputOptions, split_assignments};
 use crate::program_input::parse_scalar_column;
@@ -316,7 +318,7 @@ fn assign_own_columns(
 ) -> Result<InputOptions, LineError> {
     let subjects = options.input_subjects.clone();
     let subject = subjects.get_subject(heading);
-    for name in ["scale", "sign"] {
+    for name in ["scale", "sign", "currency"] {
         let assigned = options.find_heading(name).unwrap_or_default();
         let Some((owner, rest)) =
             (subjects.find_owner(&assigned)).filter(|_| subject.remove_from(&assigned).is_none())
@@ -334,8 +336,11 @@ fn assign_own_columns(
             &options,
             |_| Ok(()),
         )?;
-        let own_heading = (summary.layout.ignored_columns.iter())
-            .find(|other| subject.remove_from(other).as_ref() == Some(&rest));
+        let own_heading = (summary.layout.ignored_columns.iter()).find(|other| {
+            // The word `currency` is no part of `rest`.
+            subject.remove_from(other).as_ref() == Some(&rest)
+                && (name != "currency" || is_subject_currency_heading(other, &subject))
+        });
         match own_heading {
             Some(own_heading) => options.replace_heading(name, own_heading),
             None if name == "sign" => {

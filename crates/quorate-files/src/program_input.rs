@@ -69,8 +69,7 @@ pub(crate) fn check_program_values(
         }
     }
     let columns = [key_column, VALUE_COLUMN, CURRENCY_COLUMN, AS_OF_COLUMN];
-    let qualifiers =
-        check_value_column(source, &columns, headings, options, "--scale 1", |_| true)?;
+    let qualifiers = check_value_column(source, &columns, headings, options, false, |_| true)?;
     if currency.is_none() && as_of.is_none() {
         return Ok(());
     }

@@ -50,7 +50,7 @@ pub(crate) const AS_OF_COLUMN: Column = Column {
 };
 
 /// `01/02/2027` has two readings. It contradicts a job only if both do.
-const DATE_FORMATS: [&str; 18] = [
+const DATE_FORMATS: [&str; 19] = [
     "%Y-%m-%d",
     "%Y/%m/%d",
     "%d.%m.%Y",
@@ -60,6 +60,7 @@ const DATE_FORMATS: [&str; 18] = [
     "%d/%m/%y",
     "%m/%d/%y",
     "%d-%m-%Y",
+    "%m-%d-%Y",
     "%d-%b-%Y",
     "%d-%b-%y",
     "%d %b %Y",

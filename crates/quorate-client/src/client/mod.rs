@@ -202,7 +202,7 @@ impl<E: Environment> Client<E> {
 
     /// Returns the names of the current banks, in roster order.
     pub fn get_bank_names(&self) -> Vec<String> {
-        quorate_api::names::list_current_banks(&self.roster)
+        quorate_api::names::list_current_banks(self.get_roster())
     }
 
     /// Checks `job` against this bank's policy, as every submission does.

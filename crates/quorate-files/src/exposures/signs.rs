@@ -63,10 +63,12 @@ const FLAG_HEADINGS: &str = "negative isnegative";
 /// Words of the headings under which `+`, `C` or `short` is no sign.
 const OTHER_HEADINGS: &str = "rating grade notch modifier outlook trend watch term tenor maturity duration horizon card product";
 
-/// Refuses a `column` that states signs which the amounts of `subject` do not have.
+/// Refuses a `column` that states signs which the amounts of `subject` do not have. The columns of a
+/// list describe its counterparties, so with `is_list` only a heading shows that one has signs.
 pub(super) fn check_sign_column(
     column: &OtherColumn,
     subject: &Subject<'_>,
+    is_list: bool,
 ) -> Result<(), LineError> {
     let heading = normalize_heading(&column.heading);
     let has_word = |words| iter_words(&heading).any(|word| contains_word(words, word));
@@ -151,7 +153,8 @@ pub(super) fn check_sign_column(
             false => has_indicator_heading && !is_ambiguous && value.text.chars().count() > 1,
         };
         let is_named = has_sign_heading && (column.further_row_count == 0 || has_majority);
-        (is_named || has_only_signs && is_stated).then_some((value, negative))
+        (is_named || has_only_signs && is_stated && (!is_list || has_word(SIDE_HEADINGS)))
+            .then_some((value, negative))
     });
     let Some((value, negative)) = negative_value else {
         let flagged_value = (values.clone())

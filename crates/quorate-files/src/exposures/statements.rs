@@ -220,8 +220,19 @@ pub(super) fn list_statements<const N: usize>(
     columns: &[OtherColumn],
     mut notes: Notes,
 ) -> Vec<Statement> {
-    let titles = (summary.outside_rows.iter())
-        .flat_map(|row| list_row_statements(row, subject, summary.column_indices[1]));
+    let list_titles = |is_of_other_table| {
+        let rows = summary.outside_rows.iter().filter(move |row| {
+            let has_table = matches!(
+                row.location,
+                RowLocation::OtherSheet {
+                    has_table: true,
+                    ..
+                }
+            );
+            (has_table && subject.has_other_inputs()) == is_of_other_table
+        });
+        rows.flat_map(|row| list_row_statements(row, subject, summary.column_indices[1]))
+    };
     let margin_notes = columns.iter().flat_map(|column| {
         let is_note = column.values.is_empty()
             && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {
@@ -239,18 +250,64 @@ pub(super) fn list_statements<const N: usize>(
         note.scope = Scope::Rows;
     }
     let sheet_name = summary.layout.sheet.as_ref();
-    std::iter::once(Statement::new(None, heading, Scope::Heading))
-        .chain(sheet_name.map(|name| Statement::from_title(None, name)))
-        .chain(titles)
-        .chain(margin_notes)
-        .chain(notes.statements)
-        .chain(formats)
-        .filter(|statement| {
-            !statement.scales.is_empty()
-                || statement.has_currency()
-                || statement.plain_unit.is_some()
-        })
-        .collect()
+    let mut statements = Vec::from_iter(
+        std::iter::once(Statement::new(None, heading, Scope::Heading))
+            .chain(sheet_name.map(|name| Statement::from_table_title(None, name, subject)))
+            .chain(list_titles(false))
+            .chain(margin_notes)
+            .chain(notes.statements)
+            .chain(formats),
+    );
+    add_other_tables(&mut statements, list_titles(true));
+    remove_other_columns(&mut statements, subject, columns);
+    statements.retain(|statement| {
+        !statement.scales.is_empty() || statement.has_currency() || statement.plain_unit.is_some()
+    });
+    statements
+}
+
+/// Adds the `titles` of the sheets that may have other inputs. Their units count unless the `statements` have one.
+fn add_other_tables(statements: &mut Vec<Statement>, titles: impl Iterator<Item = Statement>) {
+    let has_scale = (statements.iter()).any(|statement| !statement.scales.is_empty());
+    let has_currency =
+        (statements.iter()).any(|statement| statement.has_currency() && !statement.is_partial);
+    for mut title in titles {
+        if has_scale && title.scope != Scope::Column {
+            title.scales.clear();
+        }
+        // `Amounts in EUR` differs from another sheet's `Amounts in EUR k`.
+        if has_currency && title.has_currency() && !title.scales.is_empty() {
+            title.plain_unit = Some(PlainUnit::Explicit);
+        }
+        statements.push(title);
+    }
+}
+
+/// Removes a title such as `Total assets in EUR bn`, which names one of `columns`, beside `Limits in EUR`.
+fn remove_other_columns(
+    statements: &mut Vec<Statement>,
+    subject: &Subject<'_>,
+    columns: &[OtherColumn],
+) {
+    let has_unscaled_title = statements.iter().any(|statement| {
+        (split_clauses(&statement.text).iter())
+            .any(|clause| subject.is_named_in(clause) && clause.is_unscaled())
+    });
+    let names_other_column = |statement: &Statement| match &split_clauses(&statement.text)[..] {
+        [clause] => {
+            !subject.names_any_input(clause)
+                && (clause.phrases.iter()).all(|phrase| {
+                    (columns.iter()).any(|column| matches_column(phrase, &column.heading))
+                })
+        }
+        _ => false,
+    };
+    statements.retain(|statement| {
+        !(has_unscaled_title
+            && statement.scope == Scope::AnySubject
+            && !list_heading_currencies(&statement.text).is_empty()
+            && names_other_column(statement))
+    });
 }
 
 /// Returns each cell of `row`, and the whole row. The amounts are in the column `amount_index`.
@@ -279,7 +336,7 @@ fn list_row_statements(
             return vec![Statement::from_table_title(line, text, subject)];
         }
         // A longer row of another sheet belongs to another table.
-        (RowLocation::OtherSheet(_), _) => return Vec::new(),
+        (RowLocation::OtherSheet { .. }, _) => return Vec::new(),
         _ => {}
     }
     // A comma splits `40,000` in a title into two cells.

@@ -19,6 +19,7 @@ use crate::table::{Column, TableSource, TableSummary, read_table_with_headings};
 /// What the rows of a table say about its amounts.
 pub(super) struct TermChecks<'a> {
     options: &'a InputOptions,
+    is_list: bool,
     pub(super) units: UnitReader,
     pub(super) notes: Notes,
     pub(super) other_columns: OtherColumns,
@@ -28,6 +29,7 @@ impl<'a> TermChecks<'a> {
     pub(super) fn new(options: &'a InputOptions) -> Result<Self, FileErrorKind> {
         Ok(Self {
             options,
+            is_list: false,
             units: UnitReader::new(options)?,
             notes: Notes::default(),
             other_columns: OtherColumns::default(),
@@ -74,7 +76,8 @@ impl<'a> TermChecks<'a> {
         qualifiers.accept_minor_unit();
         // The amounts have the signs of an assigned column by now, so a column that agrees with it passes.
         if !self.options.is_dismissed("sign") {
-            (own_columns.iter()).try_for_each(|column| check_sign_column(column, subject))?;
+            (own_columns.iter())
+                .try_for_each(|column| check_sign_column(column, subject, self.is_list))?;
         }
         if self.options.find_heading("sign").is_none() {
             refuse_format_sign(&summary.formats)?;
@@ -113,8 +116,8 @@ impl<'a> TermChecks<'a> {
 }
 
 /// Checks numbers to which no option applies a unit or a sign: those of a list, a scalar or a positional
-/// file. `columns` are the key, the numbers, the currency and the as-of time. `unit_option` is the option
-/// that dismisses a stated unit. The cells of a row count only if `is_selected` holds for its line.
+/// file. `columns` are the key, the numbers, the currency and the as-of time. The cells
+/// of a row count only if `is_selected` holds for its line.
 ///
 /// The inner error is a mix of currencies or times, which matters only if the job has one.
 pub(crate) fn check_value_column(
@@ -122,13 +125,16 @@ pub(crate) fn check_value_column(
     columns: &[Column; 4],
     mut headings: [Option<String>; 4],
     options: &InputOptions,
-    unit_option: &'static str,
+    is_list: bool,
     is_selected: impl Fn(usize) -> bool,
 ) -> Result<Result<Qualifiers, LineError>, LineError> {
     if (headings[1].as_deref()).is_some_and(|text| !list_heading_currencies(text).is_empty()) {
         headings[2].get_or_insert_default();
     }
-    let mut checks = TermChecks::new(options)?;
+    let mut checks = TermChecks {
+        is_list,
+        ..TermChecks::new(options)?
+    };
     let (mut qualifiers, mut mix) = (Qualifiers::default(), Ok(()));
     let mut parser = DecimalParser::new(Rounding::Exact);
     let mut summary =
@@ -163,7 +169,7 @@ pub(crate) fn check_value_column(
         && !is_own_currency(&&summary.headings[2])
     {
         headings[2] = currency_heading.cloned();
-        return check_value_column(source, columns, headings, options, unit_option, is_selected);
+        return check_value_column(source, columns, headings, options, is_list, is_selected);
     }
     let other_columns = std::mem::take(&mut checks.other_columns).attach_headings(&summary);
     qualifiers.set_as_of_heading(&summary.headings[3]);
@@ -174,7 +180,8 @@ pub(crate) fn check_value_column(
     let outcome = checks.check_terms(&mut summary, &other_columns, &parser, &mut qualifiers);
     if let Err(mut error) = outcome {
         let (text, term, option) = match &error.kind {
-            FileErrorKind::StatedScale { text, .. } => (text, "unit", unit_option),
+            FileErrorKind::StatedScale { text, .. } if is_list => (text, "unit", "--column scale="),
+            FileErrorKind::StatedScale { text, .. } => (text, "unit", "--scale 1"),
             FileErrorKind::ScaleColumn { text, .. } => (text, "unit", "--column scale="),
             FileErrorKind::SignColumn { heading, .. } => (heading, "sign", "--column sign="),
             FileErrorKind::FormatCurrency { .. } => return Ok(Err(error)),

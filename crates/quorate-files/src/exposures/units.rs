@@ -307,7 +307,7 @@ fn is_subject_scale_heading(heading: &str, subject: &Subject<'_>) -> bool {
 }
 
 /// Returns whether `heading` is like `loan_ccy` for the `subject` `loan_amount`.
-fn is_subject_currency_heading(heading: &str, subject: &Subject<'_>) -> bool {
+pub(crate) fn is_subject_currency_heading(heading: &str, subject: &Subject<'_>) -> bool {
     is_own_currency_heading(heading, subject.get_heading())
         || subject
             .remove_from(heading)

@@ -63,7 +63,11 @@ pub(crate) enum RowLocation {
     BesideTable,
     /// In the header of a CSV file, after the last column that any row has.
     InHeader,
-    OtherSheet(String),
+    /// In the sheet `name`, which may have a table of its own.
+    OtherSheet {
+        name: String,
+        has_table: bool,
+    },
 }
 
 /// A row with content that is not part of the table.
@@ -112,8 +116,8 @@ impl OutsideRow {
             RowLocation::AboveHeader => FileErrorKind::DataAboveHeader(id),
             RowLocation::BesideTable => FileErrorKind::CellWithoutHeading(id),
             RowLocation::InHeader => FileErrorKind::JoinedLines,
-            RowLocation::OtherSheet(sheet) => FileErrorKind::DataInOtherSheet {
-                sheet: sheet.clone(),
+            RowLocation::OtherSheet { name, .. } => FileErrorKind::DataInOtherSheet {
+                sheet: name.clone(),
                 id,
             },
         }

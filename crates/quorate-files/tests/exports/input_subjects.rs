@@ -1,7 +1,7 @@
 //! A program's file states a unit, a sign or a currency for each of its inputs.
 
-use super::assert_cases;
-use super::list_programs::read_swap;
+use super::list_programs::{read_swap, read_swap_file};
+use super::*;
 
 const PARTIAL_SCALE: &str = "a unit for other amounts but not for these";
 
@@ -82,6 +82,18 @@ fn each_input_has_the_signs_and_units_of_its_own_column() {
                 "loan=loan_amount,swap=swap_amount|ID,loan_amount,swap_amount,swap_currency\nA,1,2,EUR",
                 "[2]",
             ),
+        ],
+    );
+}
+
+#[test]
+fn an_assigned_currency_of_one_input_hides_none_of_another() {
+    let header = "currency=loan_currency|ID,loan,loan_currency,swap,swap_currency";
+    assert_swaps(
+        ("loan", &[]),
+        &[
+            (&format!("{header}\nA,1,EUR,2,USD"), "USD"),
+            (&format!("{header}\nA,1,EUR,2,EUR"), "[2]"),
         ],
     );
 }
@@ -207,4 +219,103 @@ fn a_title_with_one_unit_for_all_inputs_is_accepted() {
         "Amounts in EUR thousands\nSwaps in USD are converted daily",
     ];
     assert_titles("loan", &titles.map(|title| (title, "[2000]")));
+}
+
+/// Each case has the option `scale`, and the name and the title of the loans' sheet and of the swaps' sheet.
+#[test]
+fn each_sheet_has_its_own_unit_and_currency() {
+    let cases = [
+        (
+            "1000|A|Amounts in EUR thousands|B|Amounts in EUR",
+            PARTIAL_SCALE,
+        ),
+        (
+            "1000|A|in EUR thousands|B|Notional in EUR millions",
+            "Notional in EUR millions",
+        ),
+        ("1000|Loans in EUR k||Swaps in EUR|", PARTIAL_SCALE),
+        ("1|Loans in EUR||Swaps in USD|", "USD"),
+        ("1|A|Amounts in EUR|B|Amounts in USD", "USD"),
+        (
+            "1000|A|Amounts in EUR thousands|B|Amounts in EUR thousands",
+            "[2000]",
+        ),
+        ("1000|A|Amounts in EUR thousands|B|", "[2000]"),
+        ("1000|A|Amounts in thousands|B|Amounts in EUR", "[2000]"),
+        ("1000|Loans in EUR k||Swaps in EUR k|", "[2000]"),
+        ("1000|Loans||Swaps|", "[2000]"),
+    ];
+    assert_cases(&cases, |case| {
+        let (parts, mut workbook) = (Vec::from_iter(case.split('|')), Workbook::new());
+        for (sheet, heading) in parts[1..].chunks(2).zip(["loan", "swap"]) {
+            let text = format!("{}\ncounterparty_id|{heading}\nA|2", sheet[1]);
+            add_sheet(&mut workbook, &text).set_name(sheet[0]).unwrap();
+        }
+        read_swap_file(("loan", &[]), parts[0], workbook.save_to_buffer().unwrap())
+            .unwrap_or_else(|error| error.to_string())
+    });
+}
+
+#[test]
+fn a_column_of_signs_may_be_named_after_the_amounts_of_a_report() {
+    let cases = [
+        ("EAD,EAD_sign\nA,5,1\nB,7,-1", "--column sign=EAD_sign"),
+        ("EAD,EAD_sign\nA,5,\nB,7,-", "--column sign=EAD_sign"),
+        (
+            "net_exposure,net_exposure_sign\nA,5,D\nB,7,C",
+            "--column sign=",
+        ),
+        ("MtM,MtM D/C\nA,5,D\nB,7,C", "--column sign="),
+        ("Saldo,Saldo S/H\nA,5,S\nB,7,H", "--column sign="),
+        ("EAD,EAD_sign\nA,5,1\nB,-7,-1", "[A 5.00, B -7.00]"),
+        ("EAD,EAD_class\nA,5,D\nB,7,C", "[A 5.00, B 7.00]"),
+    ];
+    assert_cases(&cases, |text| {
+        let column = format!("exposure={}", text.split(',').next().unwrap());
+        read_amounts(
+            format!("counterparty_id,{text}\n"),
+            json!({"column": column}),
+        )
+    });
+}
+
+#[test]
+fn a_list_may_describe_its_limits_in_words_of_signs() {
+    let (accepted, refused) = ("accepted", "--column sign=");
+    let cases = [
+        ("|limit_type|long|short", accepted),
+        ("|limit_change|+|-", accepted),
+        ("|type|C|D", accepted),
+        ("|screening_indicator|negative|positive", accepted),
+        (
+            "Limits in EUR\nTotal assets in EUR bn|total_assets|12|7",
+            accepted,
+        ),
+        (
+            "Limits in EUR\nTrading book in EUR bn|total_assets|12|7",
+            "--column scale=",
+        ),
+        (
+            "Total assets in EUR bn|total_assets|12|7",
+            "--column scale=",
+        ),
+        ("|sign|+|-", refused),
+        ("|limit_sign|1|-1", refused),
+        ("|D/C|D|C", refused),
+        ("|side|long|short", refused),
+    ];
+    assert_cases(&cases, |case| {
+        let [title, heading, first, second] = Vec::from_iter(case.split('|'))[..] else {
+            unreachable!()
+        };
+        let text =
+            format!("{title}\ncounterparty_id,limit,{heading}\nA,100,{first}\nB,500,{second}\n");
+        let definitions = vec![quorate_files::ReportDefinition {
+            above: Some("limit".to_owned()),
+            ..Default::default()
+        }];
+        let source = quorate_files::TableSource::Bytes(text.as_bytes());
+        quorate_files::ListFile::parse_table("list", source, &InputOptions::default(), definitions)
+            .map_or_else(|error| error.to_string(), |_| accepted.into())
+    });
 }

@@ -72,6 +72,18 @@ fn every_form_of_a_file_gives_the_net_amounts_in_the_order_of_the_list() -> Test
 }
 
 #[test]
+fn a_column_exposure_that_the_program_does_not_read_is_ignored() -> TestResult {
+    for exposure in ["107.1234", "", "n/a"] {
+        let content = format!("counterparty_id,loan,swap,capital,exposure\nA,2,3,9,{exposure}\n");
+        assert_eq!(
+            read_values(&content, InputOptions::default())?,
+            [200, 0, 0, 0, 3, 0, 0, 0, 9]
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn each_column_has_the_checks_of_an_exposure_file() {
     let assert_refusal = |content: &str, options, cause: &str| {
         let error = read_values(content, options).unwrap_err().to_string();
@@ -168,8 +180,20 @@ fn a_result_names_its_rows_and_keeps_their_ids_as_text() -> TestResult {
 /// Returns the swap of a `case`, which is an option, `|` and a file. The program also has `first_input`, a name and a shape.
 pub(super) fn read_swap(first_input: (&str, &[usize]), case: &str) -> TestResult<String> {
     let (option, text) = case.split_once('|').unwrap();
+    read_swap_file(
+        first_input,
+        option,
+        text.replace("ID", "counterparty_id").into_bytes(),
+    )
+}
+
+pub(super) fn read_swap_file(
+    first_input: (&str, &[usize]),
+    option: &str,
+    bytes: Vec<u8>,
+) -> TestResult<String> {
     let options = match option.split_once('=') {
-        Some(("sign", _)) if text.contains('+') => serde_json::json!({"column": option}),
+        Some(("sign", _)) if bytes.contains(&b'+') => serde_json::json!({"column": option}),
         Some(("sign", _)) => serde_json::json!({"column": option, "negative": "Cr"}),
         Some(_) if option.starts_with("1000,") => {
             serde_json::json!({"scale": "1000", "column": option[5..]})
@@ -187,8 +211,7 @@ pub(super) fn read_swap(first_input: (&str, &[usize]), case: &str) -> TestResult
     let source = TableSource::Bytes(b"counterparty_id\nA\n");
     let mut list = ListFile::parse_table("list", source, &InputOptions::default(), Vec::new())?;
     let program = list.bind_program("list", &builder.build_program()?)?;
-    let bytes = text.replace("ID", "counterparty_id").into_bytes().into();
-    let file = InputFile::parse_bytes("in.csv", bytes, serde_json::from_value(options)?)?;
+    let file = InputFile::parse_bytes("in.csv", bytes.into(), serde_json::from_value(options)?)?;
     let target = InputTarget {
         currency: Some("EUR"),
         ..InputTarget::new(&program, 0, Some(&list.list))

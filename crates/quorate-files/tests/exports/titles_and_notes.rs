@@ -131,6 +131,9 @@ fn an_as_of_title_with_a_time_or_a_date_cell_must_have_the_date_of_the_job() {
     let refusal = "does not match the job";
     let cases = [
         ("As of: 2027-01-05 17:00", refusal),
+        ("As of 01-06-2027", AMOUNTS),
+        ("As of 06-01-2027", AMOUNTS),
+        ("As of 01-05-2027", refusal),
         ("As of: 2027-01-05T17:00:00Z", refusal),
         ("As of: 2027-01-06 18:00", AMOUNTS),
         ("As of: 2027-01-07T02:00:00+09:00", AMOUNTS),

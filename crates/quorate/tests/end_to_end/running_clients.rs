@@ -1,10 +1,11 @@
-//! What changes while a client runs: its policy file, and the time that a file takes.
+//! What changes while a client runs: its policy file, the banks, and the time that a file takes.
 
 use std::fs;
 use std::time::Duration;
 
 use quorate_client::{ClientError, NetworkClient};
 
+use crate::command::{TIMEOUT, wait_until};
 use crate::harness::{RISK_DESK, TestCluster};
 use crate::http_server::TestServer;
 use crate::http_tokens::{INPUT, LIST};
@@ -33,6 +34,22 @@ fn a_running_server_submits_for_no_recipient_that_its_policy_has_lost() {
         "client.toml",
     );
     submit_with_config(&text).expect_success();
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_running_client_lists_a_bank_that_has_joined_with_a_party() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let path = cluster.get_directory().join(RISK_DESK).join("client.toml");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { NetworkClient::connect_from_file(&path).unwrap() });
+    (cluster.run_quorate("cluster change cluster --add-party bank-05")).expect_success();
+    wait_until("the client follows the change", || {
+        let deadline = client.compute_deadline(TIMEOUT);
+        runtime.block_on(client.list_jobs(deadline)).unwrap();
+        client.get_roster().get_bank_count() == 5
+    });
+    assert_eq!(client.get_bank_names()[4..], ["bank-05"]);
 }
 
 #[test]

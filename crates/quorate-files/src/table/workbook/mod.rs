@@ -55,12 +55,13 @@ pub(super) fn read_sheets<const N: usize>(
         let sheet_text = &package.read_part(&sheet.path)?;
         let mut reader = SheetReader::new(sheet_text, workbook)?;
         let Some(header) = find_header(&mut reader, &mut search, workbook, schema)? else {
-            for mut row in search
-                .take_rows()
-                .into_iter()
-                .take_while(|row| !schema.is_unrelated_header(row))
-            {
-                row.location = RowLocation::OtherSheet(sheet.name.clone());
+            let rows = search.take_rows();
+            let header_index = rows.iter().position(|row| schema.is_unrelated_header(row));
+            for mut row in rows.into_iter().take(header_index.unwrap_or(usize::MAX)) {
+                row.location = RowLocation::OtherSheet {
+                    name: sheet.name.clone(),
+                    has_table: header_index.is_some(),
+                };
                 outside_rows.push(row);
             }
             continue;
