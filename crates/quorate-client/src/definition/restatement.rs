@@ -43,9 +43,9 @@ pub(crate) async fn restate_occurrence<E: Environment>(
     options: RestatementOptions,
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
-    let names = get_bank_names(&client.roster, 0..client.roster.get_bank_count());
+    // The roster can get further banks during the requests below.
     let find_bank = |name: &String| {
-        names
+        get_bank_names(&client.roster, 0..client.roster.get_bank_count())
             .iter()
             .position(|other| other == name)
             .map(BankId::from_index)
@@ -102,7 +102,7 @@ pub(crate) async fn restate_occurrence<E: Environment>(
         .filter(|decided| {
             let decided = &decided.value.specification;
             (decided.find_roster(&client.roster))
-                .is_ok_and(|roster| *decided == build_specification(&roster))
+                .is_ok_and(|roster| decided.is_repeated_by(&build_specification(&roster)))
         })
         .ok_or(Refusal::ConflictingJob(specification.id))?;
     let instance = Arc::new(JobInstance {
