@@ -38,6 +38,10 @@ const MAX_UNDECIDED_COUNT_FOR_PEERS: usize = 4 * MAX_UNDECIDED_COUNT;
 /// The timeout grows linearly with the round, up to this factor.
 const MAX_BALLOT_TIMEOUT_FACTOR: u32 = 5;
 
+/// A party starts no ballot within this many times its last write after a new vote. A peer's next vote can wait for
+/// two writes, and on an equal disk each can take twice as long.
+const MIN_BALLOT_WRITE_COUNT: u32 = 4;
+
 /// Timeouts are extended by the time to broadcast the value at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 2.5e6;
 
@@ -294,6 +298,8 @@ impl Registers {
         let queueing_time = scale_timeout(BALLOT_QUEUEING_TIME, context.peers.len() + 1)
             - BALLOT_QUEUEING_TIME
             + get_standby_delay(context);
+        let write_timeout =
+            (self.writer.last_write_duration * MIN_BALLOT_WRITE_COUNT).min(BALLOT_ANSWER_TIMEOUT);
         let (mut retries, mut missed_names) = (Vec::new(), Vec::new());
         for (key, register) in &mut self.open_registers {
             if register.is_unused() {
@@ -326,13 +332,14 @@ impl Registers {
                 );
             }
             let postponed_since = *register.postponed_since.get_or_insert(context.now);
-            if context.now >= timers.ballot_at
-                || context.now - postponed_since >= timeout * 2 + BALLOT_ANSWER_TIMEOUT
-            {
+            let is_overdue = context.now - postponed_since >= timeout * 2 + BALLOT_ANSWER_TIMEOUT;
+            if context.now >= timers.ballot_at || is_overdue {
                 (timers.ballot_at, register.postponed_since) = (draw_ballot_time(), None);
                 let answer_timeout = BALLOT_ANSWER_TIMEOUT * instance.vote.promised.round.max(1);
-                let is_waiting = context.now - timers.started_at < answer_timeout
-                    && instance.awaits_votes(&self.quorums);
+                let idle_time = context.now - timers.started_at;
+                let is_waiting = (idle_time < answer_timeout
+                    && instance.awaits_votes(&self.quorums))
+                    || (!is_overdue && idle_time < write_timeout);
                 if has_quorum && !is_waiting && durable_vote == Some(&instance.vote) {
                     let schedule = BallotSchedule::new(context, &self.incarnations);
                     register.start_ballot(&self.quorums, self.incarnation.nonce, &schedule);

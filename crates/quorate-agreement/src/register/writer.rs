@@ -41,6 +41,8 @@ pub(super) struct Writer {
     pending_write: Option<PendingWrite>,
     /// Whether the last write has failed.
     pub has_failed: bool,
+    /// How long it took.
+    pub last_write_duration: Duration,
     retry_at: Timestamp,
     /// Until this time, votes are only recorded, so that they are evaluated and written as a batch.
     next_batch_at: Timestamp,
@@ -53,6 +55,7 @@ pub(super) struct Writer {
 
 struct PendingWrite {
     id: WriteId,
+    started_at: Timestamp,
     names: BTreeSet<RecordName>,
     votes: Vec<(RegisterKey, Vote)>,
     vector: Option<IncarnationVector>,
@@ -129,6 +132,7 @@ impl Registers {
             return false;
         };
         self.writer.has_failed = result.is_err();
+        self.writer.last_write_duration = context.now - write.started_at;
         if let Err(error) = result {
             tracing::warn!(%error, "this party cannot vote until a register write succeeds");
             self.writer.dirty_records.append(&mut write.names);
@@ -180,6 +184,7 @@ impl Registers {
         let is_cast = |vote: &Vote| self.is_synced() && *vote != Vote::default();
         self.writer.pending_write = Some(PendingWrite {
             id: context.outbox.write_records(records),
+            started_at: context.now,
             votes: votes.filter(|(_, vote)| is_cast(vote)).collect(),
             vector: names
                 .contains(&RecordName::Incarnations)

@@ -15,6 +15,7 @@ mod recovery;
 mod retention;
 mod retirement_model;
 mod seal;
+mod slow_disks;
 mod slow_link;
 mod stopped_peer;
 mod voting;
