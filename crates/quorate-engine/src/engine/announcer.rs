@@ -15,7 +15,8 @@ const STANDBY_INTERVAL_FACTOR: u32 = 5;
 /// What this party has announced last.
 #[derive(Default)]
 pub(crate) struct Announcer {
-    progress: BTreeMap<PlanDigest, Progress>,
+    /// Each with whether it has to be repeated.
+    progress: BTreeMap<PlanDigest, (Progress, bool)>,
     last_full_at: Option<Timestamp>,
     next_layer_at: Timestamp,
 }
@@ -52,20 +53,21 @@ impl Announcer {
         let (mut plans, is_layer_due) = (Vec::new(), now >= self.next_layer_at);
         for (plan, progress) in jobs {
             let (previous, layer) = (self.progress.get(&plan).copied(), progress.layer);
-            let is_known = previous.is_some_and(|previous| {
-                (!is_layer_due || previous.layer == layer)
+            let is_known = previous.is_some_and(|(previous, needs_repetition)| {
+                !needs_repetition
+                    && (!is_layer_due || previous.layer == layer)
                     && Progress { layer, ..previous } == progress
             });
             if is_known && !is_full {
                 continue;
             }
             plans.push(plan);
-            // Peers follow a single party to another attempt only after a second report.
+            // Peers follow a single party to another attempt only after a second report. A job can
+            // leave its first attempt before its first report.
             let get_attempt = |progress: Progress| (progress.attempt, progress.has_failed);
-            match previous.is_some_and(|previous| get_attempt(previous) != get_attempt(progress)) {
-                true => self.progress.remove(&plan),
-                false => self.progress.insert(plan, progress),
-            };
+            let (previous, _) = previous.unwrap_or_default();
+            let needs_repetition = get_attempt(previous) != get_attempt(progress);
+            self.progress.insert(plan, (progress, needs_repetition));
         }
         if is_layer_due && !plans.is_empty() {
             self.next_layer_at = now + layer_interval;
@@ -112,6 +114,15 @@ mod tests {
         assert_eq!(
             announce_states([(0, 0), (1, 0), (1, 0), (1, 0)]),
             [true, true, true, false]
+        );
+    }
+
+    #[test]
+    fn attempt_that_starts_before_the_previous_one_is_announced_twice_is_repeated() {
+        assert_eq!(announce_states([(1, 0); 3]), [true, true, false]);
+        assert_eq!(
+            announce_states([(0, 0), (1, 0), (2, 0), (2, 0), (2, 0)]),
+            [true, true, true, true, false]
         );
     }
 
