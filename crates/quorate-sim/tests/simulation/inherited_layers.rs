@@ -30,7 +30,7 @@ fn start_inherited_job(report_count: Option<usize>) -> TestResult<Simulation> {
     let mut script = JobScript::new("job", SHAPE, BankSet::with_all(4).iter());
     script.report_count = report_count;
     simulation.start_job(script);
-    simulation.run_until_commit(TIMEOUT)?;
+    simulation.run_until_stored_checkpoint(TIMEOUT)?;
     restart_parties(&mut simulation);
     simulation.start_party_changes(&[rekey_parties([0])]);
     simulation.run_until("the new parties start", TIMEOUT, |simulation| {
