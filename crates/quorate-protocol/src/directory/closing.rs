@@ -10,7 +10,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, SlotValue};
 use quorate_engine::decided_plan::Certainty;
 use quorate_transfer::content::Content;
-use quorate_types::ids::encode_value;
+use quorate_types::ids::{BankId, encode_value};
 
 use super::amendments::encode_closing;
 use super::{Directory, JobRegister, JobRegisters};
@@ -103,6 +103,12 @@ impl Directory {
             return None;
         }
         let value = Bytes::from(match register {
+            // The closing can still name the roster before the removal.
+            JobRegister::Slot { bank, position: 0 }
+                if self.roster.is_bank_removed(BankId::from_index(bank)) =>
+            {
+                encode_value(&SlotValue::Excluded)
+            }
             JobRegister::Slot { bank, position: 0 } => {
                 encode_value(&self.find_carried_value(&job.instance, bank)?)
             }

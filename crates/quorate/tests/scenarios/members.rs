@@ -2,6 +2,7 @@
 
 mod agreement;
 mod amendments;
+mod dropped_input;
 mod due_time;
 mod export;
 mod groups;

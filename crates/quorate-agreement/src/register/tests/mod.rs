@@ -1,5 +1,6 @@
 //! Scenario tests, a randomized test and a model of the registers.
 
+mod closing_model;
 mod continuity;
 mod continuity_model;
 mod copies;

@@ -29,7 +29,7 @@ pub(crate) const VALIDITY: &str = "no party supports a forged value";
 
 pub(crate) const FORGED: Bytes = Bytes::from_static(b"forged");
 pub(crate) const OLD_EPOCH: Bytes = Bytes::from_static(b"old epoch");
-const NEW_EPOCH: Bytes = Bytes::from_static(b"new epoch");
+pub(crate) const NEW_EPOCH: Bytes = Bytes::from_static(b"new epoch");
 
 const MAX_PARTY_COUNT: usize = 4;
 
@@ -96,7 +96,7 @@ impl ProofRules {
 }
 
 /// The values of a party with this version of the roster.
-struct EpochValues(u32);
+pub(super) struct EpochValues(pub u32);
 
 impl VersionedValues for EpochValues {
     fn get_own_version(&self) -> u32 {
