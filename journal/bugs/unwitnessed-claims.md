@@ -26,7 +26,7 @@ The endorsement of such an end or of a closing now needs a proof too, since a ti
 
 **What remains.** A party that the quorum needs is still believed. For unsigned values no rule can differ: at four parties, let A report a value, B and C lack it, and D be silent.
 Either A lies, or A, B and D decided the value and B was rolled back, which the design allows. The second run must make progress, and B and C cannot tell it from the first.
-Signed values would close this for new jobs. Two expected failures show it.
+[Signed values](needed-party-believed.md) have since closed this for new jobs and changes.
 
 **Tests.** `register/tests/witnesses.rs`, which also enumerates the reports on a decision for all sizes up to 22 parties, the randomized test with witnesses and rollbacks,
 `tests/models/withdrawal.rs`, and `scenarios/forgery`.

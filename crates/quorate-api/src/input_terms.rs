@@ -336,6 +336,7 @@ mod tests {
             waits_for_deadline: false,
             is_filtered_first: false,
             has_fixed_minimum: false,
+            has_signed_slots: false,
             list_program: None,
             kept_options: Default::default(),
             origin: Origin::Creation,

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_circuit::OutputFormat;
-use quorate_types::identity::Signature;
+use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{BankSet, Digest, PartyId, PartySet, PlanDigest};
+use quorate_types::roster::Roster;
 use quorate_types::sealing::Sealed;
 use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
@@ -20,11 +21,12 @@ use crate::job_filter::JobFilter;
 use crate::job_id::JobId;
 use crate::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
 use crate::mac::Mac;
-use crate::plan::{InputRecord, JobFailure, Participation, Plan};
+use crate::plan::{InputRecord, JobFailure, Participation, Plan, SlotValue};
 use crate::policy::Policy;
 use crate::refusal::Refusal;
 use crate::roster_change::{RosterRequest, RosterView};
 use crate::specification::{Definition, JobInstance};
+use crate::statement::{SlotProposed, sign_statement};
 use crate::transfer::{TransferRange, TransferStatus};
 use crate::write_error::WriteError;
 
@@ -84,6 +86,8 @@ pub enum RequestBody {
         position: u32,
         /// The value.
         proposal: Box<InputProposal>,
+        /// The result of [`InputProposal::sign_value`].
+        signature: Signature,
         /// Whether `InputMissing` or `InputHeld` precedes the answer.
         reports_holding: bool,
     },
@@ -328,6 +332,35 @@ pub enum InputProposal {
         /// A random value that distinguishes the proposal from those of earlier submissions.
         nonce: u64,
     },
+}
+
+impl InputProposal {
+    /// Returns what the register decides if the proposal wins.
+    pub fn to_slot_value(&self) -> SlotValue {
+        match self {
+            Self::Input(record) => SlotValue::Fresh(record.clone()),
+            &Self::Confirmation { nonce } => SlotValue::Confirmed { nonce },
+        }
+    }
+
+    /// Returns the signature of the bank with `identity` on [`SlotProposed`].
+    pub fn sign_value(
+        &self,
+        roster: &Roster,
+        identity: &Identity,
+        (job, position): (&JobId, u32),
+    ) -> Signature {
+        let value = &self.to_slot_value();
+        sign_statement(
+            roster,
+            identity,
+            &SlotProposed {
+                job,
+                position,
+                value,
+            },
+        )
+    }
 }
 
 /// The decided registers of a slot.

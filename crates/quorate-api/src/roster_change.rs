@@ -18,6 +18,7 @@ pub const MAX_ROTATION_COUNT: usize = 64;
 
 /// A member's proposal for the next version. It replaces the member's earlier proposals.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedProposal", into = "EncodedProposal")]
 pub struct RosterProposal {
     /// The fingerprint of the version that is changed.
     pub parent: Digest,
@@ -25,6 +26,47 @@ pub struct RosterProposal {
     pub position: u32,
     /// `None` only withdraws.
     pub change: Option<RosterChange>,
+    /// Whether the parties decide `change` only after it is final, and seal their epoch only after the new parties have
+    /// signed their readiness. Releases up to 0.4.0 did neither, so a party cannot demand that for their proposals.
+    pub requires_evidence: bool,
+}
+
+/// The signed and stored form of a [`RosterProposal`].
+#[derive(Serialize, Deserialize)]
+struct EncodedProposal(Digest, u32, EncodedChange);
+
+/// The first two variants have the encoding of release 0.4.0.
+#[derive(Serialize, Deserialize)]
+enum EncodedChange {
+    Withdrawal,
+    Change(RosterChange),
+    RequiringEvidence(Option<RosterChange>),
+}
+
+impl From<RosterProposal> for EncodedProposal {
+    fn from(proposal: RosterProposal) -> Self {
+        let change = match proposal.change {
+            change if proposal.requires_evidence => EncodedChange::RequiringEvidence(change),
+            change => change.map_or(EncodedChange::Withdrawal, EncodedChange::Change),
+        };
+        Self(proposal.parent, proposal.position, change)
+    }
+}
+
+impl From<EncodedProposal> for RosterProposal {
+    fn from(EncodedProposal(parent, position, change): EncodedProposal) -> Self {
+        let (change, requires_evidence) = match change {
+            EncodedChange::Withdrawal => (None, false),
+            EncodedChange::Change(change) => (Some(change), false),
+            EncodedChange::RequiringEvidence(change) => (change, true),
+        };
+        Self {
+            parent,
+            position,
+            change,
+            requires_evidence,
+        }
+    }
 }
 
 impl Signable for RosterProposal {

@@ -69,6 +69,9 @@ pub struct Specification {
     pub series: Option<Series>,
     /// Whether the job stays open until its deadline, also after every bank has submitted.
     pub waits_for_deadline: bool,
+    /// Whether every input and confirmation in the slots has the bank's signature on [`crate::statement::SlotProposed`].
+    /// Those that releases up to 0.4.0 decided have none, so a party cannot demand it in their jobs.
+    pub has_signed_slots: bool,
     /// Where the specification comes from.
     pub origin: Origin,
     /// What an amendment needs to keep the options that it omits.
@@ -190,6 +193,7 @@ impl Specification {
         // A client of another version may have chosen other stages for the same program.
         let requested = &Self {
             is_filtered_first: self.is_filtered_first,
+            has_signed_slots: self.has_signed_slots,
             kept_options: self.kept_options.clone(),
             ..requested.clone()
         };

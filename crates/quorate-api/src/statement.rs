@@ -7,7 +7,7 @@ use quorate_types::signed::Signable;
 use serde::{Deserialize, Serialize};
 
 use crate::job_id::JobId;
-use crate::plan::{BundleId, InputRecord, Plan};
+use crate::plan::{BundleId, InputRecord, Plan, SlotValue};
 use crate::refusal::Refusal;
 use crate::specification::JobInstance;
 use crate::transfer::TransferId;
@@ -34,6 +34,30 @@ pub struct BundleRefused<'a> {
 
 impl Signable for BundleRefused<'_> {
     const CONTEXT: &'static str = "quorate v4 bundle refused";
+}
+
+/// A bank proposes an input or a confirmation for one register of its slot.
+#[derive(Serialize)]
+pub struct SlotProposed<'a> {
+    /// The job.
+    pub job: &'a JobId,
+    /// The position in the slot's chain.
+    pub position: u32,
+    /// The proposal.
+    pub value: &'a SlotValue,
+}
+
+impl Signable for SlotProposed<'_> {
+    const CONTEXT: &'static str = "quorate v5 slot proposed";
+}
+
+impl SlotProposed<'_> {
+    /// Returns whether `signature` is that of `bank`, with its key in any version of `roster`.
+    pub fn is_signed_by(&self, roster: &Roster, bank: BankId, signature: &Signature) -> bool {
+        roster.get_bank_member(bank).is_some_and(|member| {
+            (roster.verify_stored_value(member, Self::CONTEXT, self, signature)).is_ok()
+        })
+    }
 }
 
 /// A revision of a slot has decided an input.

@@ -483,7 +483,12 @@ impl Registers {
 
     /// Returns whether `value` is proven in the register `key`. Each of `damaged_parties` beyond t may have
     /// been a witness of which no other is left.
-    fn is_proven(&self, key: &RegisterKey, value: &Bytes, damaged_parties: PartySet) -> bool {
+    pub(super) fn is_proven(
+        &self,
+        key: &RegisterKey,
+        value: &Bytes,
+        damaged_parties: PartySet,
+    ) -> bool {
         let instance = self
             .open_registers
             .get(key)

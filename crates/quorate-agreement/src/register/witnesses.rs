@@ -91,6 +91,30 @@ impl Registers {
         }
     }
 
+    /// Returns whether [`Self::admit_plausible_value`] is in effect for `value` in the register `key`.
+    pub fn is_plausible(&self, key: &RegisterKey, value: &[u8]) -> bool {
+        (self.inquiries.by_name)
+            .get(&(key.clone(), Digest::from_bytes(value)))
+            .is_some_and(|inquiry| inquiry.is_plausible)
+    }
+
+    /// Reverts [`Self::admit_plausible_value`], because the owner has since learned that no unaltered party chooses
+    /// `value`. One with t+1 witnesses stays plausible.
+    pub fn reject_value(&mut self, key: &RegisterKey, value: &Bytes) {
+        let name = (key.clone(), Digest::from_bytes(value));
+        if !self.is_proven(key, value, PartySet::default())
+            && let Some(inquiry) = self.inquiries.by_name.get_mut(&name)
+        {
+            inquiry.is_plausible = false;
+        }
+    }
+
+    /// Returns the decision of the register `key`, or else the value that this party has accepted. A sync brings
+    /// one of them if the register is decided, and needs no other party to be synced for that.
+    pub fn find_chosen_value(&self, key: &RegisterKey) -> Option<&Bytes> {
+        self.get_decision(key).or(self.find_accepted_value(key))
+    }
+
     pub(super) fn needs_witnesses(&self, key: &RegisterKey, value: &Bytes) -> bool {
         *value != MOVED && self.inquiries.rule.is_some_and(|rule| rule(key))
     }

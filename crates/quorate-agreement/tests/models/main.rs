@@ -6,6 +6,7 @@ mod acknowledgements;
 mod activation;
 mod cluster;
 mod copies;
+mod evidence;
 mod job;
 mod job_checks;
 #[path = "../../src/register/quorums.rs"]

@@ -72,6 +72,17 @@ enum VersionedFields {
         KeptOptions,
         u32,
     ),
+    /// The fields of `ListProgram` and [`Specification::has_fixed_minimum`], with [`Specification::has_signed_slots`].
+    SignedSlots(
+        Option<(Duration, Duration, Alignment)>,
+        bool,
+        Origin,
+        bool,
+        KeptOptions,
+        u32,
+        Option<Digest>,
+        bool,
+    ),
 }
 
 impl From<Specification> for EncodedSpecification {
@@ -89,6 +100,16 @@ impl From<Specification> for EncodedSpecification {
             currency: value.currency,
             as_of: value.as_of,
             series: match series {
+                _ if value.has_signed_slots => VersionedFields::SignedSlots(
+                    series,
+                    value.waits_for_deadline,
+                    value.origin,
+                    value.is_filtered_first,
+                    value.kept_options,
+                    value.roster_version,
+                    value.list_program,
+                    value.has_fixed_minimum,
+                ),
                 _ if let Some(digest) = value.list_program => VersionedFields::ListProgram(
                     series,
                     value.waits_for_deadline,
@@ -140,18 +161,24 @@ impl From<Specification> for EncodedSpecification {
 
 impl From<EncodedSpecification> for Specification {
     fn from(value: EncodedSpecification) -> Self {
-        let has_fixed_minimum = matches!(value.series, VersionedFields::FixedMinimum(..));
+        let has_fixed_minimum = matches!(
+            value.series,
+            VersionedFields::FixedMinimum(..) | VersionedFields::SignedSlots(.., true)
+        );
+        let has_signed_slots = matches!(value.series, VersionedFields::SignedSlots(..));
         let (roster_version, list_program) = match value.series {
             VersionedFields::RosterVersion(.., version)
             | VersionedFields::FixedMinimum(.., version) => (version, None),
             VersionedFields::ListProgram(.., version, digest) => (version, Some(digest)),
+            VersionedFields::SignedSlots(.., version, digest, _) => (version, digest),
             _ => (0, None),
         };
         let (is_filtered_first, kept_options) = match &value.series {
             VersionedFields::KeptOptions(.., is_filtered_first, options)
             | VersionedFields::RosterVersion(.., is_filtered_first, options, _)
             | VersionedFields::FixedMinimum(.., is_filtered_first, options, _)
-            | VersionedFields::ListProgram(.., is_filtered_first, options, _, _) => {
+            | VersionedFields::ListProgram(.., is_filtered_first, options, _, _)
+            | VersionedFields::SignedSlots(.., is_filtered_first, options, _, _, _) => {
                 (*is_filtered_first, options.clone())
             }
             fields => (
@@ -176,7 +203,8 @@ impl From<EncodedSpecification> for Specification {
             | VersionedFields::KeptOptions(series, waits_for_deadline, origin, ..)
             | VersionedFields::RosterVersion(series, waits_for_deadline, origin, ..)
             | VersionedFields::FixedMinimum(series, waits_for_deadline, origin, ..)
-            | VersionedFields::ListProgram(series, waits_for_deadline, origin, ..) => {
+            | VersionedFields::ListProgram(series, waits_for_deadline, origin, ..)
+            | VersionedFields::SignedSlots(series, waits_for_deadline, origin, ..) => {
                 (series, waits_for_deadline, origin)
             }
         };
@@ -191,6 +219,7 @@ impl From<EncodedSpecification> for Specification {
             deadline: value.deadline,
             min_bank_count: value.min_bank_count,
             has_fixed_minimum,
+            has_signed_slots,
             currency: value.currency,
             as_of: value.as_of,
             series: series.map(|(period, max_input_age, alignment)| Series {
@@ -222,6 +251,7 @@ mod tests {
             program: ContentId::from_bytes(program),
             is_filtered_first: false,
             has_fixed_minimum: false,
+            has_signed_slots: false,
             list_program: None,
             counterparties: None,
             recipients: Vec::new(),

@@ -140,6 +140,7 @@ impl JobInstance {
             waits_for_deadline: false,
             is_filtered_first: false,
             has_fixed_minimum: false,
+            has_signed_slots: true,
             kept_options: KeptOptions::default(),
             origin: Origin::Restatement(Restatement { source, bank }),
             ..self.get_specification().clone()

@@ -168,6 +168,7 @@ fn sign_amendment<E: Environment>(
     let definition = Definition {
         specification: Specification {
             origin: old.specification.build_next_origin(occurrence),
+            has_signed_slots: true,
             ..amended.specification.clone()
         },
         created_at: old.created_at,

@@ -190,6 +190,7 @@ impl JobParameters {
             program: ContentId::from_bytes(&program),
             is_filtered_first: false,
             has_fixed_minimum: false,
+            has_signed_slots: true,
             list_program: find_list_program(&self.program),
             counterparties: list.as_ref().map(|list| list.root.0),
             recipients,

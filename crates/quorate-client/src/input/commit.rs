@@ -56,10 +56,13 @@ impl<'a, E: Environment> Commit<'a, E> {
         (job, bank, status): (&'a JobInstance, BankId, &SlotStatus),
         proposal: &InputProposal,
     ) -> Self {
+        let register = (&job.get_id(), status.position);
+        let signature = proposal.sign_value(&client.roster, &client.identity, register);
         let build_request = |reports_holding| RequestBody::CommitInput {
             job: job.get_id(),
             position: status.position,
             proposal: Box::new(proposal.clone()),
+            signature,
             reports_holding,
         };
         Self {

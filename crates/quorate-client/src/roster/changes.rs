@@ -258,6 +258,7 @@ impl<E: Environment> Client<E> {
             parent: chain.get_fingerprint(),
             position,
             change: change.cloned(),
+            requires_evidence: true,
         };
         let request =
             RosterRequest::Propose(Signed::new(chain, &self.identity, self.member, proposal));

@@ -15,9 +15,8 @@ use super::members::{is_contestable_key, is_roster_key};
 use super::{Directory, GROUP_PREFIX, JobId, JobRegister, JobRegisters};
 use crate::context::Context;
 
-// The variant indices of [`SlotValue::Fresh`] and [`SlotValue::Confirmed`], which no party proposes as an end.
+/// The variant index of [`SlotValue::Fresh`].
 const FRESH_VARIANT: u8 = 0;
-const CONFIRMED_VARIANT: u8 = 3;
 
 /// Returns whether the register `key` is part of a plan or decides a roster, so that a peer's decision needs witnesses.
 pub(crate) fn needs_directory_witnesses(key: &RegisterKey) -> bool {
@@ -33,7 +32,9 @@ fn find_job_register(key: &RegisterKey) -> Option<JobRegister> {
 }
 
 /// What this party's own state says about a claimed value.
-enum Verdict {
+pub(super) enum Verdict {
+    /// No unaltered party has chosen it, although it may have seemed so earlier.
+    Rejected,
     Unproven,
     /// An unaltered party may have chosen it.
     Plausible,
@@ -41,26 +42,13 @@ enum Verdict {
 }
 
 impl Verdict {
-    fn from_proof(is_proven: bool) -> Self {
+    pub(super) fn from_proof(is_proven: bool) -> Self {
         if is_proven {
             Self::Proven
         } else {
             Self::Unproven
         }
     }
-}
-
-/// Returns whether the `claimed` end of a slot is the `derived` one, or was that before further approvals of its bank.
-fn matches_derived_end(mut claimed: SlotValue, derived: &SlotValue) -> bool {
-    if let (SlotValue::Carried(record), SlotValue::Carried(own)) = (&mut claimed, derived)
-        && (record.approved_recipients.iter())
-            .all(|member| own.approved_recipients.contains(member))
-    {
-        record
-            .approved_recipients
-            .clone_from(&own.approved_recipients);
-    }
-    claimed == *derived
 }
 
 /// Returns whether `value` needs a proof in the register `key` of a job or of a roster change.
@@ -76,7 +64,6 @@ pub(crate) fn select_directory_requirement(key: &RegisterKey, value: &[u8]) -> P
             Some(&FRESH_VARIANT) => ProofRequirement::ExceptEndorsedReceipt,
             // A party may copy any endorsed end, so only a register with a single valid one is exempt.
             _ if position == 0 => ProofRequirement::Always,
-            Some(&CONFIRMED_VARIANT) => ProofRequirement::Never,
             _ if *value == encode_value(&SlotValue::Closed) => ProofRequirement::ExceptEndorsedEnd,
             _ => ProofRequirement::Always,
         },
@@ -104,13 +91,19 @@ impl Directory {
                 {
                     Verdict::Proven
                 }
-                _ if self.members.is_plausible_decision(&key, &value) => Verdict::Plausible,
+                _ if self
+                    .members
+                    .is_plausible_decision(&self.registers, &key, &value) =>
+                {
+                    Verdict::Plausible
+                }
                 _ => Verdict::Unproven,
             };
             match verdict {
                 Verdict::Proven => self.registers.admit_value(&key, &value),
                 Verdict::Plausible => self.registers.admit_plausible_value(&key, &value),
                 Verdict::Unproven => {}
+                Verdict::Rejected => self.registers.reject_value(&key, &value),
             }
         }
     }
@@ -147,27 +140,11 @@ impl Directory {
                 }
                 _ => self.verify_cancellation(id, value),
             },
-            JobRegister::Slot { bank, position } => match postcard::from_bytes(value) {
-                // Only a receipt proves that the bank has sent the input.
-                Ok(SlotValue::Fresh(_)) => return Verdict::Plausible,
-                Ok(SlotValue::Confirmed { .. }) | Err(_) => false,
-                Ok(end) if position == 0 && may_end() => {
-                    return self.verify_first_end(id, bank, end);
-                }
-                Ok(end) => end == SlotValue::Closed && may_end(),
-            },
+            JobRegister::Slot { bank, position } => {
+                return self.verify_slot_value((id, bank, position), value, may_end);
+            }
             _ => true,
         })
-    }
-
-    /// This party may lack the plan that an input is carried from, or know a later state of it than the proposer.
-    fn verify_first_end(&self, id: &JobId, bank: usize, end: SlotValue) -> Verdict {
-        let derived = (self.jobs.get(id).filter(|job| bank < job.get_bank_count()))
-            .and_then(|job| self.find_carried_value(&job.instance, bank));
-        match derived.is_some_and(|derived| matches_derived_end(end, &derived)) {
-            true => Verdict::Proven,
-            false => Verdict::Plausible,
-        }
     }
 
     /// Returns whether the deadline of the job `id` is not after the wall time `now`. Under any amendment, it is
@@ -236,7 +213,7 @@ mod tests {
             (
                 1,
                 SlotValue::Confirmed { nonce: 1 },
-                ProofRequirement::Never,
+                ProofRequirement::Always,
             ),
             (
                 1,

@@ -9,7 +9,6 @@ use quorate_api::statement::{Signatures, verify_statement};
 use quorate_engine::decided_plan::{Certainty, Slot};
 use quorate_transfer::content::Content;
 use quorate_types::ids::{Digest, PartySet, PlanDigest, encode_value};
-use quorate_types::roster::Roster;
 use quorate_types::signed::Signable;
 use serde::{Deserialize, Serialize};
 
@@ -182,8 +181,9 @@ impl Directory {
         self.members.record_retirement(&mut self.registers);
     }
 
-    /// Lets the parties decide the approved `successor`, because 2t+1 of its parties are ready.
-    pub(crate) fn permit_successor(&mut self, successor: Option<&Roster>) {
-        (self.members).permit_epoch(&mut self.registers, successor.map(Roster::get_epoch));
+    /// Lets the parties decide the approved successor with this epoch, because 2t+1 of its parties are ready. Their
+    /// signatures on [`super::PartyPrepared`] are unverified.
+    pub(crate) fn permit_successor(&mut self, permission: Option<(Digest, Signatures)>) {
+        self.members.permit_epoch(&mut self.registers, permission);
     }
 }

@@ -30,6 +30,7 @@ pub(crate) fn build_plan() -> Plan {
         waits_for_deadline: false,
         is_filtered_first: false,
         has_fixed_minimum: false,
+        has_signed_slots: false,
         list_program: None,
         kept_options: Default::default(),
         origin: Default::default(),
@@ -239,6 +240,7 @@ fn requests_and_responses_keep_their_format() {
             job: job.clone(),
             position: 1,
             proposal: Box::new(InputProposal::Confirmation { nonce: 5 }),
+            signature: [0x22; 64].into(),
             reports_holding: true,
         },
         RequestBody::GetResult(job.clone()),
@@ -255,7 +257,10 @@ fn requests_and_responses_keep_their_format() {
         [requests.join(" "), responses.join(" ")].join(" "),
         concat!(
             "0700 07061111111111111111111111111111111111111111111111111111111111111111",
-            "02036140320009040307000170 07070361403201010501 070a03614032 070c ",
+            "02036140320009040307000170 070703614032010105",
+            "2222222222222222222222222222222222222222222222222222222222222222",
+            "2222222222222222222222222222222222222222222222222222222222222222",
+            "01 070a03614032 070c ",
             "07000a03614032 070500000000000000000000000000000000 070b00"
         )
     );

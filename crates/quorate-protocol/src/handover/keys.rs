@@ -3,9 +3,13 @@
 use quorate_agreement::register::{
     ProofRequirement, RegisterIndex, RegisterKey, Registers, SealRules,
 };
+use quorate_api::statement::verify_statement;
+use quorate_types::identity::Signature;
 use quorate_types::ids::{PartyId, encode_value};
+use quorate_types::roster::Roster;
 use serde::Serialize;
 
+use super::message::PartyReady;
 use crate::directory::{is_handed_over, needs_directory_witnesses, select_directory_requirement};
 
 const GROUP: &[u8] = b"h";
@@ -13,6 +17,7 @@ const GROUP: &[u8] = b"h";
 const SEAL: u8 = 0;
 const NONCE: u8 = 1;
 const RETIREMENT: u8 = 2;
+const READINESS: u8 = 3;
 
 pub(crate) fn build_seal_rules() -> SealRules {
     SealRules {
@@ -34,23 +39,80 @@ pub(crate) fn needs_witnesses(key: &RegisterKey) -> bool {
     (key.group == GROUP && key.index.kind == SEAL) || needs_directory_witnesses(key)
 }
 
-/// Admits a peer's seal if `is_successor_ready`, and otherwise as a plausible value. Admits its nonces if
-/// `admits_nonces`. Otherwise a nonce is proven by this party's own proposal. The successor must be decided.
+/// What this party's own state says about a peer's seal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SealVerdict {
+    Unproven,
+    Plausible,
+    Proven,
+}
+
+/// Admits a peer's seal according to `verdict`, and the signed readiness of the parties of the decided `successor`.
+/// Admits its nonces if `admits_nonces`. Otherwise a nonce is proven by this party's own proposal.
 pub(super) fn admit_values(
     registers: &mut Registers,
-    is_successor_ready: bool,
+    successor: &Roster,
+    verdict: SealVerdict,
     admits_nonces: bool,
 ) {
     for (key, value) in registers.list_unproven_values(GROUP) {
-        match key.index.kind {
-            SEAL if is_successor_ready || registers.is_sealed() => {
+        let is_readiness = |party| {
+            key == build_readiness_key(party)
+                && postcard::from_bytes(&value).is_ok_and(|signature| {
+                    encode_value(&signature) == value
+                        && verify_readiness(successor, party, &signature)
+                })
+        };
+        match (key.index.kind, verdict) {
+            (SEAL, SealVerdict::Proven) => registers.admit_value(&key, &value),
+            (SEAL, SealVerdict::Plausible) => registers.admit_plausible_value(&key, &value),
+            (NONCE, _) if admits_nonces => registers.admit_value(&key, &value),
+            (READINESS, _) if successor.get_parties().iter().any(is_readiness) => {
                 registers.admit_value(&key, &value)
             }
-            SEAL => registers.admit_plausible_value(&key, &value),
-            _ if admits_nonces => registers.admit_value(&key, &value),
             _ => {}
         }
     }
+}
+
+fn verify_readiness(successor: &Roster, party: PartyId, signature: &Signature) -> bool {
+    verify_statement(
+        successor,
+        party,
+        &PartyReady(successor.get_epoch()),
+        signature,
+    )
+    .is_ok()
+}
+
+/// Returns the register that decides the signature of the successor's `party` on [`PartyReady`].
+fn build_readiness_key(party: PartyId) -> RegisterKey {
+    let (kind, fields) = (READINESS, [party.0.into(), 0, 0]);
+    RegisterKey::new(GROUP, RegisterIndex { kind, fields })
+}
+
+/// Proposes the readiness of the `party` of `successor`, if `signature` is valid.
+pub(super) fn propose_readiness(
+    registers: &mut Registers,
+    (successor, party): (&Roster, PartyId),
+    signature: &Signature,
+) {
+    let key = build_readiness_key(party);
+    if registers.get_decision(&key).is_none()
+        && !registers.has_own_value(&key)
+        && verify_readiness(successor, party, signature)
+    {
+        propose_value(registers, key, signature);
+    }
+}
+
+/// Returns whether `has_value` holds for the readiness registers of 2t+1 parties of `successor`.
+pub(super) fn has_ready_quorum(
+    successor: &Roster,
+    has_value: impl Fn(&RegisterKey) -> bool,
+) -> bool {
+    let keys = successor.get_parties().iter().map(build_readiness_key);
+    keys.filter(has_value).count() >= successor.get_parameters().get_quorum_size()
 }
 
 /// Returns the register that decides the nonce of the first store of the successor's `party`, or that it has none.

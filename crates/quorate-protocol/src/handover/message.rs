@@ -90,6 +90,18 @@ pub struct Progress {
     pub(crate) nonce: Option<Digest>,
     /// Whether it holds the replacement of everything that the old epoch stores.
     pub(crate) is_complete: bool,
+    /// On [`crate::directory::PartyPrepared`], with `is_ready`.
+    pub(crate) preparation: Option<Signature>,
+    /// On [`PartyReady`], once that holds.
+    pub(crate) readiness: Option<Signature>,
+}
+
+/// A new party's statement that it is ready, and has opened its store for this certified epoch.
+#[derive(Serialize)]
+pub(crate) struct PartyReady(pub Digest);
+
+impl Signable for PartyReady {
+    const CONTEXT: &'static str = "quorate v5 party ready";
 }
 
 /// What a synced old party tells one new party.

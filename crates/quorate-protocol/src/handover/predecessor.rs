@@ -3,17 +3,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorate_api::statement::sign_statement;
 use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, PULL_INTERVAL};
+use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
-use super::message::{HandoverOutbox, Progress, Query, Status};
+use super::message::{HandoverOutbox, PartyReady, Progress, Query, Status};
+use crate::directory::PartyPrepared;
 
 pub(crate) struct Predecessor {
     /// The last version of the previous epoch.
     pub roster: Roster,
     pub outbox: HandoverOutbox,
+    /// This party's signature on [`PartyPrepared`].
+    pub preparation: Signature,
+    /// This party's signature on [`PartyReady`].
+    pub readiness: Signature,
     successor: Digest,
     /// The old party that is asked first: the one in this process, if any.
     first_source: PartyId,
@@ -25,13 +32,15 @@ pub(crate) struct Predecessor {
 
 impl Predecessor {
     /// Returns `None` if `roster` is in the first epoch. `party` is this party in `roster`.
-    pub(crate) fn new(roster: &Roster, party: PartyId) -> Option<Self> {
+    pub(crate) fn new(roster: &Roster, party: PartyId, identity: &Identity) -> Option<Self> {
         let predecessor = roster.iter_epochs().nth(1)?;
         let own_party = predecessor.get_party(roster.expect_party_member(party));
         Some(Self {
             first_source: own_party.unwrap_or(party),
             roster: predecessor,
             outbox: HandoverOutbox::default(),
+            preparation: sign_statement(roster, identity, &PartyPrepared(roster.get_epoch())),
+            readiness: sign_statement(roster, identity, &PartyReady(roster.get_epoch())),
             successor: roster.get_epoch(),
             statuses: BTreeMap::new(),
             last_progress: Progress::default(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_agreement::register::{LogCopy, Registers};
-use quorate_api::statement::sign_statement;
+use quorate_api::statement::{Signatures, sign_statement};
 use quorate_component::peers::timeouts::ANNOUNCEMENT_LIFETIME;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::{Identity, Signature};
@@ -16,7 +16,10 @@ use quorate_types::time::Timestamp;
 
 use super::blobs::BlobServer;
 use super::inputs::InputSupply;
-use super::keys::{admit_values, build_nonce_key, build_seal_rules, propose_value};
+use super::keys::{
+    SealVerdict, admit_values, build_nonce_key, build_seal_rules, has_ready_quorum,
+    propose_readiness, propose_value,
+};
 use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, Status};
 use super::outcomes::list_outcomes;
 use super::{layers, results};
@@ -206,12 +209,9 @@ impl HandoverSource {
         if successors.is_empty() {
             self.log = LogCopy::default();
         }
-        let members = directory.get_members();
-        // The sync can depend on these values, and the readiness of the new parties depends on the sync.
-        if members.has_decided_successor()
-            && !(directory.is_synced() && members.get_certified_successor().is_some())
-        {
-            self.review_values(now, directory.get_registers_mut(), false);
+        // The sync can depend on these values, and the announcements of the new parties depend on the sync.
+        if let Some(successor) = directory.get_members().find_decided_successor() {
+            self.review_values(now, directory, &successor);
         }
         if successors.is_empty() || !directory.is_synced() {
             return;
@@ -236,7 +236,11 @@ impl HandoverSource {
                         && self.find_connected_quorum(roster, |_| true).is_some()
                         && directory.list_awaited_approvers(roster).is_empty()
                 });
-                directory.permit_successor(ready_successor);
+                directory.permit_successor(ready_successor.map(|roster| {
+                    let signatures = (self.iter_progress(roster))
+                        .filter_map(|(party, progress)| Some((party, progress.preparation?)));
+                    (roster.get_epoch(), Signatures(signatures.collect()))
+                }));
             }
         }
         self.send_statuses(directory);
@@ -306,26 +310,38 @@ impl HandoverSource {
         })
     }
 
-    /// Admits the seal and the nonces that peers claim. The successor must be decided.
-    fn review_values(
-        &mut self,
-        now: Timestamp,
-        registers: &mut Registers,
-        is_successor_ready: bool,
-    ) {
+    /// Admits the seal, the readiness and the nonces that peers claim for the decided `successor`.
+    fn review_values(&mut self, now: Timestamp, directory: &mut Directory, successor: &Roster) {
+        let (members, registers) = (directory.get_members(), directory.get_registers());
+        let is_ready = members.get_certified_successor().is_some()
+            && self.has_quorum(successor, |progress| progress.is_ready)
+            && has_ready_quorum(successor, |key| registers.get_decision(key).is_some());
+        let verdict = if is_ready || registers.is_sealed() {
+            SealVerdict::Proven
+        } else if self.is_seal_forced
+            || has_ready_quorum(successor, |key| registers.find_chosen_value(key).is_some())
+            || members.may_lack_evidence(registers, successor)
+        {
+            SealVerdict::Plausible
+        } else {
+            SealVerdict::Unproven
+        };
+        let registers = directory.get_registers_mut();
         // An invented nonce must not precede the announced one, but that of a lost store may be accepted already.
         self.sealed_at = self.sealed_at.or(registers.is_sealed().then_some(now));
         let admits_nonces = (self.sealed_at).is_some_and(|time| now - time > ANNOUNCEMENT_LIFETIME);
-        admit_values(registers, is_successor_ready, admits_nonces);
+        admit_values(registers, successor, verdict, admits_nonces);
     }
 
-    /// Proposes the seal once a quorum of `successor` waits for nothing else, and then the nonces. A store that
-    /// is lost before the seal thus leaves its party's nonce register to the next one.
+    /// Proposes the readiness of the parties of `successor`, the seal once a quorum of them waits for nothing else, and then
+    /// the nonces. A store that is lost before the seal thus leaves its party's nonce register to the next one.
     fn propose_values(&mut self, now: Timestamp, registers: &mut Registers, successor: &Roster) {
         let is_imminent = self.has_quorum(successor, |progress| progress.is_ready);
-        self.review_values(now, registers, is_imminent);
         registers.set_removals_paused(is_imminent || registers.is_sealed());
         for (party, progress) in self.iter_progress(successor) {
+            if let Some(signature) = &progress.readiness {
+                propose_readiness(registers, (successor, party), signature);
+            }
             if progress.nonce.is_some() && registers.is_sealed() {
                 propose_value(registers, build_nonce_key(party), &progress.nonce);
             }
@@ -334,7 +350,8 @@ impl HandoverSource {
         let is_startable = |since| self.has_startable_quorum(registers, successor, since);
         let startable_since =
             is_startable(Timestamp::default()).then(|| self.startable_since.unwrap_or(now));
-        let is_confirmed = startable_since.is_some_and(is_startable);
+        let is_confirmed = startable_since.is_some_and(is_startable)
+            && has_ready_quorum(successor, |key| registers.get_decision(key).is_some());
         self.startable_since = startable_since;
         if self.is_seal_forced || is_confirmed {
             propose_value(

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quorate_api::statement::{Signatures, verify_statement};
 use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, REPAIR_DELAY};
+use quorate_types::identity::Identity;
 use quorate_types::ids::PartyId;
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -32,8 +33,8 @@ pub(crate) struct HandoverTarget {
 
 impl HandoverTarget {
     /// Returns `None` if `roster` is in the first epoch.
-    pub(crate) fn new(roster: &Roster, party: PartyId) -> Option<Self> {
-        let predecessor = Predecessor::new(roster, party)?;
+    pub(crate) fn new(roster: &Roster, party: PartyId, identity: &Identity) -> Option<Self> {
+        let predecessor = Predecessor::new(roster, party, identity)?;
         let old_parameters = predecessor.roster.get_parameters();
         Some(Self {
             predecessor,
@@ -138,6 +139,8 @@ impl HandoverTarget {
             is_ready: true,
             linked_peers: context.responsive_peers,
             nonce: None,
+            preparation: Some(self.predecessor.preparation),
+            readiness: Some(self.predecessor.readiness),
             is_complete: have_jobs_ended && runs.check_inherited_data(context, resources),
         };
         self.predecessor.announce_progress(now, progress);

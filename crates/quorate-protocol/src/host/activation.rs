@@ -19,10 +19,10 @@ use quorate_component::storage::{
     WriteId,
 };
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
-use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::Role;
 use crate::action::Action;
 use crate::directory::{JobRegister, JobRegisters, REMOVAL_RULES, list_input_markers};
 use crate::handover::keys::{build_retirement_key, build_seal_rules};
@@ -196,10 +196,11 @@ pub(super) struct Activation {
 }
 
 impl Activation {
-    /// Returns `None` if `roster` is in the first epoch, whose stores need no activation.
-    pub(super) fn new(roster: &Roster, party: PartyId, new_nonce: Digest) -> Option<Self> {
+    /// Returns `None` if `role` is in the first epoch, whose stores need no activation.
+    pub(super) fn new(role: &Role, new_nonce: Digest) -> Option<Self> {
+        let (roster, party) = (&role.roster, role.party);
         Some(Self {
-            predecessor: Predecessor::new(roster, party)?,
+            predecessor: Predecessor::new(roster, party, &role.identity)?,
             stored: None,
             actions: Vec::new(),
             free_bytes: None,
@@ -305,8 +306,11 @@ impl Activation {
             is_copied = self
                 .reader
                 .advance_copy(now, &mut self.predecessor, report.as_ref());
+            let is_ready = self.reader.has_reached_end && self.check_space();
             let progress = Progress {
-                is_ready: self.reader.has_reached_end && self.check_space(),
+                is_ready,
+                preparation: is_ready.then_some(self.predecessor.preparation),
+                readiness: (is_ready && nonce.is_some()).then_some(self.predecessor.readiness),
                 linked_peers,
                 nonce,
                 is_complete: false,

@@ -395,11 +395,7 @@ impl Host {
                 None if role.roster.get_epoch_version() == 0 => (None, None, Recovery::Ended),
                 None => {
                     let nonce = Digest((self.create_entropy)().random());
-                    (
-                        Activation::new(&role.roster, role.party, nonce),
-                        None,
-                        Recovery::Ended,
-                    )
+                    (Activation::new(&role, nonce), None, Recovery::Ended)
                 }
             };
             if let Some(party) = party

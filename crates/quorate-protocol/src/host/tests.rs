@@ -49,7 +49,12 @@ fn a_wiped_party_takes_an_uploaded_change_only_after_its_peers_have_had_time_to_
 
 #[test]
 fn a_store_that_is_marked_as_the_first_is_damaged_if_another_nonce_is_decided() {
-    let (roster, _) = remove_last_party();
+    let (roster, identity) = remove_last_party();
+    let role = Role {
+        roster,
+        party: PartyId(0),
+        identity,
+    };
     let [own_nonce, other_nonce] = [1, 2].map(|byte| Digest([byte; 32]));
     for (decision, is_retired, expected_state) in [
         (Some(other_nonce), false, Some(StoreState::Recovering)),
@@ -59,7 +64,7 @@ fn a_store_that_is_marked_as_the_first_is_damaged_if_another_nonce_is_decided() 
         (None, true, Some(StoreState::Active)),
         (Some(own_nonce), true, Some(StoreState::Active)),
     ] {
-        let mut activation = Activation::new(&roster, PartyId(0), Digest([3; 32])).unwrap();
+        let mut activation = Activation::new(&role, Digest([3; 32])).unwrap();
         activation.stored = Some(StoredState {
             condition: DiskCondition::Intact,
             records: [StoreState::First(own_nonce).encode_record()].into(),

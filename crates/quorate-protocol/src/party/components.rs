@@ -190,7 +190,7 @@ impl Components {
             ),
         };
         components.source.is_seal_forced = stored.records.contains_key(&FORCED_SEAL_KEY[..]);
-        components.set_target(HandoverTarget::new(&config.roster, party));
+        components.set_target(HandoverTarget::new(&config.roster, party, &identity()));
         components
     }
 

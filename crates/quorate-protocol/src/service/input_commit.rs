@@ -6,12 +6,12 @@ use bytes::Bytes;
 use quorate_agreement::register::ProposeError;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::{MAX_BUNDLE_PART_COUNT, MAX_SUBMISSION_COUNT};
-use quorate_api::plan::{InputRecord, SlotValue};
+use quorate_api::plan::InputRecord;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, ResponseBody};
-use quorate_api::statement::{InputSaved, sign_statement};
+use quorate_api::statement::{InputSaved, SlotProposed, sign_statement};
 use quorate_engine::decided_plan::{Certainty, ProposalState};
-use quorate_types::identity::Identity;
+use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{BankId, MemberId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -35,7 +35,7 @@ pub(super) fn commit_input(
     resources: &mut Resources,
     (identity, awaited_inputs, uploads): (&Identity, &mut AwaitedInputs, &Uploads),
     (id, member, position): (&JobId, MemberId, u32),
-    proposal: &InputProposal,
+    (proposal, bank_signature): (&InputProposal, Signature),
     is_started: &mut bool,
 ) -> Outcome {
     let directory = &resources.directory;
@@ -58,10 +58,7 @@ pub(super) fn commit_input(
     {
         return Err(Refusal::NotCorrectingBank(id.clone()));
     }
-    let value = match proposal {
-        InputProposal::Input(record) => SlotValue::Fresh(record.clone()),
-        &InputProposal::Confirmation { nonce } => SlotValue::Confirmed { nonce },
-    };
+    let value = proposal.to_slot_value();
     let slot = job.get_slot(bank)?;
     match slot.get_proposal_state(position, &value) {
         ProposalState::Accepted { revision, record } => {
@@ -97,7 +94,18 @@ pub(super) fn commit_input(
         bank: bank.to_index(),
         position,
     };
+    // A peer that has only this party's word for the value needs the signature.
+    let signed_value = (&value, bank_signature);
     if !*is_started {
+        let statement = SlotProposed {
+            job: id,
+            position,
+            value: &value,
+        };
+        if !statement.is_signed_by(directory.get_roster(), bank, &bank_signature) {
+            let cause = "the proposal has no valid signature of the bank";
+            return Err(Refusal::InvalidRequest(cause.to_owned()));
+        }
         check_proposal(directory.get_roster(), job, bank, position, proposal)
             .map_err(|cause| Refusal::InvalidRequest(cause.to_owned()))?;
         if let InputProposal::Input(record) = proposal
@@ -108,11 +116,13 @@ pub(super) fn commit_input(
         }
         *is_started = true;
         match proposal {
-            InputProposal::Input(_) => (resources.directory.get_registers_mut())
-                .expect_value(&id.to_register_key(register), encode_value(&value).into()),
+            InputProposal::Input(_) => (resources.directory.get_registers_mut()).expect_value(
+                &id.to_register_key(register),
+                encode_value(&signed_value).into(),
+            ),
             InputProposal::Confirmation { .. } if job.is_end_permitted(register) => {}
             InputProposal::Confirmation { .. } => {
-                resources.propose_value(context, (id, register), &value)
+                resources.propose_value(context, (id, register), &signed_value)
             }
         }
     }
@@ -120,7 +130,7 @@ pub(super) fn commit_input(
         return Ok(None);
     };
     let state = uploads.get_bundle_state(&resources.content, (id, bank), &record.bundle);
-    let value = encode_value(&value).into();
+    let value = encode_value(&signed_value).into();
     vote_for_input(
         context,
         &mut resources.directory,

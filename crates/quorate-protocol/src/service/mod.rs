@@ -485,11 +485,13 @@ impl Service {
             RequestBody::CommitInput {
                 position,
                 proposal,
+                signature,
                 reports_holding,
                 ..
             } => {
                 let register = (&*id, member, *position);
                 let state = (&*self.identity, &mut self.awaited_inputs, &self.uploads);
+                let proposal = (&**proposal, *signature);
                 match commit_input(context, resources, state, register, proposal, is_started) {
                     Ok(Some(body @ (ResponseBody::InputMissing | ResponseBody::InputHeld))) => {
                         if *reports_holding {

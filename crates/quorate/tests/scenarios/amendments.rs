@@ -477,18 +477,9 @@ async fn a_restatement_needs_the_consent_of_its_bank_and_the_windows_of_all() {
             get_refusal(submit_input(cluster, &job, 1, 8).await),
             Refusal::NotCorrectingBank(job.get_id())
         );
-        let proposal = Box::new(InputProposal::Confirmation { nonce: 0 });
-        let answer = cluster
-            .send_request(
-                1,
-                RequestBody::CommitInput {
-                    reports_holding: false,
-                    job: job.get_id(),
-                    position: 0,
-                    proposal,
-                },
-            )
-            .await;
+        let proposal = InputProposal::Confirmation { nonce: 0 };
+        let request = cluster.build_commit(1, (job.get_id(), 0), proposal, false);
+        let answer = cluster.send_request(1, request).await;
         assert!(matches!(
             answer,
             ResponseBody::Refused(Refusal::NotCorrectingBank(_))

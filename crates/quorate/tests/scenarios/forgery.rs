@@ -1,5 +1,6 @@
 //! One deviating party can neither speak for another member nor make the others delete data.
 
+mod bare_quorum;
 mod claimed_values;
 mod roster_changes;
 mod single_witness;
@@ -182,10 +183,10 @@ async fn forged_inputs_and_a_failure_delete_no_input_before_the_deadline() {
         deadline: Duration::from_secs(DELETION_SECONDS + 10),
         ..build_parameters("daily")
     };
-    let job = cluster.create_job(&parameters).await.unwrap();
+    let job = bare_quorum::create_unsigned_job(cluster, &parameters).await;
     let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
     let input = BlobName::Content(record.bundle.header.digest);
-    // A job is due as soon as every slot has an input. A false one counts only if the quorum needs the forger.
+    // A job is due as soon as every slot has an input. A false one counts only in such a job, if the quorum needs the forger.
     cluster.stop_parties([2]);
     for bank in 1..4 {
         let name = (DECISION_PREFIX, "jdaily", [SLOT_KIND, 0, bank, 0]);

@@ -25,6 +25,7 @@ mod retention_period;
 mod roles;
 mod series;
 mod series_results;
+mod slot_requests;
 mod snapshot_files;
 mod stalls;
 mod submission;

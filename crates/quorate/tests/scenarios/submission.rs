@@ -189,12 +189,8 @@ async fn a_slot_takes_only_its_own_banks_stored_bundle() {
         .unwrap();
     let receipt = cluster.submit_input(&job, 0, 1).await.unwrap();
     let build_upload = |bank| rebuild_upload(&cluster, &job, bank, &receipt);
-    let commit = RequestBody::CommitInput {
-        job: job.get_id(),
-        position: 0,
-        proposal: Box::new(InputProposal::Input(receipt.record.clone())),
-        reports_holding: true,
-    };
+    let proposal = InputProposal::Input(receipt.record.clone());
+    let commit = cluster.build_commit(1, (job.get_id(), 0), proposal, true);
     deliver_commit(&cluster, 1, commit.clone()).await;
     for request in [build_upload(0), build_upload(1), commit] {
         match (&request, cluster.send_request(1, request.clone()).await) {

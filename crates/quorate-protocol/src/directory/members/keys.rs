@@ -20,10 +20,6 @@ pub(in crate::directory) fn is_approval_key(key: &RegisterKey) -> bool {
     key.group.starts_with(APPROVAL_PREFIX)
 }
 
-pub(super) fn is_decision_key(key: &RegisterKey) -> bool {
-    key.group.starts_with(VERSION_PREFIX) && key.index.kind == DECISION
-}
-
 /// Returns whether `key` is that of a decision or a proposal, for which several valid values can compete.
 pub(in crate::directory) fn is_contestable_key(key: &RegisterKey) -> bool {
     key.group.starts_with(VERSION_PREFIX) && matches!(key.index.kind, DECISION | PROPOSAL)

@@ -14,10 +14,11 @@ use std::sync::Arc;
 use itertools::Itertools;
 use quorate_agreement::register::{RegisterKey, Registers};
 use quorate_api::roster_change::{RosterApproval, RosterProposal, is_key_rotation};
+use quorate_api::statement::{Signatures, verify_statement};
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, MemberId, PartyId, encode_value};
 use quorate_types::roster::{LinkSignature, LiveRoster, Roster};
-use quorate_types::signed::Signed;
+use quorate_types::signed::{Signable, Signed};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,20 @@ struct Decision {
     approvals: Vec<Signed<RosterApproval>>,
 }
 
+/// A new party's statement that it is ready for this proposed epoch. Where [`needs_preparation`] holds, the
+/// signatures of 2t+1 such parties follow the [`Decision`] in its register.
+#[derive(Serialize)]
+pub(crate) struct PartyPrepared(pub Digest);
+
+impl Signable for PartyPrepared {
+    const CONTEXT: &'static str = "quorate v5 party prepared";
+}
+
+/// Returns whether the decision of `proposal`, which leads to `roster`, has signatures on [`PartyPrepared`].
+fn needs_preparation(proposal: &Signed<RosterProposal>, roster: &Roster) -> bool {
+    proposal.value.requires_evidence && roster.get_epoch_version() == roster.get_version()
+}
+
 /// The last proposal of one member for the next version.
 struct Proposal {
     position: u32,
@@ -60,8 +75,8 @@ pub(crate) struct Members {
     proposals: BTreeMap<MemberId, Proposal>,
     /// The decided roster that starts the next epoch, or else the approved ones that would.
     successors: Vec<Roster>,
-    /// The epoch of the successor whose parties are ready.
-    permitted_epoch: Option<Digest>,
+    /// The epoch of the successor whose parties are ready, with their unverified signatures on [`PartyPrepared`].
+    permission: Option<(Digest, Signatures)>,
     /// Whether the epoch before this party's has retired, or does not exist.
     is_predecessor_retired: bool,
     /// Whether the registers have refused a value, which the next tick proposes again.
@@ -79,7 +94,7 @@ impl Members {
             roster,
             proposals: BTreeMap::new(),
             successors: Vec::new(),
-            permitted_epoch: None,
+            permission: None,
             has_refusal: false,
         }
     }
@@ -103,15 +118,22 @@ impl Members {
         (self.get_next_version().is_none() && self.get_chain() == self.chain).then_some(&self.chain)
     }
 
-    /// Returns whether the registers or the certified chain have a later epoch. It needs no sync.
-    pub(crate) fn has_decided_successor(&self) -> bool {
-        self.get_next_version().is_none()
-            || self.adopted_chain.get_epoch_version() > self.roster.get_epoch_version()
+    /// Returns a version of the next epoch, if the registers or the certified chain have one. It needs no sync.
+    pub(crate) fn find_decided_successor(&self) -> Option<Roster> {
+        let is_later =
+            |roster: &Roster| roster.get_epoch_version() > self.roster.get_epoch_version();
+        ([&self.chain, &self.adopted_chain].into_iter())
+            .find_map(|chain| chain.iter_epochs().take_while(is_later).last())
     }
 
-    /// Lets this party propose the successor with `epoch`, and no other.
-    pub(super) fn permit_epoch(&mut self, registers: &mut Registers, epoch: Option<Digest>) {
-        if std::mem::replace(&mut self.permitted_epoch, epoch) != epoch {
+    /// Lets this party propose the successor of `permission`, and no other.
+    pub(super) fn permit_epoch(
+        &mut self,
+        registers: &mut Registers,
+        permission: Option<(Digest, Signatures)>,
+    ) {
+        if self.permission != permission {
+            self.permission = permission;
             registers.review_unproven_values();
             self.propose_values(registers);
         }
@@ -125,7 +147,8 @@ impl Members {
 
     /// Returns whether the parties of `roster` are this epoch's, or are ready.
     fn is_permitted(&self, roster: &Roster) -> bool {
-        [Some(self.roster.get_epoch()), self.permitted_epoch].contains(&Some(roster.get_epoch()))
+        let permitted_epoch = self.permission.as_ref().map(|(epoch, _)| *epoch);
+        [Some(self.roster.get_epoch()), permitted_epoch].contains(&Some(roster.get_epoch()))
     }
 
     fn find_successors(&self, registers: &Registers) -> Vec<Roster> {
@@ -359,6 +382,21 @@ impl Members {
         })
     }
 
+    /// Returns the signatures that follow the decision of `proposal`, which are none unless it needs them.
+    fn select_preparations(
+        &self,
+        (signed, roster): &(Signed<RosterProposal>, Roster),
+    ) -> Option<Signatures> {
+        if !needs_preparation(signed, roster) {
+            return Some(Signatures::default());
+        }
+        let (epoch, signatures) = self.permission.clone()?;
+        let is_valid = |(party, signature): &_| {
+            verify_statement(roster, *party, &PartyPrepared(epoch), signature).is_ok()
+        };
+        select_quorum(roster, signatures.0, is_valid).map(Signatures)
+    }
+
     /// Signs the last version until a quorum has, and proposes the next one once it is approved.
     fn propose_values(&mut self, registers: &mut Registers) {
         let (version, fingerprint) = (self.chain.get_version(), self.chain.get_fingerprint());
@@ -387,7 +425,12 @@ impl Members {
                 continue;
             }
             let next_key = build_proposal_key(version, signed.signer, signed.value.position + 1);
-            let build_value = |registers: &Registers| self.build_decision(registers, proposal);
+            let build_value = |registers: &Registers| {
+                Some((
+                    self.build_decision(registers, proposal)?,
+                    self.select_preparations(proposal)?,
+                ))
+            };
             is_accepted &= match registers.get_decision(&next_key) {
                 Some(value) if value[..] == FINAL_MARKER => {
                     propose_once(registers, build_decision_key(version), build_value)

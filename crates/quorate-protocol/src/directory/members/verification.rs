@@ -3,15 +3,27 @@
 
 use quorate_agreement::register::{RegisterKey, Registers};
 use quorate_api::roster_change::{RosterApproval, RosterProposal, is_key_rotation};
+use quorate_api::statement::Signatures;
 use quorate_types::ids::MemberId;
 use quorate_types::roster::{LinkSignature, Roster};
 use quorate_types::signed::Signed;
 
 use super::keys::{
     build_approval_key, build_decision_key, build_proposal_key, build_signature_key,
-    decode_proposal_key, decode_version, is_decision_key,
+    decode_proposal_key, decode_version,
 };
-use super::{Decision, FINAL_MARKER, Members, read_approvals, read_decision};
+use super::{
+    Decision, FINAL_MARKER, Members, PartyPrepared, needs_preparation, read_approvals,
+    read_decision,
+};
+
+/// Returns whether the `suffix` of `decision` has the signatures that it needs of the parties of `roster`.
+fn has_preparations(decision: &Decision, roster: &Roster, suffix: &[u8]) -> bool {
+    let statement = &PartyPrepared(roster.get_epoch());
+    !needs_preparation(&decision.proposal, roster)
+        || postcard::from_bytes(suffix)
+            .is_ok_and(|signatures: Signatures| signatures.verify_quorum(roster, statement).is_ok())
+}
 
 impl Members {
     /// Returns whether this party can verify `value` for the register `key` now.
@@ -32,8 +44,8 @@ impl Members {
             // No party reads the proposals of a decided version again.
             known.is_some() || self.verify_proposal(registers, (version, name), value)
         } else if *key == build_decision_key(version) {
-            postcard::from_bytes(value).is_ok_and(|decision| {
-                self.verify_claimed_decision(registers, version, known, &decision)
+            postcard::take_from_bytes(value).is_ok_and(|(decision, suffix)| {
+                self.verify_claimed_decision(registers, version, known, (&decision, suffix))
             })
         } else {
             let verify_signature = |(roster, signature): (Roster, LinkSignature)| {
@@ -46,24 +58,51 @@ impl Members {
         }
     }
 
-    /// Returns whether `value` is an approved change for the register `key`. The readiness of new parties leaves no
-    /// durable evidence, and a decision of release 0.4.0 follows no [`FINAL_MARKER`].
+    /// Returns whether `value` is an approved, final and prepared change for the register `key`. A decision of release 0.4.0
+    /// follows no [`FINAL_MARKER`].
     pub(in crate::directory) fn is_plausible_decision(
         &self,
+        registers: &Registers,
         key: &RegisterKey,
         value: &[u8],
     ) -> bool {
-        let is_open = |version| {
+        let version = self.get_next_version().filter(|&version| {
             *key == build_decision_key(version)
                 && self.adopted_chain.get_ancestor(version).is_none()
+        });
+        let is_final = |version, decision: &Decision| {
+            let Signed { signer, value, .. } = &decision.proposal;
+            let next_key = build_proposal_key(version, *signer, value.position.saturating_add(1));
+            !value.requires_evidence
+                || (registers.find_chosen_value(&next_key))
+                    .is_some_and(|value| value[..] == FINAL_MARKER)
         };
-        is_decision_key(key)
-            && self.get_next_version().is_some_and(is_open)
-            && (postcard::from_bytes(value).ok())
-                .and_then(|decision| self.verify_decision(&decision))
-                .is_some_and(|roster| {
-                    self.is_predecessor_retired || roster.get_epoch() == self.roster.get_epoch()
-                })
+        (version.and_then(|version| {
+            let (decision, suffix) = postcard::take_from_bytes(value).ok()?;
+            let roster = is_final(version, &decision).then(|| self.verify_decision(&decision))?;
+            roster.filter(|roster| has_preparations(&decision, roster, suffix))
+        }))
+        .is_some_and(|roster| {
+            self.is_predecessor_retired || roster.get_epoch() == self.roster.get_epoch()
+        })
+    }
+
+    /// Returns whether the proposal of the decided `successor` is known to be one of release 0.4.0.
+    pub(crate) fn may_lack_evidence(&self, registers: &Registers, successor: &Roster) -> bool {
+        read_decision(
+            registers,
+            &build_decision_key(successor.get_epoch_version()),
+        )
+        .is_some_and(|decision: Decision| !decision.proposal.value.requires_evidence)
+    }
+
+    /// Returns whether the register of the next version may have a decision that this party has yet to learn.
+    pub(in crate::directory) fn may_lack_version(&self, registers: &Registers) -> bool {
+        (self.get_next_version()).is_some_and(|version| {
+            registers
+                .find_chosen_value(&build_decision_key(version))
+                .is_some()
+        })
     }
 
     /// An unknown version also needs a final proposal, and a change of the parties this party's own permission.
@@ -72,7 +111,7 @@ impl Members {
         registers: &Registers,
         version: u32,
         known: Option<Roster>,
-        decision: &Decision,
+        (decision, suffix): (&Decision, &[u8]),
     ) -> bool {
         let decided = (self.get_next_version() == Some(version))
             .then(|| self.verify_decision(decision))
@@ -87,6 +126,7 @@ impl Members {
                 let Signed { signer, value, .. } = &decision.proposal;
                 let next_key = build_proposal_key(version, *signer, value.position + 1);
                 self.is_permitted(&roster)
+                    && has_preparations(decision, &roster, suffix)
                     && (registers.get_decision(&next_key))
                         .is_some_and(|value| value[..] == FINAL_MARKER)
             }),

@@ -82,6 +82,7 @@ async fn an_input_is_not_carried_into_a_program_whose_ranges_it_has_not_proven()
                 let terms =
                     Signed::new(&cluster.roster, &cluster.identities[0], MemberId(0), terms);
                 record.terms = Some(Arc::new(terms));
+                cluster.sign_commit(0, &mut request.body);
             }
             vec![packet]
         };

@@ -286,20 +286,6 @@ async fn one_party_cannot_confirm_an_empty_slot() {
     assert_eq!(count_decisions(cluster, 0, group, SLOT_KIND), 0);
 }
 
-/// A known issue: the record of an input has no signature, and a true one can have as few witnesses.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "AlreadySubmitted")]
-async fn a_party_that_the_quorum_needs_cannot_put_a_false_input_into_a_slot() {
-    let cluster = &Cluster::start_default().await;
-    let job = create_open_job(cluster).await;
-    let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
-    cluster.stop_parties([2]);
-    let register = ("jdaily", [SLOT_KIND, 0, 1, 0]);
-    forge_claim(cluster, Claim::Decision, register, SlotValue::Fresh(record));
-    sleep_seconds(10).await;
-    cluster.submit_input(&job, 1, 1).await.unwrap();
-}
-
 #[tokio::test(start_paused = true)]
 async fn empty_slot_that_one_party_claims_after_the_deadline_prevents_no_repair() {
     assert_repair_despite_decision([SLOT_KIND, 0, 1, 0], SlotValue::Closed).await;

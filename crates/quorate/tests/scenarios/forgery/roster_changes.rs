@@ -12,8 +12,8 @@ use super::claimed_values::{CLAIMS, Claim, FIRST_INDEX, forge_claim, spread_clai
 use super::*;
 
 const SIGNATURE_KIND: u8 = 1;
-const PROPOSAL_KIND: u8 = 2;
-const FINAL_MARKER: u8 = 0;
+pub(super) const PROPOSAL_KIND: u8 = 2;
+pub(super) const FINAL_MARKER: u8 = 0;
 
 pub(super) fn build_party_removal(name: &str) -> RosterChange {
     RosterChange {
@@ -113,13 +113,17 @@ async fn start_second_epoch() -> (Cluster, impl Serialize) {
     (cluster, decision)
 }
 
-/// Returns the decision of an approved change that removes the party of bank-04.
+/// Returns the decision of an approved change that removes the party of bank-04, as release 0.4.0 proposed it.
 pub(super) fn build_removal_decision(cluster: &Cluster) -> impl Serialize + use<> {
-    build_decision(cluster, build_party_removal("bank-04"))
+    build_decision(cluster, build_party_removal("bank-04"), false)
 }
 
 /// Returns the decision of `change` as the first proposal of bank-01, with three approvals.
-fn build_decision(cluster: &Cluster, change: RosterChange) -> impl Serialize + use<> {
+pub(super) fn build_decision(
+    cluster: &Cluster,
+    change: RosterChange,
+    requires_evidence: bool,
+) -> impl Serialize + use<> {
     let (roster, identities) = (&cluster.roster, &cluster.identities);
     let approval = RosterApproval {
         fingerprint: (roster.apply_change(change.clone()).unwrap()).get_fingerprint(),
@@ -137,6 +141,7 @@ fn build_decision(cluster: &Cluster, change: RosterChange) -> impl Serialize + u
         parent: roster.get_fingerprint(),
         position: 0,
         change: Some(change),
+        requires_evidence,
     };
     let proposal = Signed::new(roster, &identities[0], MemberId(0), proposal);
     (proposal, approvals)
@@ -171,6 +176,15 @@ async fn no_party_signs_a_decided_change_of_the_parties_before_the_previous_reti
 
 #[tokio::test(start_paused = true)]
 async fn one_party_cannot_decide_a_change_whose_withdrawal_is_confirmed() {
+    assert_withdrawal_holds(None, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_party_that_the_quorum_needs_cannot_decide_a_withdrawn_change() {
+    assert_withdrawal_holds(Some(2), true).await;
+}
+
+async fn assert_withdrawal_holds(stopped_party: Option<usize>, requires_evidence: bool) {
     let keys = Identity::from_secret_bytes(&[1; 32]).get_public_keys();
     let change = RosterChange {
         added_clients: [("auditor".to_owned(), keys)].into(),
@@ -184,12 +198,13 @@ async fn one_party_cannot_decide_a_change_whose_withdrawal_is_confirmed() {
             .await
             .unwrap();
         proposer.withdraw_roster_change(deadline).await.unwrap();
+        cluster.stop_parties(stopped_party);
         // The forger has kept approvals that were in transit.
         forge_claim(
             cluster,
             claim,
             ("m1", FIRST_INDEX),
-            build_decision(cluster, change.clone()),
+            build_decision(cluster, change.clone(), requires_evidence),
         );
         sleep_seconds(40).await;
         assert_eq!(count_decisions(cluster, 0, "m1", 0), 0, "{claim:?}");

@@ -167,12 +167,13 @@ async fn a_proof_may_take_longer_than_the_progress_timeout() {
 }
 
 /// Turns the records that clients propose into those of release 0.3.0.
-fn downgrade_record(mut packet: Packet) -> Vec<Packet> {
-    if let Packet::Request(_, _, request) = &mut packet
+fn downgrade_record(cluster: &Cluster, mut packet: Packet) -> Vec<Packet> {
+    if let Packet::Request(client, _, request) = &mut packet
         && let RequestBody::CommitInput { proposal, .. } = &mut request.body
         && let InputProposal::Input(record) = &mut **proposal
     {
         record.has_skipped_ids = None;
+        cluster.sign_commit(client.member.0.into(), &mut request.body);
     }
     vec![packet]
 }
@@ -196,7 +197,7 @@ async fn inputs_of_an_earlier_release_are_tested_in_further_layers() {
         assert_eq!(program.to_filtered().is_some(), length == 200);
         let mut layer_counts = Vec::new();
         for (name, edit_packet) in [
-            ("new", (|packet| vec![packet]) as fn(_) -> _),
+            ("new", (|_, packet| vec![packet]) as fn(_, _) -> _),
             ("old", downgrade_record),
         ] {
             let parameters =
@@ -206,6 +207,7 @@ async fn inputs_of_an_earlier_release_are_tested_in_further_layers() {
             for bank in &cluster.banks {
                 let values = Vec::from_iter(1..=length as i64);
                 let submission = bank.submit_input(&job, values, false, cluster.get_deadline());
+                let edit_packet = |packet| edit_packet(&cluster, packet);
                 (cluster.run_with_edits(edit_packet, submission).await).unwrap();
             }
             assert_eq!(wait_for_output(&cluster, &job).await, [4 * length as i64]);

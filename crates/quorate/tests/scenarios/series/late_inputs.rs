@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quorate_api::plan::JobFailure;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{InputProposal, RequestBody, ResponseBody};
+use quorate_api::request::{InputProposal, ResponseBody};
 use quorate_client::{
     AmendmentOptions, AuditDocument, ClientError, InputReceipt, InputUsage, Job, JobState,
     ListSource, Series, SubmitOptions, ValueReader,
@@ -333,12 +333,12 @@ async fn a_late_input_beyond_the_maximum_age_is_refused_and_blocks_no_amendment(
 
     for missed_occurrence in [0, 2] {
         record.missed_occurrence = Some(missed_occurrence);
-        let request = RequestBody::CommitInput {
-            job: next_id.clone(),
-            position: 1,
-            proposal: Box::new(InputProposal::Input(record.clone())),
-            reports_holding: false,
-        };
+        let request = cluster.build_commit(
+            LATE_BANK,
+            (next_id.clone(), 1),
+            InputProposal::Input(record.clone()),
+            false,
+        );
         let response = cluster.send_request(LATE_BANK, request).await;
         assert!(matches!(
             response,

@@ -46,18 +46,14 @@ async fn a_party_refuses_a_late_input_that_is_older_than_the_saved_or_carried_on
     let receipt = cluster.submit_input(&job, LATE_BANK, 300).await.unwrap();
     for (occurrence, position) in [(2, 1), (3, 0)] {
         let target = wait_for_occurrence(cluster, &series, occurrence).await;
-        let request = RequestBody::CommitInput {
-            job: target.get_id(),
-            position,
-            proposal: Box::new(InputProposal::Input(InputRecord {
-                occurrence: Some(occurrence),
-                missed_occurrence: Some(1),
-                terms: None,
-                committed_at: cluster.lock_world().now,
-                ..receipt.record.clone()
-            })),
-            reports_holding: true,
-        };
+        let proposal = InputProposal::Input(InputRecord {
+            occurrence: Some(occurrence),
+            missed_occurrence: Some(1),
+            terms: None,
+            committed_at: cluster.lock_world().now,
+            ..receipt.record.clone()
+        });
+        let request = cluster.build_commit(LATE_BANK, (target.get_id(), position), proposal, true);
         let response = cluster.send_request(LATE_BANK, request).await;
         assert!(
             matches!(&response, ResponseBody::Refused(Refusal::NewerInput(id)) if *id == job.get_id()),
