@@ -13,3 +13,7 @@ The model `activation.rs` already had this rule: only a store that could vote co
 `a_store_is_new_until_its_first_commit_and_not_after_its_loss` and `a_store_is_not_new_beside_another_of_its_epoch_or_a_later_one`.
 
 **Cost.** None.
+
+**Follow-up.** With the kill just after the opening, on a loaded host, the finder's script still stalled in 8 of 55 trials, and in none of 40 after this change. The proof is written one commit before the damage flag ends, and a nonce in a damaged store is void.
+A store now also counts as new while it has only that proof, and `party.state` counts no later commit: `a_store_is_new_between_its_first_mark_and_the_end_of_its_damage_flag`.
+A plain nonce does not qualify, since the replacement of a lost store writes one too. The simulator's disk lacks this case.

@@ -34,7 +34,7 @@ pub struct StoredState {
     pub condition: DiskCondition,
     /// Greater than that of every earlier start of this party. Kept outside the data directory.
     pub incarnation: u64,
-    /// Whether the store has no commit, and the state file counts none for its epoch and names no later store.
+    /// Whether the store has at most the mark of a first store, and the state file counts no other commit for its epoch and names no later store.
     pub is_new: bool,
     /// All records whose checksum is valid.
     pub records: BTreeMap<RecordKey, Bytes>,

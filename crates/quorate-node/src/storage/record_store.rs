@@ -20,6 +20,7 @@ use quorate_component::storage::{
     BOOTSTRAP_KEY, COPIED_STATE_KEY, DiskCondition, StoredState, UNCHECKED_FILES_KEY,
     UNSYNCED_COPY_KEY,
 };
+use quorate_protocol::host::has_only_first_mark;
 
 use super::blob_files::get_snapshot_directory;
 use super::data_stamp::{DataStamp, DirectoryId, SnapshotListing};
@@ -131,9 +132,13 @@ impl RecordStore {
 
         let is_new = loaded.is_none() && log.get_position() == LogPosition::default();
         // The counter never falls, and a damaged store syncs it before it acknowledges a commit.
-        let is_unwritten = state.position == LogPosition::default()
+        // The damage flag ends with a later commit than the mark, and the store announces nothing before that.
+        let is_only_marked = state.is_damaged
+            && state.position == log.get_position()
+            && has_only_first_mark(&records);
+        let is_unwritten = (state.position == LogPosition::default() || is_only_marked)
             && (slots.iter())
-                .all(|slot| slot.store == owner.store && slot.state.position == state.position);
+                .all(|slot| slot.store == owner.store && slot.state.position <= state.position);
         let stored = StoredState {
             is_new: if is_latest { is_new } else { is_unwritten },
             condition: if state.is_damaged {

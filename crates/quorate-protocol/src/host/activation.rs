@@ -69,6 +69,12 @@ pub fn is_store_active(records: &BTreeMap<RecordKey, Bytes>) -> bool {
     records.get(&STATE_KEY[..]) == Some(&StoreState::Active.encode_record().1)
 }
 
+/// Returns whether `records` consist of the mark of a store that was provably its party's first one.
+pub fn has_only_first_mark(records: &BTreeMap<RecordKey, Bytes>) -> bool {
+    let state = (records.get(&STATE_KEY[..])).and_then(|value| postcard::from_bytes(value).ok());
+    records.len() == 1 && matches!(state, Some(StoreState::First(_)))
+}
+
 /// Returns whether `records` are from after the old parties signed the retirement of the previous epoch.
 /// An earlier store may lack the inputs and results of that epoch, even if it is active.
 pub fn has_stored_retirement(records: BTreeMap<RecordKey, Bytes>) -> bool {

@@ -30,7 +30,8 @@ use rand::Rng;
 
 use self::activation::{Activation, WRITE_ID, build_recovery_end, precedes_later_epochs};
 pub use self::activation::{
-    has_stored_retirement, has_stored_seal, is_from_after_retirement, is_store_active,
+    has_only_first_mark, has_stored_retirement, has_stored_seal, is_from_after_retirement,
+    is_store_active,
 };
 pub use self::chain::{Chain, ChainUpdate};
 pub use self::confirmations::ChainAnswer;

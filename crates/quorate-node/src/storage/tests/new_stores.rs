@@ -47,3 +47,27 @@ fn a_store_is_not_new_beside_another_of_its_epoch_or_a_later_one() {
         assert!(!open_store(disk, 1, 1).1, "epoch_version={epoch_version}");
     }
 }
+
+#[test]
+fn a_store_is_new_between_its_first_mark_and_the_end_of_its_damage_flag() {
+    // The variants `Pending` and `First` of the store's state, with a nonce.
+    for (variant, expected) in [(0, false), (3, true)] {
+        let disk = &Disk::new();
+        let value = Bytes::from([[variant].as_slice(), &[9; 32]].concat());
+        let changes = vec![([b'h', 1].into(), Some(value))];
+        let (mut store, _) = open_store(disk, 1, 1);
+        store.commit_changes(changes.clone(), false).unwrap();
+        drop(store);
+        let log_path = disk.root.path().join("epochs/1/records.log");
+        let backup = std::fs::read(&log_path).unwrap();
+        let (mut store, is_new) = open_store(disk, 1, 1);
+        assert_eq!(is_new, expected, "variant={variant}");
+
+        store.commit_changes(changes, true).unwrap();
+        drop(store);
+        std::fs::write(&log_path, backup).unwrap();
+        for _ in 0..2 {
+            assert!(!open_store(disk, 1, 1).1, "the backup counts as new");
+        }
+    }
+}
