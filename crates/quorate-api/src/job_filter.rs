@@ -22,8 +22,7 @@ pub struct JobFilter {
     pub after: Option<(Timestamp, JobId)>,
     /// The size of the page, if it is below [`crate::limits::MAX_LISTED_JOB_COUNT`].
     pub max_count: Option<usize>,
-    /// Only the jobs that had not ended at this time, and whose creation may have been decided after their
-    /// opening time: single jobs, and the occurrences that opened before the first of their series ended.
+    /// Only the jobs that had not ended at this time.
     pub backdated_ends_since: Option<Timestamp>,
 }
 

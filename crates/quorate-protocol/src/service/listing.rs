@@ -16,7 +16,7 @@ use super::status::{
     build_archived_view, build_queued_view, build_view, is_progress_unknown, may_be_outdated,
 };
 use crate::context::Context;
-use crate::directory::{Directory, Job};
+use crate::directory::Job;
 use crate::runs::{Resources, Runs};
 
 /// The monotonic times of the first and of the last copy of each request whose page has inherited jobs.
@@ -111,22 +111,15 @@ fn list_jobs(
                 StateFilter::Finished | StateFilter::Collecting => false,
             }
     };
-    let mut last_numbers = BTreeMap::new();
-    let mut may_be_backdated = |id: &JobId| {
-        id.get_occurrence().is_none()
-            || id.get_occurrence()
-                <= *(last_numbers.entry(id.with_occurrence(None)))
-                    .or_insert_with(|| find_last_backdated_number(context, directory, id))
-    };
     let has_ended_earlier =
         |time: Option<Timestamp>| time.is_some() && time < filter.backdated_ends_since;
     let ids = (directory.iter_page(filter))
-        .filter(|id| filter.backdated_ends_since.is_none() || may_be_backdated(id));
+        .filter(|id| !has_ended_earlier(directory.get_archive().get_end_time(id)));
     // A set has failed if any report has, and the others have results.
     let views = ids.filter_map(|id| {
         if let Some(entry) = directory.get_archive().get_entry(id) {
             let has_failed = entry.failure.is_some() && entry.list_results().is_empty();
-            return (is_listed(true, has_failed, true) && !has_ended_earlier(Some(entry.ended_at)))
+            return is_listed(true, has_failed, true)
                 .then(|| build_archived_view(context, resources, id, entry));
         }
         let job = directory.get_job(id)?;
@@ -150,18 +143,4 @@ fn list_jobs(
         (Reverse(left.opened_at), &left.id) < (Reverse(right.opened_at), &right.id)
     });
     views.take(max_count).collect()
-}
-
-/// Returns the occurrence number up to which the series of `id` may have been decided only after the
-/// occurrence's opening time. The series existed when its first occurrence ended.
-fn find_last_backdated_number(context: &Context, directory: &Directory, id: &JobId) -> Option<u32> {
-    let first_id = id.with_occurrence(Some(1));
-    directory.check_not_deleted(&first_id).ok()?;
-    let ended_at = (directory.get_archive().get_entry(&first_id))
-        .map(|entry| entry.ended_at)
-        .or_else(|| directory.find_end_time(context, directory.get_job(&first_id)?));
-    match ended_at {
-        Some(time) => directory.get_definition(id)?.value.find_occurrence(time),
-        None => Some(u32::MAX),
-    }
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::Closing;
 use quorate_types::ids::PlanDigest;
+use quorate_types::time::Timestamp;
 
 pub(crate) use self::entry::{ArchiveEntry, EntryDetails, JobRecord, PlanSummary};
 pub(super) use self::entry::{decode_versioned, encode_versioned, find_encoding};
@@ -18,8 +19,8 @@ pub(super) use self::loads::ArchiveLoads;
 /// The index of the archived jobs.
 #[derive(Default)]
 pub(crate) struct Archive {
-    /// The encoded entries, which share their memory with the registers.
-    entries: BTreeMap<JobId, Bytes>,
+    /// The encoded entries, which share their memory with the registers, and their end times.
+    entries: BTreeMap<JobId, (Bytes, Timestamp)>,
     /// By the prefix of a plan digest.
     jobs_by_result: BTreeMap<u64, JobId>,
     /// By the same prefix, the key epoch of each result that may exist only as a masked snapshot.
@@ -34,7 +35,7 @@ impl Archive {
     /// Adds the job `id`, and returns its entry if `data` decodes.
     pub(super) fn insert_job(&mut self, id: &JobId, data: Bytes) -> Option<ArchiveEntry> {
         let entry = ArchiveEntry::decode_bytes(&data)?;
-        self.entries.insert(id.clone(), data);
+        self.entries.insert(id.clone(), (data, entry.ended_at));
         for plan in entry.list_results() {
             self.jobs_by_result.insert(plan.0.to_prefix(), id.clone());
             if let Closing::Run { key_epoch, .. } = entry.closing
@@ -47,7 +48,7 @@ impl Archive {
     }
 
     pub(super) fn remove_job(&mut self, id: &JobId) -> Option<ArchiveEntry> {
-        let entry = ArchiveEntry::decode_bytes(&self.entries.remove(id)?)?;
+        let entry = ArchiveEntry::decode_bytes(&self.entries.remove(id)?.0)?;
         for plan in entry.list_results() {
             self.jobs_by_result.remove(&plan.0.to_prefix());
             self.release_key_epoch(plan);
@@ -70,7 +71,12 @@ impl Archive {
 
     /// Returns the entry of the job `id`, or of the set of the report `id`.
     pub(crate) fn get_entry(&self, id: &JobId) -> Option<ArchiveEntry> {
-        ArchiveEntry::decode_bytes(self.entries.get(&id.with_report(None))?)
+        ArchiveEntry::decode_bytes(&self.entries.get(&id.with_report(None))?.0)
+    }
+
+    /// Returns [`ArchiveEntry::ended_at`] without decoding the entry.
+    pub(crate) fn get_end_time(&self, id: &JobId) -> Option<Timestamp> {
+        Some(self.entries.get(&id.with_report(None))?.1)
     }
 
     /// Returns the job or the set that has a result of `plan`.

@@ -1,4 +1,4 @@
-//! A creation that is decided after the export of the period in which its job opens.
+//! A job that is created, or ends, after the export of the period in which it opens.
 
 use std::time::Duration;
 
@@ -70,6 +70,31 @@ async fn a_job_whose_creation_is_decided_after_an_export_is_in_the_next_one() {
         cluster.wait_for_result(&job).await.unwrap();
         let (until, ids) = export_results(cluster, until).await;
         assert_eq!(ids, [expected_id]);
+        assert_eq!(export_results(cluster, until).await.1, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_occurrence_that_is_open_during_an_export_is_in_the_next_one() {
+    // The occurrence is archived only after the longer delay.
+    for delay_seconds in [1, 600] {
+        let cluster = &Cluster::start_default().await;
+        let since = format_time(cluster.desk.get_wall_time());
+        let (mut parameters, period) = (build_parameters("hourly"), Duration::from_secs(3600));
+        let series = Series::new(period, period).with_start_at_creation();
+        (parameters.series, parameters.deadline) = (Some(series), period);
+        let first = cluster.create_job(&parameters).await.unwrap();
+        cluster.submit_inputs(&first, 0..4, 1).await;
+        cluster.wait_for_result(&first).await.unwrap();
+        sleep_seconds(3610).await;
+        let (until, ids) = export_results(cluster, since).await;
+        assert_eq!(ids, ["hourly@1"]);
+        let second = first.with_occurrence(2).unwrap();
+        cluster.submit_inputs(&second, 0..4, 2).await;
+        cluster.wait_for_result(&second).await.unwrap();
+        sleep_seconds(delay_seconds).await;
+        let (until, ids) = export_results(cluster, until).await;
+        assert_eq!(ids, ["hourly@2"]);
         assert_eq!(export_results(cluster, until).await.1, [""; 0]);
     }
 }
