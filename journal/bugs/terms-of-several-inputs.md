@@ -20,3 +20,8 @@ and was dropped if it stated no scale.
 **Tests.** `crates/quorate-files/tests/exports/input_subjects.rs`. One earlier case, `loan_unit` = `EUR k` beside `swap_unit` = `EUR`, expected a refusal and now expects the exact amount.
 
 **Cost.** One more pass over the file for each input that takes its own column.
+
+**Follow-up.** A model that tried to break this fix found two regressions in the main report, neither of which was in a release. `debit_credit` beside `credit_exposure` lost its word `credit` and was ignored,
+and `market_currency` beside `market_value` was refused. A heading now loses the amounts' words only if the rest names a sign, and a report needs its whole heading before `currency`.
+It also found further forms that were ignored: `Loans EUR k`, units before their subjects, a footnote, a row of units, `swap_sign` beside an assigned `sign`, and `short` under `--negative C`.
+`no_form_of_a_statement_about_one_input_is_ignored` has them. A title in any other form still counts as one about all inputs.

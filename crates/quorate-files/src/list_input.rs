@@ -187,6 +187,24 @@ impl<'a> InputTarget<'a> {
                 Exposures::parse_column(&file_name, source, &column_options, place_count)?;
             exposures.check_qualifiers(self.currency, self.as_of)?;
             let (values, skipped_ids) = column.convert_amounts(&exposures, list)?;
+            for (name, own_heading) in
+                list_second_columns(heading, &column_options, exposures.get_layout())
+            {
+                let mut own_options = column_options.clone();
+                own_options.replace_heading(name, own_heading);
+                (own_options.column.get_or_insert_default()).extend([",", name, "="]);
+                let other = Exposures::parse_column(&file_name, source, &own_options, place_count)?;
+                if column.convert_amounts(&other, list)?.0 != values {
+                    let assigned = column_options.find_heading(name).unwrap_or_default();
+                    let cause = format!(
+                        "{assigned:?} and {own_heading:?} disagree; add {name}= to ignore the latter"
+                    );
+                    return Err(
+                        LineError::from(FileErrorKind::InvalidOption("column", cause))
+                            .attach_file(&file_name),
+                    );
+                }
+            }
             Ok((values, Some((exposures, skipped_ids))))
         };
         let (mut result, mut summary) = (ProgramInput::default(), ColumnSummary::default());
@@ -354,6 +372,26 @@ fn assign_own_columns(
         }
     }
     Ok(options)
+}
+
+/// Returns the columns such as `swap_sign` of the amounts under `heading`, where `options` assign one such as `sign` to all inputs.
+fn list_second_columns<'a>(
+    heading: &str,
+    options: &InputOptions,
+    layout: &'a TableLayout,
+) -> Vec<(&'static str, &'a str)> {
+    let subject = options.input_subjects.get_subject(heading);
+    let find_column = |name| {
+        let assigned = options
+            .find_heading(name)
+            .filter(|_| subject.has_other_inputs() && !options.is_dismissed(name))?;
+        let is_second = |other: &&String| {
+            (subject.remove_from(other))
+                .is_some_and(|rest| matches_column(&rest.concat(), &assigned))
+        };
+        Some((name, &**layout.ignored_columns.iter().find(is_second)?))
+    };
+    Vec::from_iter(["scale", "sign"].into_iter().filter_map(find_column))
 }
 
 fn check_distinct_headings(columns: &[InputColumn]) -> Result<(), FileErrorKind> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::scale::Scale;
+use crate::scale::{Scale, is_currency};
 use crate::stated_currencies::list_heading_currencies;
 use crate::table::cell::{MAX_EXAMINED_BYTES, iter_words};
 
@@ -29,14 +29,22 @@ impl Clause<'_> {
     }
 }
 
-/// Returns the clauses of `title`. Each ends where the subjects of the next begin.
-pub(super) fn split_clauses(title: &str) -> Vec<Clause<'_>> {
+/// Returns the clauses of `title`. Each ends where the subjects of the next begin. With
+/// `has_several_inputs`, a currency needs no separator, as in `Loans EUR k`.
+pub(super) fn split_clauses(title: &str, has_several_inputs: bool) -> Vec<Clause<'_>> {
     if title.len() > MAX_EXAMINED_BYTES {
         return Vec::new();
     }
     let (mut starts, mut offset) = (Vec::<[usize; 2]>::new(), 0);
     let mut term_end = None;
-    while let Some(separator) = find_marker(title, offset, &SEPARATORS) {
+    let find_separator = |offset| {
+        let space = find_currency_space(title, offset).filter(|_| has_several_inputs);
+        (find_marker(title, offset, &SEPARATORS)
+            .into_iter()
+            .chain(space))
+        .min_by_key(|range| range.start)
+    };
+    while let Some(separator) = find_separator(offset) {
         offset = separator.end;
         let markers = [&SEPARATORS[..], &BOUNDARIES].concat();
         let end = find_marker(title, offset, &markers).map_or(title.len(), |marker| marker.start);
@@ -72,6 +80,21 @@ fn is_term(text: &str) -> bool {
     Scale::parse_text(text.trim()).is_some()
         || Scale::find_statement(&format!("in {text}")).is_some()
         || !list_heading_currencies(&format!("({first_word})")).is_empty()
+}
+
+/// Returns the first space from `offset` on that precedes a currency.
+fn find_currency_space(title: &str, offset: usize) -> Option<Range<usize>> {
+    let mut indices = title[offset..]
+        .match_indices(' ')
+        .map(|(index, _)| offset + index);
+    let index = indices.find(|index| {
+        let word = title[index + 1..]
+            .split([' ', ',', ';'])
+            .next()
+            .unwrap_or_default();
+        is_currency(&word.to_lowercase())
+    })?;
+    Some(index..index + 1)
 }
 
 fn split_phrases(mut text: &str) -> Vec<&str> {

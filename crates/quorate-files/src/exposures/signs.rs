@@ -75,25 +75,12 @@ pub(super) fn check_sign_column(
     if has_word(OTHER_HEADINGS) {
         return Ok(());
     }
+    let whole_name = String::from_iter(iter_words(&heading));
     // `loan_dc` is the `dc` of the loans, and `loan_cd` their code.
-    let name = (subject
-        .remove_from(&column.heading)
-        .map(|rest| rest.concat()))
-    .filter(|rest| !rest.is_empty() && rest != "cd")
-    .unwrap_or_else(|| String::from_iter(iter_words(&heading)));
-    let has_name = |names: &str| {
-        let is_affix = |text: &str| {
-            text.is_empty()
-                || contains_word(INDICATOR_HEADINGS, text)
-                || contains_word(AFFIXES, text)
-        };
-        // `cd` after another word abbreviates `code`.
-        names.split(' ').any(|part| {
-            name.split_once(part).is_some_and(|(prefix, suffix)| {
-                is_affix(prefix) && is_affix(suffix) && (part != "cd" || prefix.is_empty())
-            })
-        })
-    };
+    let rest = (subject.remove_from(&column.heading)).map(|rest| rest.concat());
+    let is_own_name = |rest: &String| rest != "cd" && is_sign_name(rest);
+    let name = (rest.filter(is_own_name)).unwrap_or(whole_name);
+    let has_name = |names| contains_name(names, &name);
     let is_german = has_name(GERMAN_HEADINGS);
     let has_sign_heading = is_german || has_name(SIGN_HEADINGS) || heading == "+/-";
     let has_indicator_heading = has_word(INDICATOR_HEADINGS);
@@ -199,6 +186,26 @@ pub(super) fn check_sign_column(
     Err(build_error(&value.text, value.first_line))
 }
 
+/// Returns whether `name`, a heading without its separators, is one of `names` with any affixes.
+fn contains_name(names: &str, name: &str) -> bool {
+    let is_affix = |text: &str| {
+        text.is_empty() || contains_word(INDICATOR_HEADINGS, text) || contains_word(AFFIXES, text)
+    };
+    // `cd` after another word abbreviates `code`.
+    names.split(' ').any(|part| {
+        name.split_once(part).is_some_and(|(prefix, suffix)| {
+            is_affix(prefix) && is_affix(suffix) && (part != "cd" || prefix.is_empty())
+        })
+    })
+}
+
+/// Returns whether `name`, a heading without its separators, names a sign.
+pub(super) fn is_sign_name(name: &str) -> bool {
+    contains_name(SIGN_HEADINGS, name)
+        || contains_name(GERMAN_HEADINGS, name)
+        || contains_word(EXPLICIT_HEADINGS, name)
+}
+
 /// Refuses a cell format that displays a positive amount as a negative one.
 pub(super) fn refuse_format_sign(formats: &AmountFormats) -> Result<(), LineError> {
     (formats.negation.clone()).map_or(Ok(()), |(line, code)| {
@@ -241,6 +248,23 @@ fn is_same_sign(first: &str, second: &str) -> bool {
         .any(|spellings| is_spelling(spellings, first) && is_spelling(spellings, second))
 }
 
+/// Returns whether `value` is a word for a negative sign in another notation than `negative_text`, as `short` is beside `C`.
+fn is_other_negative_word(negative_text: &str, value: &str) -> bool {
+    let list_notations = |text| {
+        (NOTATIONS.iter()).filter(move |sides| sides.iter().any(|side| is_spelling(side, text)))
+    };
+    value
+        .chars()
+        .filter(|character| character.is_alphabetic())
+        .count()
+        > 1
+        && NOTATIONS
+            .iter()
+            .any(|[_, negative]| is_spelling(negative, value))
+        && list_notations(negative_text).next().is_some()
+        && list_notations(negative_text).all(|sides| !is_spelling(sides[1], value))
+}
+
 /// Reads the column that the option `column` assigns to `sign`.
 pub(super) struct SignReader {
     /// The normalized option `negative`. Without it, the column has plus and minus signs.
@@ -268,7 +292,9 @@ impl SignReader {
             Some(negative_text) if *negative_text == value => Ok(true),
             Some(_) if self.positive_text.as_ref() == Some(&value) => Ok(false),
             Some(negative_text)
-                if self.positive_text.is_none() && !is_same_sign(negative_text, &value) =>
+                if self.positive_text.is_none()
+                    && !is_same_sign(negative_text, &value)
+                    && !is_other_negative_word(negative_text, &value) =>
             {
                 self.positive_text = Some(value);
                 Ok(false)

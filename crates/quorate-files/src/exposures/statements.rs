@@ -16,6 +16,9 @@ use crate::table::{OutsideRow, RowLocation, TableSummary, matches_column};
 /// The words by which a text refers to all amounts of its table.
 const GENERAL_WORDS: &str = "amount amounts exposure exposures values figures";
 
+/// So many notes are kept whatever their meanings, since each may name another input.
+const MAX_SIMILAR_NOTE_COUNT: usize = 16;
+
 /// What a [`Statement`] is about.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Scope {
@@ -61,6 +64,8 @@ pub(super) struct Statement {
     is_partial: bool,
     /// The unit 1 that it states for these amounts, among those of several inputs.
     pub(super) plain_unit: Option<PlainUnit>,
+    /// Whether it names these amounts among others, with several scales of which any may be theirs.
+    pub(super) is_ambiguous: bool,
 }
 
 /// How a text says that the amounts of one input have no scale.
@@ -96,6 +101,7 @@ impl Statement {
             currencies,
             is_partial,
             plain_unit: None,
+            is_ambiguous: false,
         }
     }
 
@@ -128,7 +134,8 @@ impl Statement {
     /// Narrows a title to its clauses about `subject`, or else to those that are about no other input.
     fn select_clauses(&mut self, subject: &Subject<'_>) {
         let (own_clauses, other_clauses): (Vec<Clause>, _) =
-            (split_clauses(&self.text).into_iter()).partition(|clause| subject.is_named_in(clause));
+            (split_clauses(&self.text, subject.has_other_inputs()).into_iter())
+                .partition(|clause| subject.is_named_in(clause));
         let own_scales = Vec::from_iter(
             (own_clauses.iter())
                 .flat_map(|clause| Scale::list_statements(&self.text[clause.range.clone()])),
@@ -142,6 +149,11 @@ impl Statement {
         if !own_scales.is_empty() {
             (self.scope, self.scales) = (Scope::Column, own_scales);
         } else if !general_scales.is_empty() {
+            self.is_ambiguous = subject.has_other_inputs()
+                && subject.remove_from(&general_text).is_some()
+                && general_scales
+                    .iter()
+                    .any(|&scale| scale != general_scales[0]);
             self.scales = general_scales;
         } else if !self.scales.is_empty() {
             // `Loan amounts in EUR m` is not about a program's other inputs.
@@ -182,7 +194,7 @@ impl Statement {
     }
 }
 
-/// The rows of a table that only state a scale. Of those with the same meaning it keeps the first.
+/// The rows of a table that only state a scale. Of those with the same meaning it keeps the first few.
 #[derive(Default)]
 pub(super) struct Notes {
     statements: Vec<Statement>,
@@ -194,7 +206,11 @@ pub(super) struct Notes {
 impl Notes {
     pub(super) fn add_note(&mut self, line: usize, text: &str) {
         let note = Statement::from_title(Some(line), text);
-        if (self.meanings).insert((note.scope, note.scales.clone(), note.currencies.clone())) {
+        let is_new_text = self.statements.len() < MAX_SIMILAR_NOTE_COUNT
+            && self.statements.iter().all(|other| other.text != text);
+        if (self.meanings).insert((note.scope, note.scales.clone(), note.currencies.clone()))
+            || is_new_text
+        {
             self.statements.push(note);
         }
     }
@@ -246,8 +262,12 @@ pub(super) fn list_statements<const N: usize>(
         scales: vec![unit.scale],
         ..Statement::new(Some(unit.line), &unit.text, Scope::Format)
     });
-    for note in &mut notes.statements[..notes.section_count] {
-        note.scope = Scope::Rows;
+    for (index, note) in notes.statements.iter_mut().enumerate() {
+        if index < notes.section_count {
+            note.scope = Scope::Rows;
+        } else if subject.has_other_inputs() {
+            note.select_clauses(subject);
+        }
     }
     let sheet_name = summary.layout.sheet.as_ref();
     let mut statements = Vec::from_iter(
@@ -271,12 +291,18 @@ fn add_other_tables(statements: &mut Vec<Statement>, titles: impl Iterator<Item 
     let has_scale = (statements.iter()).any(|statement| !statement.scales.is_empty());
     let has_currency =
         (statements.iter()).any(|statement| statement.has_currency() && !statement.is_partial);
+    let has_plain_unit = statements.iter().any(|statement| {
+        (split_clauses(&statement.text, true).iter()).any(|clause| {
+            clause.is_unscaled()
+                && PlainUnit::classify_text(clause.predicate) == PlainUnit::Explicit
+        })
+    });
     for mut title in titles {
         if has_scale && title.scope != Scope::Column {
             title.scales.clear();
         }
         // `Amounts in EUR` differs from another sheet's `Amounts in EUR k`.
-        if has_currency && title.has_currency() && !title.scales.is_empty() {
+        if (has_plain_unit || has_currency && title.has_currency()) && !title.scales.is_empty() {
             title.plain_unit = Some(PlainUnit::Explicit);
         }
         statements.push(title);
@@ -290,10 +316,14 @@ fn remove_other_columns(
     columns: &[OtherColumn],
 ) {
     let has_unscaled_title = statements.iter().any(|statement| {
-        (split_clauses(&statement.text).iter())
+        (split_clauses(&statement.text, subject.has_other_inputs()).iter())
             .any(|clause| subject.is_named_in(clause) && clause.is_unscaled())
     });
-    let names_other_column = |statement: &Statement| match &split_clauses(&statement.text)[..] {
+    let names_other_column = |statement: &Statement| match &split_clauses(
+        &statement.text,
+        subject.has_other_inputs(),
+    )[..]
+    {
         [clause] => {
             !subject.names_any_input(clause)
                 && (clause.phrases.iter()).all(|phrase| {
@@ -352,6 +382,10 @@ fn list_row_statements(
         } else if has_only_units {
             if texts.len() > 1 {
                 statement.scope = Scope::Column;
+            }
+            let has_scale = |text: &&str| Scale::parse_text(text) != Some(Scale::ONE);
+            if subject.has_other_inputs() && !has_scale(&&**text) && texts.iter().any(has_scale) {
+                statement.plain_unit = Some(PlainUnit::Explicit);
             }
             if statement.currencies.is_empty() {
                 (statement.currencies, statement.is_partial) =

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use super::clauses::Clause;
+use super::signs::is_sign_name;
 use crate::scale::AMOUNT_WORDS;
 use crate::table::cell::{contains_word, iter_words, normalize_heading};
 use crate::table::matches_column;
@@ -65,7 +66,10 @@ impl InputSubjects {
     pub(crate) fn find_owner(&self, heading: &str) -> Option<(Subject<'_>, Vec<String>)> {
         iter_subjects(&self.0).find_map(|subject| {
             let rest = subject.remove_from(heading)?;
-            Some((subject, rest))
+            // The `credit` of `debit_credit` names no input.
+            let is_part_of_sign =
+                is_sign_name(&list_words(heading).concat()) && !is_sign_name(&rest.concat());
+            (!is_part_of_sign).then_some((subject, rest))
         })
     }
 }

@@ -195,10 +195,11 @@ impl UnitReader {
             return Ok(UnitSource::Table);
         }
         let is_applied = |statement: &&Statement| {
-            statement.scales.iter().any(|scale| match self.scale {
-                Some(applied) => applied == *scale,
-                None => !self.has_unstated_row && self.row_scales.contains(scale),
-            })
+            !statement.is_ambiguous
+                && statement.scales.iter().any(|scale| match self.scale {
+                    Some(applied) => applied == *scale,
+                    None => !self.has_unstated_row && self.row_scales.contains(scale),
+                })
         };
         let applied_scopes =
             (statements.iter().filter(is_applied)).map(|statement| statement.scope);
@@ -306,12 +307,14 @@ fn is_subject_scale_heading(heading: &str, subject: &Subject<'_>) -> bool {
         || is_scale_heading(heading, subject.get_input_name())
 }
 
-/// Returns whether `heading` is like `loan_ccy` for the `subject` `loan_amount`.
+/// Returns whether `heading` is like `loan_ccy` for the `subject` `loan`, or among several inputs for `loan_amount`.
 pub(crate) fn is_subject_currency_heading(heading: &str, subject: &Subject<'_>) -> bool {
     is_own_currency_heading(heading, subject.get_heading())
-        || subject
-            .remove_from(heading)
-            .is_some_and(|rest| rest.is_empty())
+        || is_own_currency_heading(heading, subject.get_input_name())
+        || subject.has_other_inputs()
+            && subject
+                .remove_from(heading)
+                .is_some_and(|rest| rest.is_empty())
             && (iter_words(&normalize_heading(heading)).last())
                 .is_some_and(|word| contains_word("currency ccy", word))
 }

@@ -244,6 +244,10 @@ fn each_sheet_has_its_own_unit_and_currency() {
         ("1000|A|Amounts in thousands|B|Amounts in EUR", "[2000]"),
         ("1000|Loans in EUR k||Swaps in EUR k|", "[2000]"),
         ("1000|Loans||Swaps|", "[2000]"),
+        (
+            "1000|A|Amounts in EUR thousands|B|Amounts in units",
+            PARTIAL_SCALE,
+        ),
     ];
     assert_cases(&cases, |case| {
         let (parts, mut workbook) = (Vec::from_iter(case.split('|')), Workbook::new());
@@ -268,6 +272,19 @@ fn a_column_of_signs_may_be_named_after_the_amounts_of_a_report() {
         ("MtM,MtM D/C\nA,5,D\nB,7,C", "--column sign="),
         ("Saldo,Saldo S/H\nA,5,S\nB,7,H", "--column sign="),
         ("EAD,EAD_sign\nA,5,1\nB,-7,-1", "[A 5.00, B -7.00]"),
+        (
+            "credit_exposure,debit_credit\nA,5,D\nB,7,C",
+            "--column sign=debit_credit",
+        ),
+        (
+            "credit_amount,credit_debit_code\nA,5,1\nB,7,-1",
+            "--column sign=",
+        ),
+        (
+            "market_value,currency,market_currency\nA,5,EUR,USD\nB,7,EUR,GBP",
+            "[A 5.00, B 7.00]",
+        ),
+        ("book_value,book_ccy\nA,5,USD\nB,7,USD", "[A 5.00, B 7.00]"),
         ("EAD,EAD_class\nA,5,D\nB,7,C", "[A 5.00, B 7.00]"),
     ];
     assert_cases(&cases, |text| {
@@ -318,4 +335,70 @@ fn a_list_may_describe_its_limits_in_words_of_signs() {
         quorate_files::ListFile::parse_table("list", source, &InputOptions::default(), definitions)
             .map_or_else(|error| error.to_string(), |_| accepted.into())
     });
+}
+
+#[test]
+fn no_form_of_a_statement_about_one_input_is_ignored() {
+    let disagreement = "disagree";
+    assert_swaps(
+        ("loan", &[]),
+        &[
+            (
+                "sign=sign|ID,loan,swap,sign,swap_sign\nA,1,2,-,+\nA,3,4,+,-",
+                disagreement,
+            ),
+            (
+                "sign=sign|ID,loan,swap,sign,swap_sign\nA,1,2,-,-\nA,3,4,+,+",
+                "[2]",
+            ),
+            (
+                "scale=unit|ID,loan,swap,unit,swap_unit\nA,1,2,EUR k,EUR",
+                disagreement,
+            ),
+            (
+                "scale=unit|ID,loan,swap,unit,swap_unit\nA,1,2,EUR k,EUR k",
+                "[2000]",
+            ),
+            (
+                "sign=loan_side|ID,loan,loan_side,swap,swap_side\nA,1,Cr,2,short",
+                "short",
+            ),
+            (
+                "1000|ID,loan,swap\nA,1,2\nLoan amounts in EUR thousands",
+                PARTIAL_SCALE,
+            ),
+            (
+                "1000|ID,loan,swap\nA,1,2\nLoan amounts in EUR k\nSwap amounts in EUR k",
+                "[2000]",
+            ),
+        ],
+    );
+    assert_swaps(
+        ("credit", &[]),
+        &[
+            (
+                "1|ID,credit,swap,debit_credit\nA,1,2,D\nA,3,4,C",
+                "--column sign=debit_credit",
+            ),
+            (
+                "sign=debit_credit|ID,credit,swap,debit_credit\nA,1,2,Cr",
+                "[-2]",
+            ),
+        ],
+    );
+    assert_titles(
+        "loan",
+        &[
+            ("Loans EUR k, swaps EUR m", "swaps EUR m"),
+            ("Loans EUR k; swaps EUR", PARTIAL_SCALE),
+            ("Loans EUR k, swaps EUR k", "[2000]"),
+            ("Loans and swaps EUR thousands", "[2000]"),
+            (
+                "EUR thousands (loans), EUR millions (swaps)",
+                "EUR millions (swaps)",
+            ),
+            ("Amounts in EUR thousands\n,EUR k,EUR", PARTIAL_SCALE),
+            ("Amounts in thousands\n,EUR,EUR", "[2000]"),
+        ],
+    );
 }
