@@ -149,15 +149,17 @@ impl Statement {
         if !own_scales.is_empty() {
             (self.scope, self.scales) = (Scope::Column, own_scales);
         } else if !general_scales.is_empty() {
-            self.is_ambiguous = subject.has_other_inputs()
-                && subject.remove_from(&general_text).is_some()
-                && general_scales
-                    .iter()
-                    .any(|&scale| scale != general_scales[0]);
             self.scales = general_scales;
         } else if !self.scales.is_empty() {
             // `Loan amounts in EUR m` is not about a program's other inputs.
             self.scope = Scope::AnySubject;
+        }
+        let is_named = self.scope == Scope::Column || subject.remove_from(&general_text).is_some();
+        if is_named
+            && subject.has_other_inputs()
+            && self.scales.iter().any(|&scale| scale != self.scales[0])
+        {
+            (self.scope, self.is_ambiguous) = (Scope::Column, true);
         }
         for clause in own_clauses.iter().filter(|_| subject.has_other_inputs()) {
             let currencies = list_stated_currencies(&format!("amounts{}", clause.predicate));

@@ -399,6 +399,10 @@ fn no_form_of_a_statement_about_one_input_is_ignored() {
             ),
             ("Amounts in EUR thousands\n,EUR k,EUR", PARTIAL_SCALE),
             ("Amounts in thousands\n,EUR,EUR", "[2000]"),
+            (
+                "\"EUR thousands (loans), EUR millions (swaps)\"",
+                "EUR millions (swaps)",
+            ),
         ],
     );
 }
