@@ -1,5 +1,6 @@
 //! The recipients that a bank's approvals add to the policy in its saved input.
 
+use quorate_api::input_terms::InputTerms;
 use quorate_api::plan::InputRecord;
 use quorate_api::policy::Policy;
 use quorate_types::ids::{BankId, MemberId};
@@ -54,6 +55,23 @@ impl Directory {
             }
         }
         Some(policy)
+    }
+
+    /// Returns whether the `later` input of `bank` refuses a job that its `earlier` one accepts.
+    pub(super) fn has_stricter_terms(
+        &self,
+        bank: usize,
+        later: &InputRecord,
+        earlier: &InputRecord,
+    ) -> bool {
+        let build_policy = |record| self.build_saved_policy(BankId::from_index(bank), record);
+        let needs_more_holders = |(later, earlier): (&InputTerms, &InputTerms)| {
+            let holder_count = earlier.holder_rule.map_or(0, |rule| rule.min_count);
+            later.min_holder_count > holder_count.max(earlier.min_holder_count)
+        };
+        (build_policy(later).zip(build_policy(earlier)))
+            .is_some_and(|(later, earlier)| later.is_stricter_than(&earlier))
+            || (later.get_terms().zip(earlier.get_terms())).is_some_and(needs_more_holders)
     }
 
     /// Returns whether `bank` has approved the joining of `recipient`, and has not left it out of `record` afterwards.

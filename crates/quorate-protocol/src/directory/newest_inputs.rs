@@ -1,7 +1,7 @@
 //! The newest input of each bank to a series, and when it expires.
 
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{InputRecord, SlotValue};
+use quorate_api::plan::{Closing, InputRecord, SlotValue};
 use quorate_api::request::InputLifetime;
 use quorate_api::specification::JobInstance;
 use quorate_engine::decided_plan::Certainty;
@@ -27,13 +27,8 @@ impl Directory {
         };
         let suppliers = job.get_suppliers();
         let find_input = |bank: usize| {
-            if let Some(record) = job.get_slots()[bank].find_end(Certainty::Decided).record {
-                return Some(record.clone());
-            }
-            match self.find_carried_value(&job.instance, bank)? {
-                SlotValue::Carried(record) | SlotValue::Expired(record) => Some(record),
-                _ => None,
-            }
+            let record = job.get_slots()[bank].find_end(Certainty::Decided).record;
+            (record.cloned()).or_else(|| self.find_earlier_input(job, bank))
         };
         (0..job.get_slots().len())
             .map(|bank| {
@@ -42,6 +37,27 @@ impl Directory {
                     .then(|| find_input(bank))?
             })
             .collect()
+    }
+
+    /// Returns the input of `bank` that `job` would carry or keep.
+    fn find_earlier_input(&self, job: &Job, bank: usize) -> Option<InputRecord> {
+        match self.find_carried_value(&job.instance, bank)? {
+            SlotValue::Carried(record) | SlotValue::Expired(record) => Some(record),
+            _ => None,
+        }
+    }
+
+    /// Returns the input that would take the place of the timely one of `bank` after a cancellation of the last
+    /// occurrence of `series`, unless that has decided to run.
+    fn find_restorable_input(&self, series: &JobId, bank: usize) -> Option<InputRecord> {
+        let job = (self.find_last_occurrence(series))
+            .filter(|job| !matches!(job.get_decided_closing(), Some(Closing::Run { .. })))?;
+        let slot = job.get_slots().get(bank)?;
+        let end = slot.find_end(Certainty::Decided);
+        let timely = end.record.filter(|_| end.has_timely_input())?;
+        (slot.find_replaced_late_record().cloned())
+            .or_else(|| self.find_earlier_input(job, bank))
+            .filter(|record| !self.has_stricter_terms(bank, timely, record))
     }
 
     /// Returns the lifetime of each of [`Self::list_saved_inputs`], under the amendments that this party knows.
@@ -68,11 +84,13 @@ impl Directory {
         )
     }
 
-    /// Returns false once the series of `id` has ended, or has an input of `bank` for a later period than `record`.
+    /// Returns false once the series of `id` has ended, or has an input of `bank` for a later period than `record`,
+    /// and no cancellation can restore `record`.
     pub(crate) fn may_carry_input(&self, id: &JobId, bank: BankId, record: &InputRecord) -> bool {
         let series = id.with_occurrence(None);
         let inputs = self.list_saved_inputs(&series);
-        let newest = inputs.get(bank.to_index()).and_then(Option::as_ref);
+        let restorable = self.find_restorable_input(&series, bank.to_index());
+        let newest = (restorable.as_ref()).or_else(|| inputs.get(bank.to_index())?.as_ref());
         !self.has_series_ended(&series)
             && newest.is_none_or(|newest| {
                 newest.get_source_occurrence() <= record.get_source_occurrence()

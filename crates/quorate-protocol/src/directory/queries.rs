@@ -235,7 +235,8 @@ impl Directory {
     }
 
     /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input that
-    /// no cancellation has discarded, carried or expired, or else absence. Returns `None` until that is decided.
+    /// no cancellation has discarded, carried or expired, or else absence. It is also absence if the last discarded
+    /// input has stricter terms. Returns `None` until that is decided.
     pub(crate) fn find_carried_value(
         &self,
         instance: &JobInstance,
@@ -264,6 +265,7 @@ impl Directory {
         }
         let id = instance.get_id();
         let (mut current, mut is_plan_missing) = (id.clone(), false);
+        let mut last_discarded = None;
         while let Some(predecessor) = self.find_preceding_job(&current) {
             current = predecessor.get_id();
             if predecessor.get_plan().is_none() && predecessor.missed_range.is_some() {
@@ -283,11 +285,15 @@ impl Directory {
                     && matches!(closing, Some(Closing::Cancelled { .. }))
             };
             if predecessor.is_cancelled() && record.is_none_or(is_discarded) {
+                last_discarded = last_discarded.or(record);
                 record = slot.find_replaced_late_record();
                 if record.is_none() {
                     continue;
                 }
             }
+            let record = record.filter(|record| {
+                last_discarded.is_none_or(|later| !self.has_stricter_terms(bank, later, record))
+            });
             return Some(match record.cloned() {
                 Some(record) if instance.can_carry_from(record.get_source_occurrence()) => {
                     let recipients = instance.get_specification().recipients.iter();

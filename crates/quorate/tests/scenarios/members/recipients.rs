@@ -171,3 +171,66 @@ async fn the_approval_of_a_pending_change_covers_the_versions_in_effect() {
     approve_roster(&cluster, &proposal.await.unwrap(), [BANK]).await;
     assert_eq!(carry_input_to_auditor(&cluster, &series).await, Some(104));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_restores_no_input_with_a_deleted_recipient() {
+    for (is_deleted, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+        let series = create_series(&cluster).await;
+        let roster = propose_auditor(&cluster).await;
+        approve_roster(&cluster, &roster, [BANK]).await;
+        admit_auditor(&mut cluster, &roster).await;
+        set_recipients(&mut cluster, &["auditor"]);
+        (cluster.submit_inputs(&series, (!is_late).then_some(BANK), 100)).await;
+        let job = wait_for_occurrence(&cluster, &series, 2).await;
+        let options = SubmitOptions {
+            late_reader: Some(ValueReader::new(|_| Ok(build_values(100).into()))),
+            ..SubmitOptions::default()
+        };
+        let (bank, deadline) = (&cluster.banks[BANK], cluster.get_deadline());
+        let submission = bank.submit_input(&series, build_values(100), options, deadline);
+        submission.await.unwrap();
+        if is_deleted {
+            set_recipients(&mut cluster, &[]);
+        }
+        cluster.submit_input(&job, BANK, 200).await.unwrap();
+        let id = job.get_id();
+        (cluster.desk.cancel_job(&id, cluster.get_deadline()).await).unwrap();
+        let id = id.with_occurrence(None);
+        let amendment =
+            (cluster.desk).amend_series(&id, build_amendment(), None, cluster.get_deadline());
+        assert_eq!(amendment.await.unwrap().instance.occurrence, Some(3));
+        for occurrence in [3, 4] {
+            let job = wait_for_occurrence(&cluster, &series, occurrence).await;
+            cluster.submit_inputs(&job, 0..BANK, 1).await;
+            let outcome = (cluster.wait_for_result(&job).await).map(|result| get_total(&result));
+            match outcome {
+                Err(ClientError::JobFailed(_, JobFailure::TooFewBanks { missing_banks, .. }))
+                    if is_deleted =>
+                {
+                    assert_eq!(missing_banks, ["bank-05"])
+                }
+                outcome => assert_eq!((outcome.unwrap(), is_deleted), (104, false), "{is_late}"),
+            }
+        }
+        cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stricter_policy_refuses_the_repetition_of_an_input_that_a_cancellation_can_restore() {
+    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let series = create_series(&cluster).await;
+    let roster = propose_auditor(&cluster).await;
+    approve_roster(&cluster, &roster, [BANK]).await;
+    admit_auditor(&mut cluster, &roster).await;
+    set_recipients(&mut cluster, &["auditor"]);
+    cluster.submit_input(&series, BANK, 100).await.unwrap();
+    let job = wait_for_occurrence(&cluster, &series, 2).await;
+    cluster.submit_input(&job, BANK, 200).await.unwrap();
+    set_recipients(&mut cluster, &[]);
+    let error = cluster.submit_input(&series, BANK, 100).await.unwrap_err();
+    assert!(error.to_string().contains("earlier policy"), "{error}");
+    cluster.submit_input(&job, BANK, 200).await.unwrap();
+    cluster.submit_input(&series, BANK, 100).await.unwrap();
+}
