@@ -88,6 +88,8 @@ pub(crate) async fn submit_with_options<E: Environment>(
     let (mut job, mut values) = (job.clone(), Some(values));
     // The receipt of equal amounts in a closed slot, which a later slot may have replaced.
     let mut closed_receipt = None;
+    // The refusal by other amounts in a closed slot. It is void if a later slot has replaced them by these.
+    let mut closed_refusal = None;
     loop {
         let id = job.get_id();
         let request = match job.missed_occurrence {
@@ -97,8 +99,7 @@ pub(crate) async fn submit_with_options<E: Environment>(
         let read_status = || request_slot(client, request.clone(), false, deadline);
         let status = read_status().await?;
         let has_source = |status: &SlotStatus| status.kept_occurrence >= source;
-        let is_job_closed =
-            status.is_closed && (status.next_occurrence.is_some() || !status.is_at_limit());
+        let is_job_closed = has_job_closed(&status);
         let is_empty = !status.is_closed && status.position == 0 && !status.has_undecided_input;
         let outcome = if status.kept_occurrence > source {
             Err(Refusal::NewerInput(id.with_occurrence(status.kept_occurrence)).into())
@@ -106,6 +107,8 @@ pub(crate) async fn submit_with_options<E: Environment>(
             Err(Refusal::JobClosed(id.clone()).into())
         } else if let Some(receipt) = closed_receipt.take_if(|_| is_empty) {
             return Ok(receipt);
+        } else if let Some(refusal) = closed_refusal.take_if(|_| !has_source(&status)) {
+            return Err(refusal);
         } else {
             let input = match values.take() {
                 Some(values) => Ok((job.clone(), values)),
@@ -133,23 +136,33 @@ pub(crate) async fn submit_with_options<E: Environment>(
                     && (is_replacement
                         || job.missed_occurrence.is_some() && !options.needs_proof) =>
             {
-                closed_receipt = Some(receipt)
+                (closed_receipt, closed_refusal) = (Some(receipt), None)
             }
             Ok(receipt) => return Ok(receipt),
-            Err(ClientError::Refused(Refusal::EarlierPolicy(_))) => closed_receipt = None,
+            Err(ClientError::Refused(Refusal::EarlierPolicy(_))) => {
+                (closed_receipt, closed_refusal) = (None, None)
+            }
             // A replacement of a closed input continues, whatever amounts that has.
             Err(ClientError::UnknownAmounts(_)) if is_replacement => closed_receipt = None,
+            Err(error @ ClientError::UnknownAmounts(_)) if is_job_closed => {
+                (closed_receipt, closed_refusal) = (None, Some(error))
+            }
             Err(ClientError::Refused(Refusal::JobClosed(_))) => {
                 if !is_replacement
                     && let latest = read_status().await?
                     && has_source(&latest)
-                    && !is_restored_file(client, tag_identity, &job, reader, &latest).await
                 {
-                    return Err(Refusal::AlreadySubmitted(id).into());
+                    let refusal = Refusal::AlreadySubmitted(id.clone()).into();
+                    if !has_job_closed(&latest) {
+                        return Err(refusal);
+                    }
+                    let is_restored =
+                        is_restored_file(client, tag_identity, &job, reader, &latest).await;
+                    closed_refusal = (!is_restored).then_some(refusal);
                 }
                 closed_receipt.take_if(|_| has_source(&status));
             }
-            Err(error) => return recover_receipt(error, closed_receipt),
+            Err(error) => return recover_outcome(error, closed_receipt, closed_refusal),
         }
         let successor = (id.get_successor()).ok_or_else(|| Refusal::JobClosed(id.clone()))?;
         let instance = JobInstance {
@@ -164,11 +177,16 @@ pub(crate) async fn submit_with_options<E: Environment>(
             Ok(job) => job,
             Err(ClientError::Refused(Refusal::UnknownJob(_))) => {
                 let refusal = Refusal::SeriesEnded(id.with_occurrence(None));
-                return recover_receipt(refusal.into(), closed_receipt);
+                return recover_outcome(refusal.into(), closed_receipt, closed_refusal);
             }
-            Err(error) => return recover_receipt(error, closed_receipt),
+            Err(error) => return recover_outcome(error, closed_receipt, closed_refusal),
         };
     }
+}
+
+/// Returns whether the job of the slot has closed. A limit can also end the slot of an open job.
+fn has_job_closed(status: &SlotStatus) -> bool {
+    status.is_closed && (status.next_occurrence.is_some() || !status.is_at_limit())
 }
 
 /// Returns whether the cancellation of `job` has restored a late input with the amounts of `reader`. A slot
@@ -193,10 +211,11 @@ async fn is_restored_file<E: Environment>(
     client.environment.run_blocking(matches_tag).await
 }
 
-/// Returns `closed_receipt` if `error` says that no further occurrence can use these amounts.
-fn recover_receipt(
+/// Returns the outcome of the last closed slot if `error` says that no further occurrence can use these amounts.
+fn recover_outcome(
     error: ClientError,
     closed_receipt: Option<InputReceipt>,
+    closed_refusal: Option<ClientError>,
 ) -> Result<InputReceipt, ClientError> {
     let is_last_use = matches!(
         error,
@@ -204,7 +223,10 @@ fn recover_receipt(
             Refusal::NewerInput(_) | Refusal::ExpiredInput(_) | Refusal::SeriesEnded(_)
         )
     );
-    closed_receipt.filter(|_| is_last_use).ok_or(error)
+    match closed_refusal.map(Err).or(closed_receipt.map(Ok)) {
+        Some(outcome) if is_last_use => outcome,
+        _ => Err(error),
+    }
 }
 
 /// Returns `job` with its final definition, and the values for it. Making the definition final delays the next

@@ -103,3 +103,28 @@ async fn the_requests_for_a_late_file_do_not_grow_with_its_age() {
     let receipt = submit_late(cluster, &missed, 200, false).await.unwrap();
     assert_eq!(receipt.job.occurrence, Some(15));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_correction_is_repeated_without_a_replacement() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, 100 * PERIOD).await;
+    cluster.submit_inputs(&series, 0..4, 100).await;
+    cluster.wait_for_result(&series).await.unwrap();
+    assert_eq!(
+        get_refusal(submit_late(cluster, &series, 200, false).await),
+        Refusal::AlreadySubmitted(series.get_id())
+    );
+    let correction = submit_late(cluster, &series, 200, true).await.unwrap();
+    for occurrence in [2, 3, 4] {
+        let repetition = submit_late(cluster, &series, 200, false).await.unwrap();
+        assert_eq!(repetition.record, correction.record);
+        assert_eq!(
+            get_refusal(submit_late(cluster, &series, 300, false).await),
+            Refusal::AlreadySubmitted(correction.job.get_id())
+        );
+        assert_eq!(
+            run_occurrence(cluster, &series, occurrence).await,
+            (203, true)
+        );
+    }
+}
