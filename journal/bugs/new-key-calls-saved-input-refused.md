@@ -17,3 +17,5 @@ The same record had `job create` exit 1 at once on full disks. That stays: nothi
 **Cost.** Other amounts also exit 3 then, as they do for any input of a single job that is older than the key.
 
 **Follow-up.** A model that tried to break the fix found that `--replace` to a closed job still exited 1. It exits 3 too, and the fault run no longer excuses that refusal.
+
+**Second follow-up.** Exit 3 was wrong as well, because [no repetition can end it](refusal-after-rotation-never-ends.md).

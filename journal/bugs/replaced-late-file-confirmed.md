@@ -13,3 +13,4 @@
 **Cost.** The repetition of a late file that has been used reads one more definition and slot.
 
 **Follow-up.** A model that tried to break the fix found that the replaced file then had no proof for the result that includes it. With `--proof`, the repetition confirms that use. `--receipt` alone is still refused then.
+The message of a repetition with `--proof` no longer says that the input "counts from" that occurrence on.

@@ -11,3 +11,6 @@
 **Tests.** `a_stricter_policy_refuses_a_repetition_only_while_the_series_can_carry_its_input`.
 
 **Cost.** Reading a slot with an input also finds the series' newest inputs.
+
+**Follow-up.** A model testing the clients found that `--proof` still failed if the new policy refused the finished job itself. With `--proof`, that refusal now waits for the slot,
+and is dropped if the slot is closed and its input can stand for this one. The same test covers it.

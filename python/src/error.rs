@@ -14,15 +14,15 @@ pyo3::import_exception!(quorate.errors, ClusterTimeoutError);
 pub(crate) fn convert_client_error(error: ClientError) -> PyErr {
     let message = error.to_string();
     match error {
-        ClientError::Refused(_) | ClientError::Policy(..) | ClientError::ConnectionRefused(_) => {
-            RefusedError::new_err(message)
-        }
+        ClientError::Refused(_)
+        | ClientError::Policy(..)
+        | ClientError::UnknownAmounts(_)
+        | ClientError::ConnectionRefused(_) => RefusedError::new_err(message),
         ClientError::JobFailed(..) => JobFailedError::new_err(message),
         ClientError::Unfinished(_) => UnfinishedError::new_err(message),
         ClientError::Timeout { .. }
         | ClientError::LocalTimeout(_)
         | ClientError::UnconfirmedChange(_)
-        | ClientError::UnknownAmounts(_)
         | ClientError::PendingChange(..) => ClusterTimeoutError::new_err(message),
         _ if error.get_exit_status() == 2 => InvalidInputError::new_err(message),
         _ => QuorateError::new_err(message),

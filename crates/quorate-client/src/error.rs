@@ -69,9 +69,10 @@ pub enum ClientError {
     /// A change of the roster has not taken effect. It needs this many approvals by these members.
     #[error("the change is not in effect yet: it {0}")]
     PendingChange(String),
-    /// The job has an input of the bank whose amounts the current key cannot recognize.
+    /// The job has an input of the bank whose amounts the current key cannot recognize. It stays saved, and the
+    /// submission has changed nothing.
     #[error(
-        "job {0} has a saved input of this bank, but a replaced key may have submitted it, so whether it has these amounts is unknown; while the job is open, --replace saves them"
+        "job {0} has a saved input of this bank, but a replaced key may have submitted it, so whether it has these amounts is unknown; that input stays saved and nothing changed; while the job is open, --replace saves these amounts"
     )]
     UnknownAmounts(JobId),
     /// A command has ended for this cause after its request was sent, so it may have taken effect.
@@ -138,7 +139,6 @@ impl ClientError {
             Self::Unfinished(_)
             | Self::PendingChange(..)
             | Self::UnconfirmedChange(_)
-            | Self::UnknownAmounts(_)
             | Self::LocalTimeout(_)
             | Self::Timeout { .. } => 3,
             _ => 1,

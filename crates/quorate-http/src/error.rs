@@ -149,6 +149,7 @@ impl From<ClientError> for ApiError {
             ClientError::Refused(ref refusal) => ErrorCode::from_refusal(refusal),
             ClientError::Policy(..) | ClientError::UnapprovedParties(_) => ErrorCode::OutsidePolicy,
             ClientError::InvalidCounterparties(_)
+            | ClientError::UnknownAmounts(_)
             | ClientError::NotCustomProgram(_)
             | ClientError::NotReport(_) => ErrorCode::Conflict,
             ClientError::Unauthorized(_) => ErrorCode::Unauthorized,
@@ -157,7 +158,6 @@ impl From<ClientError> for ApiError {
             ClientError::Timeout { .. }
             | ClientError::LocalTimeout(_)
             | ClientError::UnconfirmedChange(_)
-            | ClientError::UnknownAmounts(_)
             | ClientError::PendingChange(..) => ErrorCode::Timeout,
             ClientError::Config(ref cause) if cause.is_transient => ErrorCode::Unavailable,
             ClientError::ConnectionRefused(_) => ErrorCode::ClusterRefused,

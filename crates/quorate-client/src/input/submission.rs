@@ -229,7 +229,11 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         .ok_or(Refusal::NotBank)?;
     let version = job.instance.get_specification().roster_version;
     follow_chain(client, |roster| roster.get_version() >= version, deadline).await?;
-    client.check_policy(job)?;
+    // The proof of an input that a closed job has used discloses nothing to that job.
+    let policy_refusal = match client.check_policy(job) {
+        Err(error @ ClientError::Policy(..)) if options.needs_proof => Some(error),
+        outcome => outcome.map(|()| None)?,
+    };
     let amounts = values.clone();
     let digest = job.instance.compute_digest();
     let build_bundle = |derived_seed: Option<Seed>, position| {
@@ -330,6 +334,10 @@ pub(crate) async fn upload_input<'a, E: Environment>(
             goal => goal,
         },
     };
+    if let Some(error) = policy_refusal.filter(|_| !input.status.is_closed || !input.is_repeated())
+    {
+        return Err(error);
+    }
     input.check_status()?;
     let upload = upload_bundle(client, &mut input, deadline).await?;
     Ok((input, upload))

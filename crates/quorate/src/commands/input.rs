@@ -147,23 +147,24 @@ impl SubmitCommand {
                     }
                 };
                 let (mut job, saved_at) = (describe_job(&job), receipt.record.committed_at);
-                if receipt.record.missed_occurrence.is_some() {
-                    job += &format!(
-                        ", as a late input that counts from {} on",
-                        receipt.job.get_id()
-                    );
-                }
                 // The submission may have corrected the client's wall time.
-                print_progress(
-                    if client.get_wall_time() - saved_at > started_at.elapsed() {
-                        let saved_at = format_time(saved_at);
-                        format!(
-                            "These {content} were already saved at {saved_at} for {job}; nothing changed"
-                        )
-                    } else {
-                        format!("Saved {content} for {job}")
-                    },
-                );
+                let is_repeated = client.get_wall_time() - saved_at > started_at.elapsed();
+                if receipt.record.missed_occurrence.is_some() {
+                    let id = receipt.job.get_id();
+                    // A proof also confirms a late input that a later one has replaced.
+                    job += &match is_repeated && proof_file.is_some() {
+                        true => format!(", as a late input to {id}"),
+                        false => format!(", as a late input that counts from {id} on"),
+                    };
+                }
+                print_progress(if is_repeated {
+                    let saved_at = format_time(saved_at);
+                    format!(
+                        "These {content} were already saved at {saved_at} for {job}; nothing changed"
+                    )
+                } else {
+                    format!("Saved {content} for {job}")
+                });
                 for (file, source) in [(receipt_file, None), (proof_file, source)] {
                     let Some(mut file) = file else { continue };
                     let document = client.build_receipt_document(&receipt, source)?;

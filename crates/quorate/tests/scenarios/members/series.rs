@@ -7,12 +7,13 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_client::{
     AmendmentOptions, AuditDocument, ClientError, InputUsage, Job, RestatementOptions, Series,
+    SubmitOptions,
 };
 
 use quorate_math::SharingParameters;
 
 use super::*;
-use crate::cluster::{build_parameters, get_refusal, get_total, sleep_seconds};
+use crate::cluster::{build_parameters, build_values, get_refusal, get_total, sleep_seconds};
 use crate::series::{PERIOD, wait_for_occurrence};
 
 /// Creates a series that requires all banks, each of which submits 100 to its first occurrence.
@@ -428,8 +429,43 @@ async fn a_stricter_policy_refuses_a_repetition_only_while_the_series_can_carry_
         get_refusal(cluster.submit_input(&series, 0, 100).await),
         Refusal::EarlierPolicy(series.get_id())
     );
-    run_occurrence(&cluster, &series, 2).await;
+    let job = run_occurrence(&cluster, &series, 2).await;
     cluster.submit_input(&series, 0, 100).await.unwrap();
+
+    // A proof confirms an input also if the current policy refuses its job.
+    cluster.wait_for_result(&job).await.unwrap();
+    let policy = Policy {
+        recipients: Vec::new(),
+        ..Policy::default()
+    };
+    cluster.set_policy(0, policy);
+    let request_proof = async |job: &Job, amount| {
+        let options = SubmitOptions {
+            needs_proof: true,
+            ..SubmitOptions::default()
+        };
+        let (bank, deadline) = (&cluster.banks[0], cluster.get_deadline());
+        (bank.submit_input(job, build_values(amount), options, deadline)).await
+    };
+    request_proof(&series, 100).await.unwrap();
+    let open = wait_for_occurrence(&cluster, &series, 3).await;
+    for (job, amount) in [(&series, 101), (&job, 1), (&open, 1)] {
+        let outcome = request_proof(job, amount).await;
+        assert!(
+            matches!(outcome, Err(ClientError::Policy(..))),
+            "{outcome:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "UnknownAmounts")]
+async fn a_new_key_repeats_a_submission_of_the_replaced_one() {
+    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let series = start_series(&cluster, PERIOD).await;
+    let roster = change_roster(&cluster, build_rekeying("bank-05", 1)).await;
+    cluster.banks[4] = connect_client(&cluster, &roster, derive_identity(1), &[]);
+    cluster.submit_input(&series, 4, 100).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -444,12 +480,13 @@ async fn a_new_key_does_not_call_the_amounts_of_the_replaced_one_refused() {
     cluster.banks[4] = connect_client(&cluster, &roster, derive_identity(1), &[]);
     for job in [&series, &single] {
         let error = cluster.submit_input(job, 4, 100).await.unwrap_err();
-        assert_eq!(error.get_exit_status(), 3, "{error}");
+        assert_eq!(error.get_exit_status(), 1, "{error}");
         assert!(error.to_string().contains("replaced key"), "{error}");
     }
     let (bank, deadline) = (&cluster.banks[4], cluster.get_deadline());
-    let replacement = bank.submit_input(&series, crate::cluster::build_values(100), true, deadline);
-    assert_eq!(replacement.await.unwrap_err().get_exit_status(), 3);
+    let replacement = bank.submit_input(&series, build_values(100), true, deadline);
+    let error = replacement.await.unwrap_err();
+    assert!(matches!(error, ClientError::UnknownAmounts(_)), "{error}");
     let job = wait_for_occurrence(&cluster, &series, 2).await;
     for _ in 0..2 {
         cluster.submit_input(&job, 4, 100).await.unwrap();
