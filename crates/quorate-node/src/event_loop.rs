@@ -201,8 +201,9 @@ impl EventLoop {
     fn get_process_state(&self) -> ProcessState {
         match self.take_snapshot() {
             Some(snapshot) => ProcessState::Running(Box::new(snapshot)),
-            None if self.host.iter_roles().next().is_none() => ProcessState::WaitingToJoin,
-            None => ProcessState::Starting,
+            None if self.host.iter_roles().next().is_some() => ProcessState::Starting,
+            None if self.host.has_replaced_party_key() => ProcessState::ReplacedKey,
+            None => ProcessState::WaitingToJoin,
         }
     }
 

@@ -25,6 +25,8 @@ pub(crate) enum ProcessState {
     WaitingToJoin,
     /// The roster has such a party, which has not started: its store is not open, or its bootstrap is unconfirmed.
     Starting,
+    /// The roster has a party of this organization, with a later key than this process has.
+    ReplacedKey,
     Running(Box<Snapshot>),
 }
 

@@ -25,6 +25,8 @@ const EVENT_LOOP_TIMEOUT: Duration = Duration::from_secs(5);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 const JOINING_REASON: &str = "the party waits for a change of the roster that adds it, or for the peers that confirm its bootstrap or its copied state file\n";
+const REPLACED_KEY_REASON: &str =
+    "the roster has replaced the identity key of this party; start it with the current key\n";
 
 type Failure = (StatusCode, &'static str);
 
@@ -59,6 +61,9 @@ async fn get_metrics(State(sender): State<EventSender>) -> Result<impl IntoRespo
         ProcessState::WaitingToJoin => encode_waiting_metrics(),
         // The cluster counts on this party, so a failed scrape is a true alert.
         ProcessState::Starting => return Err((StatusCode::SERVICE_UNAVAILABLE, JOINING_REASON)),
+        ProcessState::ReplacedKey => {
+            return Err((StatusCode::SERVICE_UNAVAILABLE, REPLACED_KEY_REASON));
+        }
     };
     let text = text.map_err(|_| {
         (
@@ -74,8 +79,14 @@ async fn get_health(State(sender): State<EventSender>) -> Result<&'static str, F
 }
 
 async fn get_readiness(State(sender): State<EventSender>) -> Result<&'static str, Failure> {
-    let ProcessState::Running(snapshot) = request_state(&sender).await? else {
-        return Err((StatusCode::SERVICE_UNAVAILABLE, JOINING_REASON));
+    let snapshot = match request_state(&sender).await? {
+        ProcessState::Running(snapshot) => snapshot,
+        ProcessState::ReplacedKey => {
+            return Err((StatusCode::SERVICE_UNAVAILABLE, REPLACED_KEY_REASON));
+        }
+        ProcessState::WaitingToJoin | ProcessState::Starting => {
+            return Err((StatusCode::SERVICE_UNAVAILABLE, JOINING_REASON));
+        }
     };
     if snapshot.is_fenced {
         return Err((StatusCode::SERVICE_UNAVAILABLE, FENCE_REASON));

@@ -106,6 +106,14 @@ impl Chain {
         }
     }
 
+    /// Returns whether `keys` are replaced ones of a member that has a party.
+    fn is_replaced_party_key(&self, keys: &PublicKeys) -> bool {
+        self.roster.find_by_keys(keys).is_none()
+            && std::iter::successors(self.roster.get_parent(), Roster::get_parent)
+                .find_map(|roster| roster.find_by_keys(keys))
+                .is_some_and(|member| self.roster.get_party(member).is_some())
+    }
+
     /// Returns the part of the chain that the owner of `keys` may fetch. A removed or replaced key gets only the proof
     /// of that, and the key of a party also the proof that its epoch has retired.
     pub fn restrict_to(&self, keys: &PublicKeys) -> Self {
@@ -192,6 +200,16 @@ impl Chain {
             (self.candidates, has_changed) = (candidates.cloned().collect(), true);
         }
         has_changed
+    }
+}
+
+impl super::Host {
+    /// Returns whether this process has a replaced key of a member that has a party.
+    pub fn has_replaced_party_key(&self) -> bool {
+        (self.identities.iter()).any(|identity| {
+            self.chain
+                .is_replaced_party_key(&identity.get_public_keys())
+        })
     }
 }
 

@@ -6,6 +6,7 @@ use quorate::cluster::allocate_addresses;
 
 use crate::command::wait_until;
 use crate::consortium::{BANKS, Consortium};
+use crate::key_rotation::{complete_change, propose_change};
 
 /// Returns the status code and the body.
 fn fetch_page(address: SocketAddr, path: &str) -> Option<(u16, String)> {
@@ -60,4 +61,28 @@ fn a_first_start_without_peers_raises_an_alert() {
     start_monitored_party(consortium, BANKS[0], address);
     let (status, body) = fetch_page(address, "metrics").unwrap();
     assert_eq!(status, 503, "{body}");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_starts_with_its_replaced_key_raises_an_alert() {
+    let consortium = &mut Consortium::create_members();
+    consortium.start_parties();
+    let old_key = consortium.read_file("cedar/identity.key");
+    let fingerprint = propose_change(consortium, "cedar", "key rotate");
+    complete_change(consortium, &fingerprint, &BANKS);
+    wait_until("the party has erased its replaced key", || {
+        consortium.read_file("cedar/identity.key") != old_key
+    });
+    consortium.kill_party("cedar");
+    std::fs::remove_dir_all(consortium.get_path("cedar/data")).unwrap();
+    consortium.write_file("cedar/identity.key", old_key);
+
+    let address = allocate_addresses(1).unwrap()[0];
+    start_monitored_party(consortium, "cedar", address);
+    wait_until("/metrics answers 503 with the cause", || {
+        fetch_page(address, "metrics").is_some_and(|(status, body)| {
+            status == 503 && body.contains("replaced the identity key")
+        })
+    });
 }
