@@ -274,8 +274,24 @@ impl Plan {
         self.find_banks(&[Participation::Fresh, Participation::Stale])
     }
 
-    /// Returns the time of the last input if that closed the job, and otherwise the deadline.
-    pub fn get_due_time(&self) -> Timestamp {
+    /// Returns the time of the last input if that closed the job, and otherwise the deadline. The job has also
+    /// waited for an excluded bank, unless the version of `roster` that it runs under has removed that bank.
+    pub fn get_due_time(&self, roster: &Roster) -> Timestamp {
+        let specification = self.job.get_specification();
+        let submitters =
+            specification.select_submitters(specification.list_suppliers(self.inputs.len()));
+        let has_waited = (&submitters & &self.excluded_banks).iter().any(|bank| {
+            (self.closing.find_roster(roster))
+                .is_some_and(|roster| roster.get_banks().contains(bank))
+        });
+        match has_waited {
+            true => self.job.get_deadline(),
+            false => self.get_supplier_due_time(),
+        }
+    }
+
+    /// Like [`Self::get_due_time`], as if the job had waited for no excluded bank.
+    pub fn get_supplier_due_time(&self) -> Timestamp {
         let deadline = self.job.get_deadline();
         if self.job.get_specification().waits_for_deadline
             || !self.find_missing_submitters().is_empty()
@@ -347,7 +363,7 @@ impl Plan {
             });
         }
         if is_restatement
-            && let banks = self.find_closed_windows(self.get_due_time())
+            && let banks = self.find_closed_windows(self.get_supplier_due_time())
             && !banks.is_empty()
         {
             return Err(JobFailure::RestatementWindow(get_bank_names(roster, banks)));

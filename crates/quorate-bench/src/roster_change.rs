@@ -241,7 +241,11 @@ pub async fn run_occurrence(
     };
     measurement.add_duration(name, started_at.elapsed());
     let result = testbed.desk.get_result(job, true, deadline).await?;
-    let job_time = testbed.desk.get_wall_time() - result.certificate.plan.get_due_time();
+    let job_time = testbed.desk.get_wall_time()
+        - result
+            .certificate
+            .plan
+            .get_due_time(&testbed.desk.get_chain());
     measurement.job_seconds.push(job_time.as_secs_f64());
     measurement.wrong_count = usize::from(workload.verify_result(&result, expected_banks).is_err());
     Ok(measurement)

@@ -85,7 +85,7 @@ pub const RESPONSE: Target = Target {
             let _ = definition.verify_signature(&RECORDING.roster);
         }
         Ok(ResponseBody::ResultShare(share)) => {
-            share.plan.get_due_time();
+            share.plan.get_due_time(&RECORDING.roster);
             share.plan.compute_digest();
         }
         _ => {}

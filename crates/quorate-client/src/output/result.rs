@@ -98,7 +98,7 @@ pub(crate) fn build_result<E: Environment>(
     reconstructed: ReconstructedView,
 ) -> JobResult {
     let plan = &reconstructed.certificate.plan;
-    let due_at = plan.get_due_time();
+    let due_at = plan.get_due_time(&client.roster);
     let describe_input = |bank: usize| {
         let record = plan.inputs[bank].as_ref()?;
         let times = (record.committed_at, record.find_missed_time(&plan.job));

@@ -87,7 +87,7 @@ impl Archiver {
         // A peer can claim inputs that make a job due, and fail, before its deadline.
         let needed_until = job.get_plan().map(|plan| match job.get_failure() {
             Some(_) => job.instance.get_deadline(),
-            None => plan.value.get_due_time(),
+            None => plan.value.get_due_time(directory.get_roster()),
         });
         (job.get_end_time()).is_some_and(|time| context.now >= time + self.delay)
             // The register could otherwise decide, and a client show, another time than the entry has.

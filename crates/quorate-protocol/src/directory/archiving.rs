@@ -58,7 +58,7 @@ impl Directory {
             skip_flags: (plan.value.inputs.iter())
                 .map(|input| input.as_ref()?.has_skipped_ids)
                 .collect(),
-            summary: PlanSummary::from_plan(&plan.value),
+            summary: PlanSummary::from_plan(&plan.value, &self.roster),
             ended_at,
             failure: job.get_failure().cloned(),
             report_failures: (reports.iter())

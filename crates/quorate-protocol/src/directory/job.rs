@@ -330,6 +330,10 @@ impl Job {
         self.bank_count
     }
 
+    pub(crate) fn get_roster(&self) -> &Roster {
+        &self.roster
+    }
+
     /// Returns the suppliers of the plan. Until that is decided, they are those that the roster still has.
     pub(crate) fn get_suppliers(&self) -> BankSet {
         match self.get_plan() {

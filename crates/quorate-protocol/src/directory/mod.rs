@@ -423,7 +423,7 @@ impl Directory {
             self.end_time_proposals.add_job(id.clone());
             (self.history).record_outcome(
                 id,
-                &PlanSummary::from_plan(plan),
+                &PlanSummary::from_plan(plan, &self.roster),
                 plan.closing,
                 has_failed,
             );

@@ -129,7 +129,7 @@ impl Directory {
         };
         let is_run = plan.closing.get_key_epoch().is_some();
         if is_run && !job.has_ended() && self.find_inherited_plan(job).is_none() {
-            return Some(Urgency::Needed(plan.get_due_time().0));
+            return Some(Urgency::Needed(plan.get_due_time(&self.roster).0));
         }
         if self.is_carry_source(id) {
             let reader = id.get_successor().and_then(|id| self.jobs.get(&id));

@@ -236,7 +236,8 @@ impl Directory {
         let mut demands = Vec::from_iter(ids.iter().filter_map(|&id| {
             let job = (self.jobs.get(id)).filter(|job| job.get_report_set().is_none())?;
             let (plan, layouts) = (job.get_plan()?, job.input_layouts.as_ref()?);
-            let time = plan.value.get_due_time() + job.get_rank_offset() + layouts.size_delay;
+            let time =
+                plan.value.get_due_time(&self.roster) + job.get_rank_offset() + layouts.size_delay;
             let size_bytes = estimate_decoded_bytes(job, layouts.plan_bytes);
             Some((time, job.digest, id, size_bytes))
         }));

@@ -206,7 +206,7 @@ impl Retention {
         let (plan, retention) = (&job.get_plan()?.value, self.period);
         let is_expired = context.now
             >= job.get_end_time()? + retention.min(MAX_RESULT_GRACE_PERIOD)
-            && (context.get_wall_time() >= plan.get_due_time() + retention
+            && (context.get_wall_time() >= plan.get_due_time(job.get_roster()) + retention
                 || context.now >= job.get_end_time()? + retention);
         is_expired.then_some(plan.closing)
     }

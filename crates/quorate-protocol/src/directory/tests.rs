@@ -271,7 +271,7 @@ fn the_due_time_is_the_last_input_within_the_jobs_window_or_else_the_deadline() 
     let mut plan = build_plan();
     let (opening, deadline) = (plan.job.get_opening_time(), plan.job.get_deadline());
     assert_eq!(
-        (opening, plan.get_due_time()),
+        (opening, plan.get_supplier_due_time()),
         (Timestamp(3_600_000_007), deadline)
     );
     let within = opening + Duration::from_secs(1);
@@ -284,7 +284,7 @@ fn the_due_time_is_the_last_input_within_the_jobs_window_or_else_the_deadline() 
             committed_at,
             ..record
         });
-        assert_eq!(plan.get_due_time(), expected);
+        assert_eq!(plan.get_supplier_due_time(), expected);
     }
 }
 

@@ -309,7 +309,7 @@ fn assign_plan(
     randomness: Arc<dyn RandomnessSource>,
     input_maps: InputMaps,
 ) -> Assignment {
-    let due_at = plan.value.get_due_time() + job.get_rank_offset();
+    let due_at = plan.value.get_due_time(directory.get_roster()) + job.get_rank_offset();
     let included_banks = plan.value.get_included_banks();
     let parameters = directory.get_roster().get_parameters();
     let program =

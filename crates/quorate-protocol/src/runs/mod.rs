@@ -139,7 +139,7 @@ impl Runs {
         else {
             return;
         };
-        let due_at = plan.value.get_due_time();
+        let due_at = plan.value.get_due_time(resources.directory.get_roster());
 
         if context.get_wall_time() - due_at > RECENT_DURATION
             && plan

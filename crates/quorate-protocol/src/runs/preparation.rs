@@ -44,7 +44,7 @@ fn build_demand<'a>(
     let deadline = job.instance.get_deadline() + job.get_rank_offset();
     let priority = match plan {
         Some(plan) => Priority::from_due_time(
-            plan.get_due_time() + job.get_rank_offset(),
+            plan.get_due_time(job.get_roster()) + job.get_rank_offset(),
             &*job.get_program()?,
         ),
         None if now < job.instance.get_opening_time() => Priority::Upcoming(deadline),

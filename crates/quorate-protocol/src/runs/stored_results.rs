@@ -52,7 +52,7 @@ impl Runs {
             None => {
                 let plan = &directory.get_job(&id)?.get_plan()?.value;
                 (
-                    plan.get_due_time(),
+                    plan.get_due_time(directory.get_roster()),
                     directory.is_inherited_run(&plan.closing),
                 )
             }

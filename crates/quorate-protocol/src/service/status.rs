@@ -401,7 +401,11 @@ pub(super) fn build_view(
     let deadline_at = job.instance.get_deadline();
     let known_plan = job.get_plan().or(started_plan);
     let due_at = known_plan.map_or(deadline_at, |plan| {
-        directory.add_removal_time(plan.value.closing, plan.value.get_due_time(), deadline_at)
+        directory.add_removal_time(
+            plan.value.closing,
+            plan.value.get_due_time(directory.get_roster()),
+            deadline_at,
+        )
     });
     // The slot of a removed bank can have an input that the plan omits.
     let input_owner = directory.get_input_owner(job);

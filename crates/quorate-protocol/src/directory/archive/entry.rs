@@ -6,6 +6,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, Participation, Plan, SlotValue};
 use quorate_api::specification::JobInstance;
 use quorate_types::ids::{BankId, BankSet, Digest, PlanDigest, encode_value};
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -57,12 +58,12 @@ pub(crate) struct PlanSummary {
 }
 
 impl PlanSummary {
-    pub(crate) fn from_plan(plan: &Plan) -> Self {
+    pub(crate) fn from_plan(plan: &Plan, roster: &Roster) -> Self {
         let find_banks = |kind| BankSet::from_indices(plan.find_banks(&[kind]));
         Self {
             opened_at: plan.job.get_opening_time(),
             deadline_at: plan.job.get_deadline(),
-            due_at: plan.get_due_time(),
+            due_at: plan.get_due_time(roster),
             input_times: (plan.inputs.iter())
                 .map(|input| Some(input.as_ref()?.committed_at))
                 .collect(),

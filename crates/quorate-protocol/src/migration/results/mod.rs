@@ -296,7 +296,7 @@ fn find_early_preparation(plan: &Plan, threshold: usize) -> Option<PlanDigest> {
     early_banks.sort_by_key(get_time);
     let supplier_count = plan.job.get_specification().suppliers.len();
     let early_banks = early_banks.get(..supplier_count.checked_sub(1)?)?;
-    let lead = plan.get_due_time() - early_banks.last().and_then(get_time)?;
+    let lead = plan.get_supplier_due_time() - early_banks.last().and_then(get_time)?;
     (lead.as_millis() >= 750 && early_banks.len() >= threshold + 2).then(|| {
         let plan = Plan {
             inputs: (plan.inputs.iter().enumerate())
