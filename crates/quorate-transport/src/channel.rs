@@ -125,6 +125,20 @@ impl Channel {
         }
     }
 
+    /// Returns whether a message that a client waits for is queued, or may be in the socket.
+    pub(crate) fn has_awaited_data(&self) -> bool {
+        (self.state.lock().queue.as_ref())
+            .is_some_and(|queue| queue.has_sent_awaited_chunk || queue.has_awaited_message())
+    }
+
+    /// Records that all data in the socket has been acknowledged.
+    pub(crate) fn record_empty_socket(&self) {
+        let state = &mut *self.state.lock();
+        if let Some(queue) = &mut state.queue {
+            queue.has_sent_awaited_chunk &= state.is_writing;
+        }
+    }
+
     /// Starts to accept messages.
     pub(crate) fn open_queue(&self) {
         self.state.lock().queue.get_or_insert_default();

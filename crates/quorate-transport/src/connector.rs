@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use tokio_rustls::{TlsConnector, TlsStream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+pub(crate) use self::congestion::{Restraint, has_bbr, set_restraint};
 use self::dial::race_addresses;
 pub(crate) use self::sockets::{Socket, SocketFactory};
 use crate::config::TransportConfig;

@@ -54,7 +54,7 @@ pub(crate) enum ConnectionError {
     /// Another process of the remote party was admitted.
     #[error("another process of the peer has connected")]
     Replaced,
-    /// The data in flight would have occupied a slow link that the remote party has reserved.
+    /// The data in flight to a reserved link would have delayed a message that a client waits for.
     #[error("discarded {0} bytes in flight to a reserved link")]
     Backlog(u64),
     /// This process became fenced.

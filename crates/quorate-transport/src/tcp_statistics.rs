@@ -16,6 +16,42 @@ pub(crate) struct TcpStatistics {
     pub(crate) receive_pause: Duration,
 }
 
+/// The statistics that Linux has since 4.6, and therefore for every socket with BBR.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PathStatistics {
+    /// Segments with data, retransmissions included.
+    pub(crate) sent_segment_count: u32,
+    pub(crate) segment_bytes: u32,
+    pub(crate) unsent_bytes: u32,
+    /// The minimum of about 5 minutes.
+    pub(crate) min_round_trip_time: Duration,
+}
+
+/// Panics on a kernel before 4.6.
+#[cfg(target_os = "linux")]
+pub(crate) fn read_path_statistics(socket: &OwnedFd) -> Option<PathStatistics> {
+    use nix::{getsockopt_impl, libc, sockopt_impl};
+
+    /// `tcp_info` of `linux/tcp.h` up to `tcpi_data_segs_out`. The C library's ends earlier.
+    type Words = [u32; 40];
+    // This is sound for the reasons that `read_statistics` gives.
+    sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Words);
+
+    let words = nix::sys::socket::getsockopt(socket, TcpInfo).ok()?;
+    let [.., unsent_bytes, min_round_trip_us, _, sent_segment_count] = words;
+    Some(PathStatistics {
+        sent_segment_count,
+        segment_bytes: words[std::mem::offset_of!(libc::tcp_info, tcpi_snd_mss) / 4],
+        unsent_bytes,
+        min_round_trip_time: Duration::from_micros(min_round_trip_us.into()),
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_path_statistics(_: &OwnedFd) -> Option<PathStatistics> {
+    None
+}
+
 #[cfg(target_os = "linux")]
 pub(crate) fn read_statistics(socket: &OwnedFd) -> Option<TcpStatistics> {
     use std::mem::offset_of;

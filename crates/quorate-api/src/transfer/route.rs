@@ -45,6 +45,8 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout grows by the time that this much takes at the party's measured rate.
 const PAUSE_BYTES: f64 = 128_000.0;
+/// On a very slow link, this stands for the rate of a party that has not been measured.
+const SLOWEST_LINK_MBIT: u64 = 1;
 /// A forwarder gets this time for the receipts, plus that of its copies at [`FORWARDER_MBIT`].
 const FORWARDING_TIMEOUT: Duration = Duration::from_millis(1200);
 const FORWARDER_MBIT: u64 = 100;
@@ -107,6 +109,8 @@ pub(super) struct RouteSelector {
     rates: BTreeMap<PartyId, RateSample>,
     /// The parties whose samples are incomplete, once they have been chosen.
     sampled_parties: Option<PartySet>,
+    /// When they were chosen.
+    sampled_at: Timestamp,
     /// The rate of the forwarder while it shared the link with the other probed party.
     probe_rate: RateSample,
     silence_timeout: Duration,
@@ -136,6 +140,7 @@ impl RouteSelector {
             heard_at: BTreeMap::new(),
             rates: BTreeMap::new(),
             sampled_parties: None,
+            sampled_at: now,
             probe_rate: RateSample::default(),
             silence_timeout: MIN_SILENCE_TIMEOUT,
             excess_delay: Duration::ZERO,
@@ -192,9 +197,9 @@ impl RouteSelector {
             self.silent_parties = self.silent_parties.without_party(party);
         }
         if status.received_bytes >= SAMPLE_BYTES && self.get_sampled_parties().contains(party) {
-            self.record_sample(party, status.rate);
+            self.record_sample(now, party, status.rate);
         }
-        if !status.can_forward {
+        if !status.can_forward && !self.is_saturation_transient(now, status) {
             self.failed_forwarders.insert(party);
         }
         if status.is_uplink_slow {
@@ -210,15 +215,28 @@ impl RouteSelector {
         }
     }
 
+    /// Returns whether the receiver's own uploads probably end before a copy has crossed this very slow link. A fast
+    /// link counts as saturated for a moment when TCP starts slowly. A slow one fails its uplink sample.
+    fn is_saturation_transient(&self, now: Timestamp, status: &TransferStatus) -> bool {
+        status.is_link_saturated && !status.is_uplink_slow && self.is_link_very_slow(now)
+    }
+
+    fn is_link_very_slow(&self, now: Timestamp) -> bool {
+        now < self.saturated_until
+            && (self.congested_at.is_some() || self.rates.values().any(is_very_slow))
+    }
+
     /// Returns the parties that get the first [`SAMPLE_BYTES`] of the oldest unfinished bundle.
     pub(super) fn get_sampled_parties(&self) -> PartySet {
         self.sampled_parties.unwrap_or_default()
     }
 
     /// A fast sample shows that the slow copies were limited by their receivers, which must not forward.
-    fn record_sample(&mut self, party: PartyId, rate: RateSample) {
+    /// One that is confirmed after more than a round trip has waited for a retransmission, and was read at once.
+    fn record_sample(&mut self, now: Timestamp, party: PartyId, rate: RateSample) {
         let mut remaining_parties = self.get_sampled_parties().without_party(party);
         if rate.size_bytes >= SAMPLE_BYTES / 2
+            && now - self.sampled_at <= MIN_SILENCE_TIMEOUT + self.excess_delay
             && rate.duration <= compute_transmission_time(rate.size_bytes, SATURATION_MBIT)
         {
             let slow_rates = self.rates.iter().filter(|(_, rate)| is_very_slow(rate));
@@ -230,9 +248,11 @@ impl RouteSelector {
     }
 
     /// Chooses the sampled parties, spread over all distances, if the forwarder may limit the rate.
-    fn start_sampling(&mut self, transfer: &Outgoing, candidates: &[PartyId]) {
+    /// Congestion has shown that the sender's own link does.
+    fn start_sampling(&mut self, now: Timestamp, transfer: &Outgoing, candidates: &[PartyId]) {
         if let Mode::Forwarding(forwarder) = self.mode
             && self.sampled_parties.is_none()
+            && self.congested_at.is_none()
             && transfer.get_size_bytes() >= MIN_SAMPLED_BUNDLE_BYTES
             && self.may_forwarder_limit_rate(forwarder)
         {
@@ -241,6 +261,7 @@ impl RouteSelector {
             let step = (parties.len() / SAMPLED_PARTY_COUNT).max(1);
             let spread = parties.into_iter().rev().step_by(step);
             self.sampled_parties = Some(spread.take(SAMPLED_PARTY_COUNT).collect());
+            self.sampled_at = now;
         }
     }
 
@@ -290,7 +311,8 @@ impl RouteSelector {
             Mode::Fallback(_) => is_saturated && self.congested_at.is_some(),
             Mode::Direct { .. } => false,
         };
-        if rate.size_bytes > 0 {
+        // On a saturated link, such a sample would shorten the timeout below the time of one range.
+        if rate.size_bytes > 0 && !(is_saturated && rate.duration < MIN_SATURATION_DURATION) {
             self.rates.insert(party, rate);
         }
         let is_slower_than =
@@ -383,7 +405,7 @@ impl RouteSelector {
                 self.mode = successor.map_or(start_probe(now), Mode::Forwarding);
             }
             self.advance_probe(now, oldest, candidates);
-            self.start_sampling(oldest, candidates);
+            self.start_sampling(now, oldest, candidates);
         }
         match &self.mode {
             Mode::Direct { .. } => Route::Direct,
@@ -500,9 +522,16 @@ impl RouteSelector {
                 .min(MAX_SILENCE_TIMEOUT)
                 .mul_f64(PAUSE_BYTES / rate.size_bytes as f64)
         };
+        // The first confirmation may follow a probe's padding and a retransmission.
+        let unmeasured_pause = match self.is_link_very_slow(now) {
+            true => compute_transmission_time(PAUSE_BYTES as u64, SLOWEST_LINK_MBIT),
+            false => MIN_SILENCE_TIMEOUT,
+        };
         let is_silent = |party: &PartyId| {
-            let rate = self.rates.get(party).filter(|rate| rate.size_bytes > 0);
-            let timeout = min_timeout + rate.map_or(MIN_SILENCE_TIMEOUT, estimate_pause);
+            let rate = (self.rates.get(party)).filter(|rate| {
+                rate.size_bytes >= SAMPLE_BYTES || rate.duration >= MIN_SATURATION_DURATION
+            });
+            let timeout = min_timeout + rate.map_or(unmeasured_pause, estimate_pause);
             (self.heard_at.get(party)).is_some_and(|&time| {
                 now - time > timeout.min(MAX_SILENCE_TIMEOUT) + self.excess_delay
             })
@@ -612,3 +641,6 @@ pub(super) fn compute_forwarding_timeout(transfer: &Outgoing) -> Duration {
 pub(super) fn compute_transmission_time(size_bytes: u64, bandwidth_mbit: u64) -> Duration {
     Duration::from_micros(size_bytes.saturating_mul(8) / bandwidth_mbit)
 }
+
+#[cfg(test)]
+mod tests;

@@ -20,7 +20,7 @@ use super::queueing_delay::QueueingDelay;
 use super::timeouts::{
     BRIEF_ABSENCE_DURATION, FREEZE_THRESHOLD, HEARTBEAT_INTERVAL_PER_PARTY,
     INITIAL_ROUND_TRIP_TIME, MAX_SILENCE_EXTENSION, MIN_HEARTBEAT_INTERVAL, RECENT_PEER_DURATION,
-    REGISTER_LAG_TIMEOUT, RELAY_DELAY, REPORT_ORDER_LIFETIME,
+    REGISTER_LAG_TIMEOUT, RELAY_DELAY, REPORT_ORDER_LIFETIME, STANDBY_SILENCE_EXTENSION,
 };
 use super::{ClockOffset, Session};
 
@@ -92,6 +92,7 @@ pub struct Router {
     /// A change of the suspects advances at most one heartbeat per interval.
     next_early_heartbeat_at: Timestamp,
     last_event_at: Timestamp,
+    is_link_slow: bool,
     started_at: Timestamp,
 }
 
@@ -187,6 +188,7 @@ impl Router {
             next_heartbeat_at: now,
             next_early_heartbeat_at: now,
             last_event_at: now,
+            is_link_slow: false,
             started_at: now,
         }
     }
@@ -225,6 +227,11 @@ impl Router {
     /// Sets the offset of this host's wall clock, which the heartbeats announce.
     pub fn set_clock_offset(&mut self, offset: ClockOffset) {
         self.clock_offset = offset;
+    }
+
+    /// Sets whether this party's own link is known to be slow.
+    pub fn set_link_slow(&mut self, is_slow: bool) {
+        self.is_link_slow = is_slow;
     }
 
     /// Sets the session of this process, which the heartbeats announce.
@@ -658,7 +665,14 @@ impl Router {
     /// Returns whether `party` is not silent yet, if it was last heard at `time`. Each return from
     /// silence makes both ends repeat messages, which would keep a backlogged link saturated.
     fn is_recent(&self, now: Timestamp, party: PartyId, time: Timestamp) -> bool {
-        let extension = 2 * self.peers[party.to_index()].queueing_delay.get_delay();
+        let mut extension = 2 * self.peers[party.to_index()].queueing_delay.get_delay();
+        // A slow link loses heartbeats to its full queue, and nobody waits for a standby.
+        let standbys = self.view.standbys;
+        if party != self.party
+            && (standbys.contains(party) || (self.is_link_slow && standbys.contains(self.party)))
+        {
+            extension = extension.max(STANDBY_SILENCE_EXTENSION);
+        }
         now - time
             <= self.heartbeat_interval * SILENT_INTERVAL_COUNT
                 + extension.min(MAX_SILENCE_EXTENSION)

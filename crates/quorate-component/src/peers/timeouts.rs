@@ -15,6 +15,8 @@ pub(super) const RELAY_DELAY: Duration = Duration::from_millis(600);
 pub(super) const REPORT_ORDER_LIFETIME: Duration = Duration::from_secs(5);
 /// A peer may be silent for twice the queueing delay of its last heartbeat longer, up to this much.
 pub(super) const MAX_SILENCE_EXTENSION: Duration = Duration::from_secs(4);
+/// The least extension between a standby and its peers. It covers two retransmission timeouts of TCP.
+pub(super) const STANDBY_SILENCE_EXTENSION: Duration = Duration::from_secs(2);
 /// Packet loss on a saturated link delays heartbeats, so uploads keep a silent peer for this long.
 pub(super) const RECENT_PEER_DURATION: Duration = Duration::from_secs(4);
 /// A shorter absence of a peer does not end the reservations of links.
@@ -102,7 +104,7 @@ pub const CHUNKED_TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 pub const ABSENT_RECEIVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A receiver keeps the chunks of a payload for at least this long after its last offer has ended.
 pub const WITHDRAWN_OFFER_TIMEOUT: Duration = Duration::from_secs(5);
-/// While the link is reserved, a request lasts until no chunk has arrived for this long.
+/// While the party's own link is slow, a request lasts until no chunk has arrived for this long.
 pub const RESERVED_LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a client's upload may still be in flight before the party fetches the blob itself.
 pub const REPAIR_DELAY: Duration = Duration::from_secs(5);

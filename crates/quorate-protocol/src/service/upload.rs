@@ -122,6 +122,11 @@ impl Uploads {
         self.transfers.is_link_saturated(now) || self.link_reservation.is_needed(now)
     }
 
+    /// Returns whether this party's bank has recently needed the link for longer than a fast one is needed.
+    pub(crate) fn is_link_slow(&self, now: Timestamp) -> bool {
+        now < self.link_reservation.get_slow_link_end()
+    }
+
     /// Returns whether a range of a bundle has arrived in the last seconds.
     pub(crate) fn is_receiving(&self) -> bool {
         self.transfers.is_receiving()
@@ -265,6 +270,7 @@ impl Uploads {
         } else if (self.link_reservation).poll_release(self.transfers.get_fast_sample_time()) {
             resources.engine.release_link(context);
         }
+        (resources.content).set_slow_link_until(self.link_reservation.get_slow_link_end());
     }
 
     /// Starts to verify the bundles that have arrived.

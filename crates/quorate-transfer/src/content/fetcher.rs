@@ -11,7 +11,7 @@ use quorate_component::peers::timeouts::RESERVED_LINK_TIMEOUT;
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
-use super::lane::{Lane, QueueKey};
+use super::lane::{Lane, MAX_SLOW_SOURCE_COUNT, QueueKey};
 use super::sources::Sources;
 use super::{ContentId, Message, PartialData, RequestStart, Urgency};
 use crate::content::context::Context;
@@ -50,8 +50,16 @@ struct Request {
     chunks: Range<u32>,
     pending_chunks: BTreeSet<u32>,
     start: RequestStart,
-    /// When the request was sent, or its last chunk arrived.
+    /// When the request was sent, or last got a chunk. On a slow link, one that is queued ahead of it counts too.
     progressed_at: Timestamp,
+}
+
+impl Request {
+    /// Returns whether the request stays open although it is late, or its source is silent or has returned. A slow
+    /// link of this party causes all three, and a withdrawn request would still fill socket buffers.
+    fn is_retained(&self, now: Timestamp, is_link_slow: bool) -> bool {
+        is_link_slow && now - self.progressed_at < RESERVED_LINK_TIMEOUT
+    }
 }
 
 /// A blob and the first chunk of a request.
@@ -68,6 +76,8 @@ pub(super) struct Fetcher {
     lanes: [Lane; 2],
     /// Nothing of this urgency or a lower one is requested.
     paused_urgency: Option<Urgency>,
+    /// Until this time, the party's own link counts as slow although it is not reserved.
+    pub(super) slow_link_until: Timestamp,
     /// Whether the previous roster epoch is a further source.
     pub(super) has_predecessor: bool,
 }
@@ -86,6 +96,7 @@ impl Default for Fetcher {
                 Lane::new(MAX_REPAIR_BYTES, INITIAL_REPAIR_WINDOW_BYTES),
             ],
             paused_urgency: None,
+            slow_link_until: Timestamp::default(),
             has_predecessor: false,
         }
     }
@@ -230,6 +241,12 @@ impl Fetcher {
             lane.requested_bytes -= size_bytes;
             (lane.get_window_mut(peer)).record_delivery(context.now, request.start, size_bytes);
             finished_key = request.pending_chunks.is_empty().then_some(key);
+            let urgency = request.urgency;
+            if self.is_link_slow(context) {
+                (self.requests.values_mut())
+                    .filter(|request| request.peer == peer && request.urgency >= urgency)
+                    .for_each(|request| request.progressed_at = context.now);
+            }
         }
         let is_finished = finished_key
             .and_then(|key| self.remove_request(key))
@@ -269,12 +286,16 @@ impl Fetcher {
         self.send_requests(context);
     }
 
-    /// Replaces the requests to `peer`, which may have been lost, and asks it again for the lost blobs.
+    /// Replaces the requests to `peer`, which may have been lost, and asks it again for the lost blobs. On a slow
+    /// link, a request stays open if it has got a chunk.
     pub(super) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
-        let requests = self
-            .requests
-            .iter()
-            .filter(|(_, request)| request.peer == peer);
+        let is_link_slow = context.now < self.slow_link_until;
+        let is_being_answered = |request: &Request| {
+            request.pending_chunks.len() < request.chunks.len()
+                && request.is_retained(context.now, is_link_slow)
+        };
+        let requests = (self.requests.iter())
+            .filter(|(_, request)| request.peer == peer && !is_being_answered(request));
         for key in Vec::from_iter(requests.map(|(key, _)| *key)) {
             self.cancel_request(context, key);
         }
@@ -285,21 +306,16 @@ impl Fetcher {
     }
 
     pub(super) fn handle_tick(&mut self, context: &mut Context) {
-        let mut cancelled_keys = Vec::new();
+        let (mut cancelled_keys, is_link_slow) = (Vec::new(), self.is_link_slow(context));
         for (key, request) in &mut self.requests {
             let Some(blob) = self.blobs.get_mut(&key.0) else {
                 continue;
             };
-            // The party's own link is slow, and a withdrawn request still fills socket buffers.
-            if self.paused_urgency == Some(Urgency::Ahead(0))
-                && request.urgency.is_awaited()
-                && context.now - request.progressed_at < RESERVED_LINK_TIMEOUT
-            {
-                continue;
-            }
+            let is_retained = request.is_retained(context.now, is_link_slow);
             let lane_index = request.urgency.get_lane_index();
             let window = self.lanes[lane_index].get_window_mut(request.peer);
-            let has_timed_out = window.check_timeout(context.now, &mut request.start);
+            let has_timed_out =
+                !is_retained && window.check_timeout(context.now, &mut request.start);
             if has_timed_out && window.is_minimal() {
                 blob.get_sources().record_failure(request.peer, false);
             }
@@ -310,7 +326,7 @@ impl Fetcher {
             );
             if has_timed_out
                 || has_become_due
-                || !context.responsive_peers.contains(request.peer)
+                || !(is_retained || context.responsive_peers.contains(request.peer))
                 || lane_index != blob.urgency.get_lane_index()
                 || self
                     .paused_urgency
@@ -351,6 +367,7 @@ impl Fetcher {
             let Some(&key @ (_, sequence, digest)) = next_key.filter(is_active) else {
                 break;
             };
+            let allowed_peers = self.get_allowed_sources(context, key.0);
             let Some(blob) = self.blobs.get_mut(&digest).filter(|_| !lane.is_full()) else {
                 return false;
             };
@@ -358,9 +375,10 @@ impl Fetcher {
             if candidates.is_empty() {
                 let time = context.now + blob.get_sources().finish_round(context);
                 self.update_blob(digest, |blob| blob.phase = Phase::DelayedUntil(time));
-            } else if let Some(peer) =
-                lane.choose_source(candidates, sequence + u64::from(context.party.0))
-            {
+            } else if let Some(peer) = lane.choose_source(
+                candidates & allowed_peers,
+                sequence + u64::from(context.party.0),
+            ) {
                 self.send_request(context, key, peer);
             } else if candidates == context.responsive_peers {
                 return false;
@@ -369,6 +387,25 @@ impl Fetcher {
             }
         }
         true
+    }
+
+    fn is_link_slow(&self, context: &Context) -> bool {
+        self.paused_urgency == Some(Urgency::Ahead(0)) || context.now < self.slow_link_until
+    }
+
+    /// Returns the peers that may get a request of this `urgency`. The TCP windows of many sources would overflow
+    /// the queue of a slow link. Less urgent requests do not count, so they never block this one.
+    fn get_allowed_sources(&self, context: &Context, urgency: Urgency) -> PartySet {
+        if !self.is_link_slow(context) {
+            return context.responsive_peers;
+        }
+        let busy_peers: PartySet = (self.requests.values())
+            .filter_map(|request| (request.urgency <= urgency).then_some(request.peer))
+            .collect();
+        match busy_peers.len() < MAX_SLOW_SOURCE_COUNT {
+            true => context.responsive_peers,
+            false => busy_peers,
+        }
     }
 
     fn send_request(

@@ -8,7 +8,7 @@ use super::{RequestWindow, Urgency};
 
 const MAX_REQUEST_COUNT: usize = 512;
 /// If this party's own link is slow, every window becomes minimal, and this bounds their sum.
-const MAX_SLOW_SOURCE_COUNT: usize = 2;
+pub(super) const MAX_SLOW_SOURCE_COUNT: usize = 2;
 
 /// Orders blobs by urgency, and then by a sequence number.
 pub(super) type QueueKey = (Urgency, u64, Digest);

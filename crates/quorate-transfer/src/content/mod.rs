@@ -256,6 +256,11 @@ impl Content {
         self.link_reserved_until = time;
     }
 
+    /// Records that the party's link is slow. Until `time`, requests go to two peers, and outlast their usual timeouts.
+    pub fn set_slow_link_until(&mut self, time: Timestamp) {
+        self.fetcher.slow_link_until = time;
+    }
+
     /// Returns whether the link has room for a peer's request of this `urgency`.
     pub fn may_serve(&self, now: Timestamp, urgency: Urgency) -> bool {
         now >= self.link_reserved_until || urgency.is_awaited()

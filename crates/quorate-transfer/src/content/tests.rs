@@ -157,7 +157,6 @@ fn build_blob(index: u8, size_bytes: usize) -> (ContentId, Bytes) {
 }
 
 #[test]
-#[should_panic(expected = "source_count=3")]
 fn a_party_on_a_reserved_link_requests_from_at_most_two_peers_at_once() {
     let mut harness = Harness::new();
     harness.content.reserve_link_until(Timestamp(u64::MAX));
@@ -165,6 +164,40 @@ fn a_party_on_a_reserved_link_requests_from_at_most_two_peers_at_once() {
     (0..3).for_each(|index| harness.load_blob(ContentId::from_bytes(&[index; 100_000]), 0));
     let sources = PartySet::from_iter(harness.requests.iter().map(|request| request.0));
     assert!(sources.len() <= 2, "source_count={}", sources.len());
+}
+
+#[test]
+fn a_more_urgent_blob_gets_a_third_source_on_a_slow_link() {
+    let mut harness = Harness::new();
+    harness.content.set_slow_link_until(Timestamp(u64::MAX));
+    let mut count_sources = |indices: Range<u8>, priority| {
+        indices.for_each(|index| harness.load_blob(build_blob(index, 100_000).0, priority));
+        PartySet::from_iter(harness.requests.iter().map(|request| request.0)).len()
+    };
+    assert_eq!([count_sources(0..5, 1), count_sources(5..6, 0)], [2, 3]);
+}
+
+#[test]
+fn a_request_over_a_slow_link_lasts_while_its_source_delivers() {
+    let mut harness = Harness::new();
+    harness.content.set_slow_link_until(Timestamp(u64::MAX));
+    harness.peer_view.healthy_parties = PartySet::from_iter([PartyId(1)]);
+    let (id, data) = build_blob(1, 10 * CHUNK_BYTES as usize);
+    harness.load_blob(id, 0);
+    harness.load_blob(build_blob(2, 1).0, 0);
+    for index in 0..5 {
+        harness.advance_time(Duration::from_secs(2));
+        let chunk = data.slice(get_byte_range(index..index + 1, id.size_bytes));
+        harness.deliver_message(PartyId(1), Message::Data((id.digest, index), chunk));
+    }
+    assert_eq!((harness.requests.len(), harness.messages.len()), (2, 0));
+    // Only the request without a chunk may have been lost while the source was silent.
+    harness.run_event(|content, context| content.handle_peer_returned(context, PartyId(1)));
+    assert_eq!(harness.requests.len(), 3);
+    let is_cancellation = |(_, message): &(PartyId, Message)| matches!(message, Message::Cancel(digest, _) if *digest == id.digest);
+    assert!(!harness.messages.iter().any(is_cancellation));
+    harness.advance_time(Duration::from_secs(6));
+    assert!(harness.messages.iter().any(is_cancellation));
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod clients;
 mod datagram_tests;
 mod fence;
 mod greeting;
+mod overflow;
 mod pacer;
 mod peer;
 

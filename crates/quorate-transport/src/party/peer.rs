@@ -14,7 +14,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
 use super::admission::{Admission, AdmittedProcess};
-use super::backlog::discard_backlog;
+use super::backlog::restrain_backlog;
 use super::fence::DialOutcome;
 use super::greeting::{read_process, send_last_frame, send_pending_frames, write_process};
 use super::{PartyEvent, PartyState, PeerStatus};
@@ -246,6 +246,7 @@ impl Peer {
                 .record_outcome(self.party, DialOutcome::Admitted);
             admitted.wait_until_replaced().await;
         };
+        let bulk_socket = socket.as_deref().filter(|_| lane == Lane::Bulk);
         let from = self.party;
         let handle_frame = |frame| (state.handle_event)(PartyEvent::Message { from, frame });
         let error = tokio::select! {
@@ -253,7 +254,7 @@ impl Peer {
             () = state.fence.wait_for_state(true) => ConnectionError::Fenced,
             () = wait_until_replaced => ConnectionError::Replaced,
             error = connection.exchange_messages(stream, handle_frame) => error,
-            error = discard_backlog(socket.as_deref(), connection.channel) => error,
+            error = restrain_backlog(bulk_socket, connection.channel) => error,
             never = maintain_datagrams => match never {},
         };
         self.deactivate_connection(state, lane, connection.writer, &error);

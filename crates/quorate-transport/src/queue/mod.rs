@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
+use quorate_types::delivery::{Delivery, RANGE_PRIORITY, SendTag, TrafficClass};
 
 use crate::config::MAX_MESSAGE_BYTES;
 use crate::frame::{
@@ -73,6 +73,8 @@ pub(crate) struct SendQueue {
     aborted_ids: Vec<u32>,
     /// If set, bulk messages wait, except for catch-up traffic with at most this priority value.
     pub(crate) priority_limit: Option<u64>,
+    /// Set when a chunk that a client waits for leaves the queue.
+    pub(crate) has_sent_awaited_chunk: bool,
 }
 
 impl SendQueue {
@@ -151,6 +153,12 @@ impl SendQueue {
         self.classes.iter().map(|queue| queue.queued_bytes).sum()
     }
 
+    /// Returns whether a message that a client waits for is queued.
+    pub(crate) fn has_awaited_message(&self) -> bool {
+        (self.classes[CATCH_UP_CLASS].messages.keys().next())
+            .is_some_and(|&rank| is_awaited(CATCH_UP_CLASS, rank))
+    }
+
     /// Appends frames to `batch` until it has `limit_bytes` or the queue is empty.
     pub(crate) fn fill_batch(&mut self, batch: &mut Vec<u8>, limit_bytes: usize) {
         for message_id in self.aborted_ids.drain(..) {
@@ -174,6 +182,7 @@ impl SendQueue {
             };
             header.encode_into(batch);
             message.copy_chunk(chunk_bytes, batch);
+            self.has_sent_awaited_chunk |= is_awaited(class, rank);
             if class != CONTROL_CLASS {
                 self.virtual_time = self.virtual_time.max(queue.virtual_time);
                 queue.virtual_time +=
@@ -233,6 +242,11 @@ impl SendQueue {
             queue.queued_bytes -= message.size_bytes + MESSAGE_OVERHEAD_BYTES;
         }
     }
+}
+
+/// Returns whether a client waits for the message, so that it crosses a link that the receiver has reserved.
+fn is_awaited(class: usize, (priority, _): Rank) -> bool {
+    class == CATCH_UP_CLASS && priority < RANGE_PRIORITY
 }
 
 /// Returns the low bits of the arrival order.

@@ -64,3 +64,39 @@ fn a_silence_after_a_growing_queue_counts_as_congestion() {
     });
     assert!(duration > Duration::from_secs(3), "duration={duration:?}");
 }
+
+/// Returns for how long party 1 stays responsive after its last heartbeat. `standby` reports itself as slow.
+fn measure_silence(standby: PartyId, is_link_slow: bool) -> Duration {
+    let parameters = SharingParameters::new(4, 1).unwrap();
+    let [mut router, mut peers @ ..] =
+        [0, 1, 2, 3].map(|index| Router::new(PartyId(index), parameters, START));
+    router.set_link_slow(is_link_slow);
+    let get_suspects = |party| PartySet::from_iter((party == standby).then_some(party));
+    let is_silent = |&time: &Duration| {
+        let now = START + time;
+        router.advance_time(now);
+        for peer in (peers.iter_mut()).filter(|peer| peer.party != PartyId(1) || time <= FAULT_TIME)
+        {
+            peer.record_message(now, router.party);
+            peer.suspects = get_suspects(peer.party);
+            router.record_message(now, peer.party);
+            router.handle_heartbeat(now, peer.party, &peer.build_heartbeat(now, router.party));
+        }
+        router.update_routes(now);
+        router.update_health(now, get_suspects(router.party), PartySet::default());
+        !router.responsive_peers.contains(PartyId(1))
+    };
+    (1..1000)
+        .map(|index| TICK_INTERVAL * index)
+        .find(is_silent)
+        .unwrap()
+        - FAULT_TIME
+}
+
+#[test]
+fn only_the_links_of_a_standby_may_lose_heartbeats_for_two_seconds() {
+    let cases = [(0, true), (1, false), (0, false), (2, false), (2, true)];
+    let seconds =
+        cases.map(|(standby, is_slow)| measure_silence(PartyId(standby), is_slow).as_secs());
+    assert_eq!(seconds, [2, 2, 0, 0, 0]);
+}

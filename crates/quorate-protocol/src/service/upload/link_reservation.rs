@@ -15,6 +15,7 @@ const MAX_DURATION: Duration = Duration::from_secs(20);
 pub(super) struct LinkReservation {
     needed_since: Timestamp,
     needed_at: Option<Timestamp>,
+    slow_until: Timestamp,
 }
 
 impl LinkReservation {
@@ -25,9 +26,18 @@ impl LinkReservation {
         })
     }
 
+    /// Returns the end of the reservation, if its need has shown a slow link.
+    pub(super) fn get_slow_link_end(&self) -> Timestamp {
+        self.slow_until
+    }
+
     /// Returns true once if the link was measured as fast at `sample_time`, after it was last needed.
     pub(super) fn poll_release(&mut self, sample_time: Timestamp) -> bool {
-        self.needed_at.take_if(|time| *time < sample_time).is_some()
+        let is_released = self.needed_at.take_if(|time| *time < sample_time).is_some();
+        if is_released {
+            self.slow_until = Timestamp::default();
+        }
+        is_released
     }
 
     /// Records that the link is needed, and returns the end of the reservation.
@@ -36,7 +46,11 @@ impl LinkReservation {
             self.needed_since = now;
         }
         let excess = (now - self.needed_since).saturating_sub(MAX_FAST_LINK_NEED);
-        now + (excess * SLOW_LINK_FACTOR).clamp(MIN_DURATION, MAX_DURATION)
+        let end = now + (excess * SLOW_LINK_FACTOR).clamp(MIN_DURATION, MAX_DURATION);
+        if !excess.is_zero() {
+            self.slow_until = self.slow_until.max(end);
+        }
+        end
     }
 }
 
@@ -52,5 +66,18 @@ mod tests {
             (reservation.record_need(now) - now).as_secs()
         });
         assert_eq!(durations, [1, 3, 13, 20, 1]);
+    }
+
+    #[test]
+    fn a_link_counts_as_slow_from_a_long_need_until_a_fast_sample() {
+        let mut reservation = LinkReservation::default();
+        let get_time = |seconds| Timestamp(0) + Duration::from_secs(seconds);
+        let ends = [10, 11].map(|seconds| {
+            reservation.record_need(get_time(seconds));
+            reservation.get_slow_link_end()
+        });
+        assert_eq!(ends, [get_time(0), get_time(14)]);
+        assert!(reservation.poll_release(get_time(12)));
+        assert_eq!(reservation.get_slow_link_end(), get_time(0));
     }
 }
