@@ -16,7 +16,8 @@ waits for it, which each party now reports. A requested result counts as a runni
 **A requested result could still wait.** One of 43 later runs of the finder's script took 84 s, without a log; others took up to 13 s. Their logs showed that the party requests all results at once, and
 that the timeouts of its requests grow while the spare copies arrive. A requested result waited for such a timeout, of its own earlier request or of one that filled the window: 25 s in a scenario.
 The party now withdraws the background requests when a recipient asks for a result, and reports that before it requests again. That was not the whole cause: a run with this change took 70 s, on an overloaded host.
-**That case is open**, and has no test.
+A later scenario showed a cause with that effect: for a result that is not archived, the new request inherited those timeouts, of up to 32 s, so each lost or withdrawn answer cost that long.
+A recipient's request now resets them. `a_lost_answer_for_a_requested_result_costs_no_timeout_of_the_earlier_requests` took over 30 s without that. The two slow runs left no log that confirms this cause.
 
 **Not chosen.** The repair traffic class has 5% of a busy link. Its requests would time out, and shrink the windows that running jobs share.
 

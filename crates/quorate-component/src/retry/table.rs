@@ -225,6 +225,12 @@ impl<Key: Ord> RequestTable<Key> {
         self.cancel_requests(|_, sources| !(sources - usable_sources).is_empty())
     }
 
+    /// Gives later requests the shortest timeouts again.
+    pub fn reset_timeouts(&mut self) {
+        self.backoff = Backoff::default();
+        (self.sources.iter_mut()).for_each(|source| source.window.reset_timeout());
+    }
+
     /// Makes later requests avoid `sources`. The times differ, so that those of them that are still
     /// needed vary.
     pub fn demote_sources(&mut self, now: Timestamp, sources: PartySet) {

@@ -85,6 +85,10 @@ impl RequestWindow {
         }
     }
 
+    pub(super) fn reset_timeout(&mut self) {
+        self.backoff = Backoff::default();
+    }
+
     fn get_timeouts(&self) -> DelayRange {
         let timeout = self.round_trip_time.unwrap_or_default() + MAX_QUEUE_DELAY;
         timeout..=timeout * MAX_BACKOFF_FACTOR

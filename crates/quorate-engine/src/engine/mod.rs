@@ -235,6 +235,8 @@ impl Engine {
         if is_promoted {
             // These requests are answered last, and would fill the windows until their timeouts.
             (self.resources.catch_up).cancel_requests(|key, _| is_background_repair(key.0));
+            // Their delays say nothing about an answer that overtakes them.
+            self.resources.catch_up.reset_timeouts();
         }
         self.update_job(context, plan, |job, _| {
             job.state.commit.queue_release(Some(view))

@@ -134,3 +134,29 @@ async fn a_requested_result_waits_for_no_timeout_of_an_earlier_request() {
         cluster.stop_parties(0..4);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "second tier"]
+async fn a_lost_answer_for_a_requested_result_costs_no_timeout_of_the_earlier_requests() {
+    for (is_dealt, archive_delay_seconds) in [(false, 1), (false, 3600), (true, 3600)] {
+        let cluster = &start_archiving_cluster(is_dealt, archive_delay_seconds).await;
+        let mut jobs = run_old_jobs(cluster).await;
+        let wait_for_timeouts = async {
+            cluster.start_parties([3]);
+            sleep_seconds(70).await;
+        };
+        let is_dropped = |_, _, message: &Message| is_result_of(message, &jobs);
+        cluster.run_with_drops(is_dropped, wait_for_timeouts).await;
+        let requested = [jobs.remove(2)];
+        cluster.stop_parties([2]);
+        let started_at = tokio::time::Instant::now();
+        let is_dropped = |_, _, message: &Message| {
+            is_result_of(message, &jobs)
+                || (is_result_of(message, &requested) && started_at.elapsed().as_secs() < 1)
+        };
+        (cluster.run_with_drops(is_dropped, check_result(cluster, &requested[0].0))).await;
+        let seconds = started_at.elapsed().as_secs_f64();
+        assert!(seconds < 5.0, "is_dealt={is_dealt}, seconds={seconds}");
+        cluster.stop_parties(0..4);
+    }
+}
