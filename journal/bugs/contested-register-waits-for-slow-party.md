@@ -8,7 +8,7 @@ and others the end of its slot.
 
 | cause | fix | test |
 | --- | --- | --- |
-| A ballot started only once the *responsive* parties could no longer agree, so all waited for the endorsements of the slow ones. A party that could not write, or had not synced, counted too. | Such parties count only if the quorum needs them. A failed register write makes a party report itself. | `a_contested_register_waits_for_no_endorsement_of_a_late_voter` |
+| A ballot started only once the *responsive* parties could no longer agree, so all waited for the endorsements of the slow ones. A party that could not write, or had not synced, counted too. | Such parties count only if the quorum needs them. A failed register write makes a party report itself. | `a_contested_register_waits_for_no_endorsement_of_a_late_voter`, `a_contested_closing_waits_for_no_party_on_a_slow_link` and the test after it |
 | That condition was evaluated only on a new vote. If the missing parties stopped, the register waited for the ballot timer, 1 to 2 s. | It is evaluated again when the voters shrink. | `a_ballot_starts_when_the_missing_voters_stop` |
 | The slow party started a ballot too, and the highest nonce wins. Its promise preempted the ballot of the quorum, which then waited for two more slow hops. | A first round whose owner is no voter is replaced at once. | `the_ballot_of_a_late_voter_is_replaced_at_once` |
 | Three parties had decided before that promise arrived, and no longer voted. The others needed the slow parties for any further ballot, or a repetition after 0.5 s. | A party that knows the decision answers a promise with it. | `parties_that_are_preempted_just_before_the_decision_learn_it_from_the_others` |

@@ -20,8 +20,8 @@ const PARTY_COUNT: usize = 4;
 enum LastInput {
     Saved,
     Absent,
-    /// Its client dies after it has reached two parties. A third one is down at the deadline.
-    Partial,
+    /// Its client dies after it has reached two parties. A third one has this fault at the deadline.
+    Partial(FaultKind),
 }
 
 /// Returns the time from due to the result of a random program.
@@ -41,19 +41,22 @@ fn measure_job_time(seed: u64, last_input: LastInput) -> TestResult<Duration> {
     });
     job.deadline = 5 * SECOND;
     let mut submission = job.submissions.remove(PARTY_COUNT - 1);
-    if last_input == LastInput::Partial {
+    if matches!(last_input, LastInput::Partial(_)) {
         (submission.delay, submission.lifetime) = (4 * SECOND, Some(SECOND));
         (submission.is_retried, job.deadline) = (false, 20 * SECOND);
     }
     (job.submissions).extend((last_input != LastInput::Absent).then_some(submission));
     simulation.start_job(job);
-    if last_input == LastInput::Partial {
+    if let LastInput::Partial(kind) = last_input {
         simulation.run_for(4 * SECOND);
         let outage = simulation.start_fault(FaultKind::Kill, select_parties([0, 1]));
         simulation.run_for(6 * SECOND);
         simulation.end_fault(outage);
         simulation.run_for(5 * SECOND);
-        simulation.start_fault(FaultKind::Kill, select_parties([0]));
+        // The second fault of a full disk also fails its records.
+        for _ in 0..1 + usize::from(kind == FaultKind::FullDisk) {
+            simulation.start_fault(kind, select_parties([0]));
+        }
     }
     Ok(measure_job_times(&simulation.finish_run()?)["job"])
 }
@@ -80,7 +83,7 @@ fn a_short_job_that_closes_at_its_deadline_takes_at_most_three_times_its_no_faul
 #[should_panic(expected = "late jobs")]
 #[ignore = "second tier"]
 fn a_short_job_with_a_partial_upload_takes_at_most_three_times_its_no_fault_time() {
-    assert_slowdowns(&compare_programs(LastInput::Partial), 9.5);
+    assert_slowdowns(&compare_programs(LastInput::Partial(FaultKind::Kill)), 9.5);
 }
 
 /// That timer takes at least a second.
@@ -88,13 +91,38 @@ fn a_short_job_with_a_partial_upload_takes_at_most_three_times_its_no_fault_time
 fn a_partial_upload_does_not_make_the_closing_wait_for_a_ballot_timer() -> TestResult {
     for seed in [0, 5, 19] {
         let reference_time = measure_job_time(seed, LastInput::Absent)?;
-        let time = measure_job_time(seed, LastInput::Partial)?;
+        let time = measure_job_time(seed, LastInput::Partial(FaultKind::Kill))?;
         assert!(
             time < reference_time + SECOND,
             "seed={seed}: time={time:?}, reference_time={reference_time:?}"
         );
     }
     Ok(())
+}
+
+/// Asserts that the fault `kind` delays a closing by less than `max_delay` more than a stopped party does.
+fn assert_closing_delay(kind: FaultKind, max_delay: Duration) -> TestResult {
+    for seed in [0, 5, 19] {
+        let reference_time = measure_job_time(seed, LastInput::Partial(FaultKind::Kill))?;
+        let time = measure_job_time(seed, LastInput::Partial(kind))?;
+        assert!(
+            time < reference_time + max_delay,
+            "seed={seed}: time={time:?}, reference_time={reference_time:?}"
+        );
+    }
+    Ok(())
+}
+
+/// The slow link adds 400 ms to each hop.
+#[test]
+fn a_contested_closing_waits_for_no_party_on_a_slow_link() -> TestResult {
+    assert_closing_delay(FaultKind::SlowLink, Duration::from_millis(200))
+}
+
+/// The party reports its failed write within a tick and a hop. The ballot timer takes at least a second.
+#[test]
+fn a_contested_closing_waits_for_no_party_that_cannot_write() -> TestResult {
+    assert_closing_delay(FaultKind::FullDisk, Duration::from_millis(400))
 }
 
 /// Returns the ratio of the times with and without faults of each job of `seed`.
