@@ -19,4 +19,4 @@ forwarder pass the bundle on costs a whole copy's time per slow party.
 
 If every link is below 12 Mbit/s, the samples are right and the changes gain nothing. In the model of the transfer tests, one input took 3.9 s instead of 2.6 s with all links at 8 Mbit/s,
 and 6.8 s instead of 5.0 s with the bank's at 1 Mbit/s. The loss is bounded by n-(2t+1) partial copies per route. Stopping earlier was rejected: until that many forwarders
-are slow, the sender cannot tell this from the case that the fix is for.
+are slow, the sender cannot tell this from the case that the fix is for. `a_bank_keeps_its_forwarder_if_all_links_are_equally_slow` is the expected failure.

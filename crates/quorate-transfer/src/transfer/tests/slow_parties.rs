@@ -62,6 +62,30 @@ fn a_slow_link_carries_no_whole_copy_to_a_slow_forwarder() {
 }
 
 #[test]
+#[should_panic(expected = "forwarder_count=")]
+fn a_bank_keeps_its_forwarder_if_all_links_are_equally_slow() {
+    let mut network = Network::new(8);
+    (network.nodes.iter_mut()).for_each(|node| node.bandwidth_mbit = 8);
+    network.start_transfers(1);
+    let mut forwarders = PartySet::default();
+    while network.list_stored_transfers(QUORUM_SIZE).is_empty() {
+        assert!(network.now_us < 60_000_000);
+        network.run_for(Duration::from_millis(1));
+        for (sender, receiver, message) in network.in_flight.values() {
+            if matches!(message, Message::Range(range) if *sender == OWN_PARTY && !range.targets.is_empty())
+            {
+                forwarders.insert(*receiver);
+            }
+        }
+    }
+    assert!(
+        forwarders.len() == 1,
+        "forwarder_count={}",
+        forwarders.len()
+    );
+}
+
+#[test]
 fn small_inputs_do_not_renew_an_ended_saturation() {
     let mut network = Network::new(1);
     network.start_transfers(1);
