@@ -31,15 +31,19 @@ pub fn inspect_copies(
     epochs.reverse();
     let (mut counts, mut has_erased_store) = (Vec::new(), false);
     for epoch in &epochs {
-        let directories = Vec::from_iter(
-            (epoch.get_parties().iter()).map(|party| find_intact_store(run, job, epoch, party)),
-        );
-        let holders = directories.iter().filter(|directory| {
-            (directory.as_ref()).is_none_or(|path| has_input(path, &receipt.record.bundle))
-        });
-        counts.push((holders.count(), epoch.get_parameters().get_quorum_size()));
-        has_erased_store |= epoch.get_epoch() != chain.get_epoch()
-            && (directories.iter().flatten()).any(|path| !path.join("records.log").exists());
+        let mut holder_count = 0;
+        for party in epoch.get_parties().iter() {
+            let directory = find_store(run, epoch, party);
+            let is_holder =
+                (directory.as_ref()).is_none_or(|path| has_input(path, &receipt.record.bundle));
+            let is_erased = epoch.get_epoch() != chain.get_epoch()
+                && directory.is_some_and(|path| !path.join("records.log").exists());
+            // A fault is recorded before it damages the disk, and can start during those reads.
+            let is_damaged = is_disk_damaged(run, job, epoch, party);
+            holder_count += usize::from(is_holder || is_damaged);
+            has_erased_store |= is_erased && !is_damaged;
+        }
+        counts.push((holder_count, epoch.get_parameters().get_quorum_size()));
     }
     let Some((durable_count, quorum_size)) = (counts.into_iter())
         .max_by_key(|&(count, quorum_size)| count as isize - quorum_size as isize)
@@ -73,18 +77,16 @@ pub fn inspect_copies(
     });
 }
 
-/// Returns the directory of the store of `party` in `epoch`, unless its disk was damaged during `job`.
-fn find_intact_store(
-    run: &Run,
-    job: &CreatedJob,
-    epoch: &Roster,
-    party: PartyId,
-) -> Option<PathBuf> {
+/// Returns whether the disk of `party` in `epoch` was damaged during `job`.
+fn is_disk_damaged(run: &Run, job: &CreatedJob, epoch: &Roster, party: PartyId) -> bool {
     let (cluster, member) = (&run.testbed.cluster, epoch.expect_party_member(party));
     let damaged_parties = run.injector.find_damaged_parties(job.started_at);
-    if (damaged_parties.iter()).any(|party| cluster.get_member(party) == member) {
-        return None;
-    }
+    (damaged_parties.iter()).any(|party| cluster.get_member(party) == member)
+}
+
+/// Returns the directory of the store of `party` in `epoch`.
+fn find_store(run: &Run, epoch: &Roster, party: PartyId) -> Option<PathBuf> {
+    let (cluster, member) = (&run.testbed.cluster, epoch.expect_party_member(party));
     let mut config = StorageConfig::default();
     config.data_directory =
         (cluster.get_directory().join(epoch.get_name(member)?)).join(&config.data_directory);
