@@ -6,6 +6,6 @@
 
 **Cause.** A program's columns are known only with its job, so they are parsed after the timeout has started. HTTP and Python counted only the end of any parsing as progress.
 
-**Fix.** Without a fixed timeout, parsing has none, and its end restarts the timeout of the next step.
+**Fix.** Without a fixed timeout, parsing has none, and its end restarts the timeout of the next step. Python's first step also reads the file, which can block, and so keeps its timeout. A model that tried to break the fix found that.
 
 **Test.** `only_a_fixed_timeout_ends_the_parsing_of_a_file`. **Cost.** None.

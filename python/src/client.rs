@@ -559,15 +559,19 @@ impl Client {
                 // The time between two requests must not show the number of rows.
                 let table = process_table(&client, deadline, parse_table).await?;
                 let job = (client.get_job_as_of(&id, as_of.as_deref(), deadline)).await?;
-                let compute_values = move || match build_reader(table, job) {
-                    Ok((reader, job)) => Ok(Ok((reader.read_values(&job)?, reader, job))),
-                    Err(error) => Ok(Err(error)),
+                let compute_values = move || -> Result<_, ClientError> {
+                    match build_reader(table, job) {
+                        Ok((reader, job)) => Ok(Ok((reader.read_values(&job)?, reader, job))),
+                        Err(error) => Ok(Err(error)),
+                    }
                 };
-                let (values, reader, job) =
-                    match process_table(&client, deadline, compute_values).await? {
-                        Ok(input) => input,
-                        Err(error) => return Ok(Err(error)),
-                    };
+                let (values, reader, job) = match client
+                    .run_computation("parsing the table", deadline, run_blocking(compute_values))
+                    .await??
+                {
+                    Ok(input) => input,
+                    Err(error) => return Ok(Err(error)),
+                };
                 let options = SubmitOptions {
                     is_replacement,
                     needs_proof: has_proof,
@@ -646,7 +650,7 @@ async fn process_table<T: Send + 'static>(
     task: impl FnOnce() -> Result<T, ClientError> + Send + 'static,
 ) -> Result<T, ClientError> {
     client
-        .run_computation("reading the table", deadline, run_blocking(task))
+        .run_local_step("reading the table", deadline, run_blocking(task))
         .await?
 }
 

@@ -89,7 +89,7 @@ def test_the_timeout_bounds_the_conversion_of_a_table(clients):
                 call("unused", build_table("A"), timeout="100ms")
 
 
-def test_the_timeout_bounds_the_wait_for_a_file(clients, tmp_path):
+def test_the_timeout_bounds_the_wait_for_a_file(clients, tmp_path, monkeypatch):
     desk, bank, *_ = clients
     desk.create_report("stalled", ["A"])
     path = tmp_path / "fifo"
@@ -99,6 +99,11 @@ def test_the_timeout_bounds_the_wait_for_a_file(clients, tmp_path):
         for call in (bank.submit_exposures, desk.create_report, desk.amend_series):
             with pytest.raises(quorate.ClusterTimeoutError):
                 call("stalled", path, timeout=0.2)
+        # So does the default, which only progress extends.
+        monkeypatch.setattr(bank, "_timeout", None)
+        monkeypatch.setattr(bank, "_format_timeout", lambda _: "200ms")
+        with pytest.raises(quorate.ClusterTimeoutError):
+            bank.submit_exposures("stalled", path)
     finally:
         os.close(descriptor)
 

@@ -261,14 +261,14 @@ impl Environment for NetworkEnvironment {
     }
 
     fn read_recipients(&self, roster: &Roster) -> Result<Option<Vec<String>>, ConfigError> {
-        match self.files.read_config() {
-            Ok(config) => Ok(Some(
-                (config.consent).select_recipients(roster, config.policy.recipients),
-            )),
-            // A program may delete a temporary file once its client has started.
-            Err(error) if error.path.try_exists().is_ok_and(|exists| !exists) => Ok(None),
-            Err(error) => Err(error),
+        // A pipe can be read only once, and a program may delete a temporary file once its client has started.
+        if !self.files.config_path.is_file() {
+            return Ok(None);
         }
+        let config = self.files.read_config()?;
+        Ok(Some(
+            (config.consent).select_recipients(roster, config.policy.recipients),
+        ))
     }
 
     fn read_listed_recipients(&self) -> Vec<String> {

@@ -1,9 +1,11 @@
 //! A bank's input file, whose header says whether it is for a report or for a user's program.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use zeroize::Zeroizing;
 
+use crate::amount::is_numeric;
 use crate::counterparties::ID_COLUMN;
 use crate::error::{FileError, FileErrorKind};
 use crate::exposures::Exposures;
@@ -86,7 +88,7 @@ fn may_fit_program(error: &FileError, bytes: &[u8], options: &InputOptions) -> b
     }
 }
 
-/// Returns whether the table has a column besides those of a report, which a program may read in place of `exposure`.
+/// Returns whether the table has a column of numbers besides those of a report, which a program may read in place of `exposure`.
 fn has_further_columns(bytes: &[u8], options: &InputOptions) -> bool {
     let columns = [
         ID_COLUMN,
@@ -98,13 +100,19 @@ fn has_further_columns(bytes: &[u8], options: &InputOptions) -> bool {
         .each_ref()
         .map(|column| options.find_heading(column.name));
     // A program refuses an option that assigns `exposure`, unless that is its input.
-    headings[1].is_none()
-        && read_table_with_headings(
-            TableSource::Bytes(bytes),
-            &columns,
-            headings,
-            options,
-            |_| Ok(()),
-        )
-        .is_ok_and(|summary| !summary.layout.ignored_columns.is_empty())
+    if headings[1].is_some() {
+        return false;
+    }
+    // By column, the number of numeric cells minus that of the others.
+    let mut balances = BTreeMap::<usize, isize>::new();
+    let source = TableSource::Bytes(bytes);
+    let outcome = read_table_with_headings(source, &columns, headings, options, |row| {
+        (row.visit_ignored_cells)(&mut |index, text| {
+            if !matches!(text, "" | "-") {
+                *balances.entry(index).or_default() += if is_numeric(text) { 1 } else { -1 };
+            }
+        });
+        Ok(())
+    });
+    outcome.is_ok() && balances.values().any(|&balance| balance > 0)
 }

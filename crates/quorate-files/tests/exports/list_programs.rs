@@ -84,6 +84,13 @@ fn a_column_exposure_that_the_program_does_not_read_is_ignored() -> TestResult {
 }
 
 #[test]
+fn a_bad_amount_beside_columns_of_text_is_refused_without_the_job() {
+    let bytes = b"counterparty_id,name,exposure,note\nA,Acme,n/a,\nB,3,5,\n".to_vec();
+    let outcome = InputFile::parse_bytes("in.csv", bytes.into(), InputOptions::default());
+    assert_eq!(outcome.err().map(|error| error.line), Some(Some(2)));
+}
+
+#[test]
 fn each_column_has_the_checks_of_an_exposure_file() {
     let assert_refusal = |content: &str, options, cause: &str| {
         let error = read_values(content, options).unwrap_err().to_string();

@@ -1,11 +1,13 @@
 //! What changes while a client runs: its policy file, the banks, and the time that a file takes.
 
 use std::fs;
+use std::io::Write;
+use std::process::Stdio;
 use std::time::Duration;
 
 use quorate_client::{ClientError, NetworkClient};
 
-use crate::command::{TIMEOUT, wait_until};
+use crate::command::{TIMEOUT, build_command, wait_until};
 use crate::harness::{RISK_DESK, TestCluster};
 use crate::http_server::TestServer;
 use crate::http_tokens::{INPUT, LIST};
@@ -34,6 +36,22 @@ fn a_running_server_submits_for_no_recipient_that_its_policy_has_lost() {
         "client.toml",
     );
     submit_with_config(&text).expect_success();
+}
+
+#[test]
+fn a_configuration_from_a_pipe_is_read_once() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    cluster.write_file("list.csv", LIST);
+    cluster.write_file("input.csv", INPUT);
+    (cluster.run_as(RISK_DESK, "job create daily --counterparties list.csv")).expect_success();
+    let directory = cluster.get_directory().join("bank-01");
+    let text = (fs::read_to_string(directory.join("client.toml")).unwrap())
+        .replace("_file = \"", &format!("_file = \"{}/", directory.display()));
+    let arguments = "input submit daily input.csv --config /dev/stdin";
+    let mut command = build_command(cluster.get_working_directory(), arguments);
+    let mut process = command.stdin(Stdio::piped()).spawn().unwrap();
+    (process.stdin.take().unwrap().write_all(text.as_bytes())).unwrap();
+    assert!(process.wait().unwrap().success());
 }
 
 #[test]
