@@ -15,6 +15,8 @@ and others the end of its slot.
 
 Starting a ballot is always safe, so no rule of the models changes. A simulated job with such faults that took 2.1 s now takes 1.25 s; without faults it takes 0.5 s.
 
+Two tests of a reopened occurrence had used the wait for a party with a full disk to place the seal. They now drop the votes of a healthy party instead.
+
 **Rejected.**
 
 - Ignoring the promise of a slow party. If the quorum needs that party after all, the others wait 25 s for its answer to their lower ballot.

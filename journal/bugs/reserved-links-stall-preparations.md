@@ -46,4 +46,17 @@ Whole runs with all fixes, on a shared host. The default load of 30 jobs saturat
 | `--seed 31415 --jobs 9` | 8 | 8.6 | none |
 | `--seed 27182 --jobs 9 --change-parties` | 9 | 5.3 | 19 of P3; two jobs of 0.45 s took 19 and 22 s, in the last storage outage |
 
-The causes of the other misses are not isolated.
+Later runs found [a contested closing](contested-register-waits-for-slow-party.md), which is fixed, and [the pause at the seal](pause-at-the-seal.md). They also showed two faults of the harness.
+It did not ask for the outcome of a job while it held that job's submissions, and it could miss a wipe that started while it counted an input's copies.
+All had 12 cores, and a release build with debug logs and without LTO. No result was wrong.
+
+| options | closing fixed | cores shared | longest no-fault time, s | violations |
+| --- | --- | --- | --- | --- |
+| `--seed 27182 --jobs 9 --change-parties`, with LTO | no | yes | 4.3 | 5 of P3, each at a seal |
+| `--seed 880217` | no | yes | 7.3 | 2 of P3 at 3.1 times: one among 28 due jobs, and one whose closing met a repeated submission |
+| `--seed 16180` | no | at a load of 250 | 33 | 10 of P3, 110 s after the last fault |
+| `--seed 880217` | yes | at a load of 500 | 13 | 26 of P3, also long after the last fault; not examined |
+| `--seed 880217` | yes | no | 5.1 | 1 of P3 at 3.7 times: a submission met the deadline 2 s after four restarts, and its ballot took 1.5 s. 1 input with 6 copies, counted 0.3 s after the wipe of one of 7 running parties, which fits the second fault of the harness |
+| `--seed 57721` | yes | no | 5.9 | 3 of P3 at 3.1 to 3.4 times, after a total restart, with stalled event loops and up to 64 due jobs and preparations at a party |
+
+Why a hop takes 300 ms or more in those backlogs is not isolated. CPU time is the likely cause, and no simulated test shows it.
