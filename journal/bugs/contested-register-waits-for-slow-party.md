@@ -25,3 +25,6 @@ Two tests of a reopened occurrence had used the wait for a party with a full dis
 
 **Cost.** A ballot takes three more hops than ballot 0. If the slow party's endorsement would have completed that, and its link is only just distant, the job is now slower: one of about 280 simulated jobs
 went from 1.2 to 1.6 s. The hops of the ballot remain a known issue for very short jobs.
+
+**Changed test.** The two tests of a reopened occurrence used the first cause to hold a slot open at the seal, and now failed in their set-up. A slow disk holds it open instead, and that party cannot write from the seal on.
+They still fail unless the seal reopens an occurrence whose successor has saved inputs.

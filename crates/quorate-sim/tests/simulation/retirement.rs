@@ -7,7 +7,6 @@ use std::time::Duration;
 use quorate_client::JobState;
 use quorate_component::storage::BlobName;
 use quorate_math::SharingParameters;
-use quorate_protocol::message::Message;
 use quorate_sim::history::{EventKind, FaultKind, SubmitOutcome};
 use quorate_sim::list_variant::MIN_CHUNKED_ROW_COUNT;
 use quorate_sim::oracle::ReportShape;
@@ -177,8 +176,8 @@ fn the_new_parties_report_the_failure_of_an_archived_job() -> TestResult {
 /// `submitter_count` banks to their next occurrences. Returns whether the seal has reopened an occurrence whose
 /// successor had those inputs.
 ///
-/// While the votes of a healthy party are lost, a submission that meets the deadline leaves its slot to a ballot, which starts after
-/// a delay. The deadlines differ, so that the seal falls into that delay for some of them.
+/// While a party's disk delays its votes, a submission that meets the deadline leaves its slot undecided. The
+/// deadlines differ, so that the seal falls into that delay for some of them. From then on, that party cannot write.
 fn seal_after_deadlines(lead_hop_count: u32, submitter_count: usize) -> TestResult<bool> {
     const SERIES_COUNT: u32 = 8;
     const PERIOD: Duration = Duration::from_secs(15);
@@ -212,16 +211,11 @@ fn seal_after_deadlines(lead_hop_count: u32, submitter_count: usize) -> TestResu
         ..rekey_parties([0])
     }]);
     simulation.run_for(PERIOD - SECOND);
-    // A party with a full disk would report itself, and the ballot would then start at once.
-    simulation.record_fault_start(FaultKind::OneWayCut, select_parties([3]));
-    simulation.set_message_filter(|sender, message| {
-        if sender == PartyId(3) && matches!(message, Message::Register(_)) {
-            *message = Message::Heartbeat(Vec::new());
-        }
-    });
+    let slow_disk = simulation.start_fault(FaultKind::SlowDisk, select_parties([3]));
     simulation.run_until("the epoch is sealed", TIMEOUT, |simulation| {
         (simulation.get_statistics(PartyId(1))).is_some_and(|party| party.is_sealed)
     })?;
+    simulation.end_fault(slow_disk);
     // The second fault makes the disk refuse records too.
     for _ in 0..2 {
         simulation.start_fault(FaultKind::FullDisk, select_parties([3]));
