@@ -58,5 +58,6 @@ All had 12 cores, and a release build with debug logs and without LTO. No result
 | `--seed 880217` | yes | at a load of 500 | 13 | 26 of P3, also long after the last fault; not examined |
 | `--seed 880217` | yes | no | 5.1 | 1 of P3 at 3.7 times: a submission met the deadline 2 s after four restarts, and its ballot took 1.5 s. 1 input with 6 copies, counted 0.3 s after the wipe of one of 7 running parties, which fits the second fault of the harness |
 | `--seed 57721` | yes | no | 5.9 | 3 of P3 at 3.1 to 3.4 times, after a total restart, with stalled event loops and up to 64 due jobs and preparations at a party |
+| `--seed 14142 --change-parties` | yes | only during the references | 12 | 15 of P3, of up to 11 s, each within a few seconds of one of 12 changes |
 
 Why a hop takes 300 ms or more in those backlogs is not isolated. CPU time is the likely cause, and no simulated test shows it.
