@@ -299,7 +299,7 @@ pub enum EventKind {
         /// The banks of the new roster.
         banks: Vec<BankId>,
     },
-    /// The creator has signed the fewest inputs of a job, which stay when t falls.
+    /// The creator has signed the fewest inputs of an occurrence, which stay when t falls.
     MinimumSigned {
         /// The job.
         job: String,

@@ -96,11 +96,11 @@ impl Workload {
             deadline: job.instance.get_deadline() - START_TIMESTAMP,
             no_fault_time: script.no_fault_time,
         });
-        self.runtime.record_event(EventKind::MinimumSigned {
-            job: script.id.clone(),
-            bank_count: job.instance.get_specification().min_bank_count,
-        });
         if occurrence.is_some() {
+            self.runtime.record_event(EventKind::MinimumSigned {
+                job: script.id.clone(),
+                bank_count: job.instance.get_specification().min_bank_count,
+            });
             self.runtime.record_event(EventKind::InputAgeLimited {
                 job: script.id.clone(),
                 period_count: MAX_AGE_PERIOD_COUNT,

@@ -147,13 +147,21 @@ mod tests {
             (true, true, 1),
             (true, false, 0),
         ];
-        let outcomes = cases.map(|(is_reserved, is_needed, lost_bytes)| {
-            let (mut control, channel) = create_held_channel();
-            channel.set_remote_reservation(is_reserved);
-            channel.set_ignores_reservations(is_needed);
-            apply_sample(&mut control, &channel, (30_000, lost_bytes)) == Some(Restraint::Throttled)
-        });
-        assert_eq!(outcomes, [true, false, false, false]);
+        for size_bytes in [30_000, 500_000] {
+            let outcomes = cases.map(|(is_reserved, is_needed, lost_bytes)| {
+                let (mut control, channel) = create_held_channel();
+                channel.set_remote_reservation(is_reserved);
+                channel.set_ignores_reservations(is_needed);
+                apply_sample(&mut control, &channel, (size_bytes, lost_bytes))
+            });
+            let expected = [
+                Restraint::Throttled,
+                Restraint::None,
+                Restraint::None,
+                Restraint::None,
+            ];
+            assert_eq!(outcomes, expected.map(Some), "{size_bytes} bytes");
+        }
     }
 
     #[test]

@@ -78,6 +78,7 @@ fn a_bank_keeps_its_forwarder_if_all_links_are_equally_slow() {
             }
         }
     }
+    assert!(!forwarders.is_empty());
     assert!(
         forwarders.len() == 1,
         "forwarder_count={}",

@@ -246,44 +246,62 @@ async fn a_party_that_abandoned_a_job_alone_signs_no_claimed_failure() {
     assert_eq!(vote_count.get(), 0);
 }
 
+/// Returns each claim for a job with signed slots, and for one of release 0.4.0, which only the peers can refute.
+fn iter_slot_claims() -> impl Iterator<Item = (Claim, bool)> {
+    (CLAIMS.into_iter()).flat_map(|claim| [(claim, true), (claim, false)])
+}
+
+async fn create_job(cluster: &Cluster, parameters: &JobParameters, is_signed: bool) -> Job {
+    match is_signed {
+        true => cluster.create_job(parameters).await.unwrap(),
+        false => super::bare_quorum::create_unsigned_job(cluster, parameters).await,
+    }
+}
+
 /// Creates a job that stays open for longer than the parties ask about a claim.
-async fn create_open_job(cluster: &Cluster) -> Job {
+async fn create_open_job(cluster: &Cluster, is_signed: bool) -> Job {
     let parameters = JobParameters {
         deadline: Duration::from_secs(3600),
         ..build_parameters("daily")
     };
-    cluster.create_job(&parameters).await.unwrap()
+    create_job(cluster, &parameters, is_signed).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_party_cannot_put_a_false_input_into_a_slot() {
-    for claim in CLAIMS {
+    for (claim, is_signed) in iter_slot_claims() {
         let cluster = &Cluster::start_default().await;
-        let job = create_open_job(cluster).await;
+        let job = create_open_job(cluster, is_signed).await;
         let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
         let register = ("jdaily", [SLOT_KIND, 0, 1, 0]);
         forge_claim(cluster, claim, register, SlotValue::Fresh(record));
         sleep_seconds(10).await;
         spread_claims(cluster).await;
         cluster.submit_inputs(&job, 1..4, 1).await;
-        assert_eq!(cluster.wait_for_total(&job).await, 4, "{claim:?}");
+        assert_eq!(
+            cluster.wait_for_total(&job).await,
+            4,
+            "{claim:?}, is_signed={is_signed}"
+        );
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_party_cannot_confirm_an_empty_slot() {
-    let (cluster, group) = (&Cluster::start_default().await, "jdaily");
-    create_open_job(cluster).await;
-    for (bank, claim) in (0..).zip(CLAIMS) {
-        forge_claim(
-            cluster,
-            claim,
-            (group, [SLOT_KIND, 0, bank, 0]),
-            SlotValue::Confirmed { nonce: 1 },
-        );
+    for is_signed in [true, false] {
+        let (cluster, group) = (&Cluster::start_default().await, "jdaily");
+        create_open_job(cluster, is_signed).await;
+        for (bank, claim) in (0..).zip(CLAIMS) {
+            forge_claim(
+                cluster,
+                claim,
+                (group, [SLOT_KIND, 0, bank, 0]),
+                SlotValue::Confirmed { nonce: 1 },
+            );
+        }
+        sleep_seconds(10).await;
+        assert_eq!(count_decisions(cluster, 0, group, SLOT_KIND), 0);
     }
-    sleep_seconds(10).await;
-    assert_eq!(count_decisions(cluster, 0, group, SLOT_KIND), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -293,10 +311,9 @@ async fn empty_slot_that_one_party_claims_after_the_deadline_prevents_no_repair(
 
 #[tokio::test(start_paused = true)]
 async fn one_party_cannot_end_the_slot_of_a_due_job_with_a_false_input() {
-    for claim in CLAIMS {
+    for (claim, is_signed) in iter_slot_claims() {
         let cluster = &Cluster::start_default().await;
-        let job = cluster.create_job(&build_parameters("daily")).await;
-        let job = job.unwrap();
+        let job = create_job(cluster, &build_parameters("daily"), is_signed).await;
         cluster.submit_inputs(&job, 1..3, 1).await;
         let record = cluster.submit_input(&job, 0, 1).await.unwrap().record;
         forge_claim(
@@ -305,20 +322,24 @@ async fn one_party_cannot_end_the_slot_of_a_due_job_with_a_false_input() {
             ("jdaily", [SLOT_KIND, 0, 3, 0]),
             SlotValue::Carried(record),
         );
-        assert_eq!(cluster.wait_for_total(&job).await, 3, "{claim:?}");
+        assert_eq!(
+            cluster.wait_for_total(&job).await,
+            3,
+            "{claim:?}, is_signed={is_signed}"
+        );
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_party_cannot_end_a_slot_without_its_carried_input() {
-    for claim in CLAIMS {
+    for (claim, is_signed) in iter_slot_claims() {
         let cluster = &Cluster::start_default().await;
         let parameters = JobParameters {
             deadline: PERIOD / 2,
             series: Some(Series::new(PERIOD, PERIOD).with_start_at_creation()),
             ..build_parameters("hourly")
         };
-        let series = cluster.create_job(&parameters).await.unwrap();
+        let series = create_job(cluster, &parameters, is_signed).await;
         cluster.submit_inputs(&series, 0..4, 1).await;
         forge_claim(
             cluster,
@@ -328,6 +349,10 @@ async fn one_party_cannot_end_a_slot_without_its_carried_input() {
         );
         let job = wait_for_occurrence(cluster, &series, 2).await;
         cluster.submit_inputs(&job, 0..3, 1).await;
-        assert_eq!(cluster.wait_for_total(&job).await, 4, "{claim:?}");
+        assert_eq!(
+            cluster.wait_for_total(&job).await,
+            4,
+            "{claim:?}, is_signed={is_signed}"
+        );
     }
 }

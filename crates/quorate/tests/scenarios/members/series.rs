@@ -481,7 +481,9 @@ async fn a_new_key_does_not_call_the_amounts_of_the_replaced_one_refused() {
     for job in [&series, &single] {
         let error = cluster.submit_input(job, 4, 100).await.unwrap_err();
         assert_eq!(error.get_exit_status(), 1, "{error}");
-        assert!(error.to_string().contains("replaced key"), "{error}");
+        for text in ["replaced key", "that input stays saved and nothing changed"] {
+            assert!(error.to_string().contains(text), "{error}");
+        }
     }
     let (bank, deadline) = (&cluster.banks[4], cluster.get_deadline());
     let replacement = bank.submit_input(&series, build_values(100), true, deadline);
