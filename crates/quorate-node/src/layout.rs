@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use quorate_api::request::{BackupStatus, ResponseBody};
-use quorate_component::storage::{DiskCondition, StoredState, WriteError};
+use quorate_component::storage::{DiskCondition, StoredState};
 use quorate_protocol::host::{Chain, Host, LinkFrame, LinkId, Role, is_from_after_retirement};
 use quorate_transport::membership::MemberFiles;
 use quorate_transport::{
@@ -348,11 +348,9 @@ impl Layout {
         Ok(())
     }
 
-    /// Returns whether a live store cannot be opened or written for lack of space.
+    /// Returns whether a live store cannot be opened or written for lack of space on its volume.
     fn is_disk_full(&self) -> bool {
-        let is_full = |io: &EpochIo| {
-            io.storage.get_statistics().health.get_error() == Some(WriteError::DiskFull)
-        };
+        let is_full = |io: &EpochIo| io.storage.get_statistics().health.is_volume_full();
         self.lacks_opening_space || self.epochs.values().any(is_full)
     }
 

@@ -3,6 +3,7 @@
 //! A write syncs a temporary file and its directory at once, and then renames the file without a further
 //! sync. A start repeats the renames that a crash has undone.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::ops::Bound;
@@ -237,12 +238,14 @@ impl BlobFiles {
                 self.statistics.health.record_foreign_change(&change);
             }
         }
+        let is_quota_full = Cell::new(false);
         let probe = |size_bytes, has_failed_write| {
             let file_system = self.check_free_space(size_bytes, self.config.reserve_bytes)?;
             let used_bytes = self.statistics.blob_bytes.load(Ordering::Relaxed);
             if (self.config.quota_bytes)
                 .is_some_and(|quota_bytes| used_bytes + size_bytes > quota_bytes)
             {
+                is_quota_full.set(true);
                 return Err(io::ErrorKind::StorageFull.into());
             }
             for name in BLOB_KINDS.map(|to_name| to_name(Digest::default())) {
@@ -264,7 +267,10 @@ impl BlobFiles {
         self.statistics
             .health
             .run_probe(|size_bytes, has_failed_write| {
-                probe(size_bytes, has_failed_write).map_err(|error| to_write_error(&error))
+                probe(size_bytes, has_failed_write).map_err(|error| {
+                    (self.statistics.health).record_quota_state(is_quota_full.get());
+                    to_write_error(&error)
+                })
             });
     }
 

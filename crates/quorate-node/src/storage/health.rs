@@ -24,6 +24,8 @@ pub struct DiskHealth {
     /// The size of the last blob whose write failed, or 0 after a successful probe.
     failed_blob_bytes: AtomicU64,
     is_probing: AtomicBool,
+    /// Whether the last failed probe has found space on the volume, but none within `quota_bytes`.
+    is_quota_full: AtomicBool,
     /// The start time of each operation in progress, oldest first.
     operation_start_times: Mutex<Vec<Instant>>,
 }
@@ -62,6 +64,16 @@ impl DiskHealth {
                 ))
             })
         })
+    }
+
+    /// Returns whether a write would fail for lack of space that another store could free. `quota_bytes` is per store.
+    pub(crate) fn is_volume_full(&self) -> bool {
+        self.get_error() == Some(WriteError::DiskFull)
+            && !self.is_quota_full.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn record_quota_state(&self, is_full: bool) {
+        self.is_quota_full.store(is_full, Ordering::Relaxed);
     }
 
     pub(super) fn start_operation(&self) -> DiskOperation<'_> {

@@ -1,0 +1,14 @@
+# A full quota erased the store of a party that had missed a change
+
+**Found by** a model reading the rules of the erasure.
+
+**How it showed.** A party that had missed a change started with a `quota_bytes` too small for the data. It erased its old store, which may have the last shares, and still could not recover.
+
+**Cause.** A full volume is the [exception](../../docs/storage.md#erasure) to keeping that store, and a full quota gives the same write error. The quota applies to each store, so the erasure frees none of it.
+
+**Fix.** The probe of the disk records whether only the quota is full. The store is then kept.
+
+**Test.** `a_party_that_missed_a_change_keeps_its_store_if_only_its_quota_is_full`. **Cost.** None.
+
+**Not changed.** A second `key rotate` replaces the key of a kept store, since the client does not know the party's files. The manual keeps the backup of a replaced key until the erasure, and the recovery needs such backups at other banks too.
+`a_kept_store_and_the_backup_of_its_key_recover_a_result_after_two_rotations` runs that recovery. Refusing the rotation was rejected: a lost result keeps the store indefinitely.
