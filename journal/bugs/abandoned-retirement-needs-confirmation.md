@@ -30,4 +30,4 @@ Likewise, a quorum of added parties may need a party that no signer can reach. T
 A party that never gets a confirmation asks one peer every 12 s. The chain file and its answer grow by 32 bytes per change of the parties. A chain file of 0.4.0 confirms its retirements.
 
 **Limit.** A confirmation has no signature, because a removed party does not learn the later keys of its peers. An altered party that has an abandoned certificate can claim one, and so can an old party that was not restored.
-Copies from after the last nonce decision confirm the retirement themselves.
+Copies from after the last nonce decision confirm the retirement themselves. [Three further cases](confirmations-of-unrestored-processes.md) were found later.

@@ -3,6 +3,8 @@
 //! All old parties may be restored to their state before the change, which abandons it. Its certificate stays
 //! available, and the added parties keep running. They confirm nothing, so only their number is modeled.
 //! An added party with the certificate announces no nonce, so the last nonce decision follows the completeness.
+//! The process that replaces a party with a lost key has no files to restore, and keeps running too.
+//! So may at most n-(2t+1) parties that an earlier abandoned change has added: its repetition needs the others.
 
 use itertools::{Itertools, chain, iproduct};
 
@@ -23,12 +25,34 @@ enum Defect {
     LeavingNeedsConfirmation,
     /// A signer that has lost its disk is presumed to confirm.
     FollowersAreIgnored,
+    /// A process confirms by its member, although it has never had a key of the retired epoch.
+    RekeyedPartyConfirms,
+    /// A party leaves only for a quorum of the latest of two live epochs.
+    EarlierLiveEpochIsIgnored,
+    /// The confirmation of one party that an earlier change has added is sufficient.
+    OneAddedPartyConfirms,
+}
+
+/// A live epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Epoch {
+    Successor,
+    /// A further change starts it, and replaces one staying party by an added one.
+    Further,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct OldParty {
     /// It has a party in the new epoch.
     is_staying: bool,
+    /// The change that starts [`Epoch::Further`] removes it.
+    is_removed_later: bool,
+    /// A process with a new key and an empty disk has replaced it.
+    is_rekeyed: bool,
+    /// It has not had a party in every earlier epoch.
+    was_added: bool,
+    /// It is not restored, although it has left the epoch.
+    keeps_files: bool,
     is_signer: bool,
     /// Its store has the decisions of all nonce registers.
     has_nonces: bool,
@@ -55,6 +79,8 @@ enum Step {
     Retire,
     RestoreAll,
     Wipe { party: usize },
+    Rekey { party: usize },
+    KeepFiles { party: usize },
     Confirm { party: usize, peer: usize },
     Leave { party: usize },
     Erase { party: usize },
@@ -67,7 +93,17 @@ struct RetirementModel {
     added_count: usize,
     /// A chain with a further change of the parties proves the retirement without naming its signers.
     has_known_signers: bool,
+    /// Whether [`Epoch::Further`] is live too. The signers are then unknown.
+    has_further_epoch: bool,
+    /// The bit mask of the old parties that earlier changes have added.
+    earlier_additions: u32,
     defect: Option<Defect>,
+}
+
+impl OldParty {
+    fn is_party_of(&self, epoch: Epoch) -> bool {
+        self.is_staying && !(epoch == Epoch::Further && self.is_removed_later)
+    }
 }
 
 impl State {
@@ -87,8 +123,29 @@ impl RetirementModel {
             staying_count,
             added_count,
             has_known_signers: true,
+            has_further_epoch: false,
+            earlier_additions: 0,
             defect: None,
         }
+    }
+
+    fn with_further_epoch(self) -> Self {
+        Self {
+            has_known_signers: false,
+            has_further_epoch: true,
+            ..self
+        }
+    }
+
+    fn iter_live_epochs(&self) -> impl Iterator<Item = Epoch> {
+        chain!(
+            [Epoch::Successor],
+            self.has_further_epoch.then_some(Epoch::Further)
+        )
+    }
+
+    fn count_added_parties(&self, epoch: Epoch) -> usize {
+        self.added_count + usize::from(epoch == Epoch::Further)
     }
 
     fn get_new_quorum_size(&self) -> usize {
@@ -107,25 +164,53 @@ impl RetirementModel {
                     || self.defect == Some(Defect::AllNonSignersErase)))
     }
 
-    fn may_leave(&self, state: &State, own: &OldParty, stopped_parties: &[usize]) -> bool {
+    fn serves_confirmation(&self, peer: &OldParty) -> bool {
+        peer.has_left
+            && (!peer.is_rekeyed || self.defect == Some(Defect::RekeyedPartyConfirms))
+            && (peer.has_confirmation || self.defect == Some(Defect::WipedPartyConfirms))
+    }
+
+    fn may_confirm(&self, state: &State, peer: &OldParty, stopped_parties: &[usize]) -> bool {
+        let confirming_count = (state
+            .parties
+            .iter()
+            .positions(|own| self.serves_confirmation(own)))
+        .filter(|party| !stopped_parties.contains(party))
+        .count();
+        self.serves_confirmation(peer)
+            && (!peer.was_added
+                || confirming_count > self.limits.get_slack()
+                || self.defect == Some(Defect::OneAddedPartyConfirms))
+    }
+
+    fn may_complete_quorum(&self, state: &State, epoch: Epoch, stopped_parties: &[usize]) -> bool {
         let is_follower = |(party, peer): &(usize, &OldParty)| {
-            peer.is_staying && peer.has_left && !stopped_parties.contains(party)
+            peer.is_party_of(epoch) && peer.has_left && !stopped_parties.contains(party)
         };
         let follower_count = match self.defect {
             Some(Defect::FollowersAreIgnored) => 0,
             _ => state.parties.iter().enumerate().filter(is_follower).count(),
         };
-        let absent_count = (self.staying_count - follower_count).min(self.limits.get_slack());
+        let staying_count = state.count_parties(|own| own.is_party_of(epoch));
+        let absent_count = (staying_count - follower_count).min(self.limits.get_slack());
+        self.count_added_parties(epoch) + follower_count + absent_count
+            >= self.get_new_quorum_size()
+    }
+
+    fn may_leave(&self, state: &State, own: &OldParty, stopped_parties: &[usize]) -> bool {
+        let is_needed = |epoch| {
+            own.is_party_of(epoch) && self.may_complete_quorum(state, epoch, stopped_parties)
+        };
+        let ignored_count = usize::from(self.defect == Some(Defect::EarlierLiveEpochIsIgnored));
         let is_known_signer = own.is_signer
             && self.has_known_signers
             && self.defect != Some(Defect::SignerLeavesUnconfirmed);
         own.is_wiped
             || own.has_nonces
             || self.may_erase(state, own)
-            || (own.is_staying
-                && !is_known_signer
+            || (!is_known_signer
                 && self.defect != Some(Defect::LeavingNeedsConfirmation)
-                && self.added_count + follower_count + absent_count >= self.get_new_quorum_size())
+                && self.iter_live_epochs().skip(ignored_count).any(is_needed))
     }
 
     /// Returns the state after all steps of the old parties outside `stopped_parties`.
@@ -135,7 +220,9 @@ impl RetirementModel {
         loop {
             let previous_state = state.clone();
             for (party, peer) in iproduct!(parties.clone(), parties.clone()) {
-                self.run_steps(&mut state, [Step::Confirm { party, peer }].into_iter());
+                if self.may_confirm(&state, &state.parties[peer], stopped_parties) {
+                    self.apply_step(&mut state, Step::Confirm { party, peer });
+                }
                 if self.may_leave(&state, &state.parties[party], stopped_parties) {
                     self.apply_step(&mut state, Step::Leave { party });
                 }
@@ -148,9 +235,10 @@ impl RetirementModel {
     }
 
     /// The removed parties have exited.
-    fn can_any_quorum_join(&self, state: &State) -> bool {
-        let min_count = self.get_new_quorum_size().saturating_sub(self.added_count);
-        (state.parties.iter().positions(|own| own.is_staying))
+    fn can_any_quorum_join(&self, state: &State, epoch: Epoch) -> bool {
+        let min_count =
+            (self.get_new_quorum_size()).saturating_sub(self.count_added_parties(epoch));
+        (state.parties.iter().positions(|own| own.is_party_of(epoch)))
             .combinations(min_count.max(1))
             .all(|running| {
                 let stopped = (0..state.parties.len()).filter(|party| !running.contains(party));
@@ -171,6 +259,8 @@ impl Protocol for RetirementModel {
     fn create_state(&self) -> State {
         let build_party = |party| OldParty {
             is_staying: party + self.staying_count >= self.limits.party_count,
+            is_removed_later: self.has_further_epoch && party + 1 == self.limits.party_count,
+            was_added: self.earlier_additions & (1u32 << party) != 0,
             ..OldParty::default()
         };
         State {
@@ -191,6 +281,8 @@ impl Protocol for RetirementModel {
             parties.flat_map(|party| [
                 Step::LearnNonces { party },
                 Step::Wipe { party },
+                Step::Rekey { party },
+                Step::KeepFiles { party },
                 Step::Leave { party },
                 Step::Erase { party },
             ]),
@@ -218,11 +310,17 @@ impl Protocol for RetirementModel {
             Step::Wipe { .. } => {
                 state.has_certificate && state.fault_count < self.limits.fault_count
             }
+            Step::Rekey { party } => {
+                parties[party].is_staying && self.is_enabled(state, Step::Wipe { party })
+            }
+            Step::KeepFiles { party } => {
+                !state.was_restored
+                    && parties[party].was_added
+                    && parties[party].has_left
+                    && state.count_parties(|own| own.keeps_files) < self.limits.get_slack()
+            }
             Step::Confirm { party, peer } => {
-                let peer = &parties[peer];
-                !parties[party].has_confirmation
-                    && peer.has_left
-                    && (peer.has_confirmation || self.defect == Some(Defect::WipedPartyConfirms))
+                !parties[party].has_confirmation && self.may_confirm(state, &parties[peer], &[])
             }
             Step::Leave { party } => {
                 let own = &parties[party];
@@ -239,6 +337,9 @@ impl Protocol for RetirementModel {
         let reset_party = |own: &mut OldParty, is_wiped| {
             *own = OldParty {
                 is_staying: own.is_staying,
+                is_removed_later: own.is_removed_later,
+                is_rekeyed: own.is_rekeyed,
+                was_added: own.was_added,
                 is_signer: own.is_signer,
                 is_wiped,
                 ..OldParty::default()
@@ -253,12 +354,25 @@ impl Protocol for RetirementModel {
             }
             Step::RestoreAll => {
                 (state.is_complete, state.was_restored) = (false, true);
-                (state.parties.iter_mut()).for_each(|own| reset_party(own, false));
+                for own in state.parties.iter_mut().filter(|own| !own.is_rekeyed) {
+                    match own.keeps_files {
+                        // It has no store of the repeated epoch.
+                        true => {
+                            (own.is_wiped, own.has_erased, own.has_nonces) = (true, false, false)
+                        }
+                        false => reset_party(own, false),
+                    }
+                }
             }
             Step::Wipe { party } => {
                 state.fault_count += 1;
                 reset_party(&mut state.parties[party], true);
             }
+            Step::Rekey { party } => {
+                self.apply_step(state, Step::Wipe { party });
+                state.parties[party].is_rekeyed = true;
+            }
+            Step::KeepFiles { party } => state.parties[party].keeps_files = true,
             Step::Confirm { party, .. } => state.parties[party].has_confirmation = true,
             Step::Leave { party } => {
                 let own = &mut state.parties[party];
@@ -290,13 +404,16 @@ impl Protocol for RetirementModel {
             ),
             (
                 JOINING,
-                !state.has_certificate || state.was_restored || self.can_any_quorum_join(state),
+                !state.has_certificate
+                    || state.was_restored
+                    || (self.iter_live_epochs())
+                        .all(|epoch| self.can_any_quorum_join(state, epoch)),
             ),
         ]
     }
 
     /// Once the removed signers have exited, one staying signer with its disk lets every running party erase its
-    /// store. If no signer stays, fewer than t running parties keep theirs.
+    /// store, or n-2t such signers if earlier changes have added them. If no signer stays, fewer than t running parties keep theirs.
     fn can_finish(&self, state: &State, stopped_parties: &[usize], _: &[Step]) -> bool {
         if !state.has_certificate || state.was_restored {
             return true;
@@ -308,7 +425,8 @@ impl Protocol for RetirementModel {
             .filter(|(party, own)| !stopped.contains(party) && !own.is_wiped)
             .map(|(_, own)| own);
         let kept_count = running.clone().filter(|own| !own.has_erased).count();
-        if running.clone().any(|own| own.is_signer) {
+        let signers = running.filter(|own| own.is_signer);
+        if signers.clone().any(|own| !own.was_added) || signers.count() > self.limits.get_slack() {
             return kept_count == 0;
         }
         state.has_staying_signer() || !self.has_known_signers || kept_count < self.limits.threshold
@@ -329,10 +447,14 @@ fn assert_all_changes(party_count: usize, added_counts: &[usize]) {
         iproduct!(0..=party_count, added_counts, [true, false])
     {
         if staying_count + added_count >= 3 {
-            assert_correct(&RetirementModel {
+            let model = RetirementModel {
                 has_known_signers,
                 ..RetirementModel::new(party_count, staying_count, added_count)
-            });
+            };
+            assert_correct(&model);
+            if !has_known_signers && staying_count > 0 {
+                assert_correct(&model.with_further_epoch());
+            }
         }
     }
 }
@@ -385,4 +507,41 @@ fn a_party_that_waits_for_a_confirmation_blocks_a_quorum_of_added_parties() {
 fn a_party_that_waits_for_a_wiped_signer_blocks_a_quorum() {
     let model = RetirementModel::new(4, 3, 1);
     assert_defect(model, Defect::FollowersAreIgnored, JOINING);
+}
+
+#[test]
+fn a_rekeyed_party_that_confirms_spreads_an_abandoned_retirement() {
+    let model = RetirementModel::new(4, 4, 0);
+    assert_defect(model, Defect::RekeyedPartyConfirms, ERASURE);
+}
+
+#[test]
+fn a_party_that_a_further_change_removes_blocks_a_quorum_of_the_earlier_live_epoch() {
+    let model = RetirementModel::new(4, 2, 2).with_further_epoch();
+    assert_defect(model, Defect::EarlierLiveEpochIsIgnored, JOINING);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn confirmations_protect_the_stores_of_a_repeated_epoch() {
+    for ((staying_count, added_count), earlier_additions, has_known_signers) in iproduct!(
+        [(4, 0), (3, 1), (2, 2), (0, 4)],
+        [0b1001, 0b1111],
+        [true, false]
+    ) {
+        assert_correct(&RetirementModel {
+            earlier_additions,
+            has_known_signers,
+            ..RetirementModel::new(4, staying_count, added_count)
+        });
+    }
+}
+
+#[test]
+fn one_party_that_an_abandoned_change_has_added_confirms_the_next_abandoned_retirement() {
+    let model = RetirementModel {
+        earlier_additions: 0b1000,
+        ..RetirementModel::new(4, 3, 1)
+    };
+    assert_defect(model, Defect::OneAddedPartyConfirms, ERASURE);
 }

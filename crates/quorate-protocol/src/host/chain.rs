@@ -29,8 +29,11 @@ pub struct Chain {
     roster: Roster,
     /// The certificate of the retirement of the epoch before that of `roster`.
     pub(super) retirement: Option<Signatures>,
-    /// The successors of the retired epochs in which this organization had a party, and whose retirement is confirmed.
+    /// The successors of the retired epochs in which this process had a party, and whose retirement is confirmed.
     pub(super) confirmations: BTreeSet<Digest>,
+    /// The confirmations that this process has fetched without its member's key of the retired epoch. It may have no
+    /// files that a restore would replace, so it neither stores nor serves them. They permit its own erasure.
+    pub(super) local_confirmations: BTreeSet<Digest>,
     /// The approved rosters that would start the next epoch.
     candidates: Vec<Roster>,
     /// Whether a party of this process has seen the seal of the epoch before that of `roster`.
@@ -44,6 +47,7 @@ impl Chain {
             roster,
             retirement: None,
             confirmations: BTreeSet::new(),
+            local_confirmations: BTreeSet::new(),
             candidates: Vec::new(),
             has_seen_seal: false,
         }

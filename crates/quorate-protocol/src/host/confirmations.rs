@@ -2,12 +2,17 @@
 //!
 //! A certificate proves that a retirement once happened, also after the cluster has abandoned it. Every party of the
 //! retired epoch has then restored its files. So a retirement is *confirmed* only by such a party: by its own nonce
-//! decisions, or by the answer of another one that has a confirmation. The added parties confirm nothing.
+//! decisions, or by the answer of another one that has a confirmation. The added parties confirm nothing, and neither
+//! does the process that replaces a party with a lost key.
+//!
+//! A cluster may abandon several changes and repeat the first. A party that this has added then has no files to restore
+//! either, and may confirm the later retirement. At most n-(2t+1) do, since the repeated epoch needs a quorum. So one
+//! answer suffices only from a party of all earlier epochs.
 //!
 //! Without a confirmation, the signers of the certificate stay, since each has stored all nonce decisions before it
 //! signed. They are a quorum. `retirement.rs` in the models of `quorate-agreement` checks these rules.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_types::ids::{Digest, MemberId, PartyId, PartySet};
 use quorate_types::roster::Roster;
@@ -29,6 +34,8 @@ pub struct ChainAnswer {
 #[derive(Default)]
 pub(super) struct RetirementEvidence {
     confirmations: BTreeSet<Digest>,
+    /// The parties of the retired epoch whose answers have had its confirmation.
+    confirming_parties: BTreeMap<Digest, PartySet>,
     /// The members that have taken a retirement which this process has not.
     followers: BTreeSet<(Digest, MemberId)>,
     /// The roster of the last refused chain. Its parties are asked too.
@@ -62,7 +69,7 @@ impl Chain {
 
     /// Returns the number of confirmed retirements.
     pub fn count_confirmations(&self) -> usize {
-        self.confirmations.len()
+        self.confirmations.union(&self.local_confirmations).count()
     }
 
     /// Returns whether `party` may erase its store of the `retired` epoch.
@@ -72,11 +79,12 @@ impl Chain {
     pub fn permits_erasure(&self, retired: &Roster, party: PartyId) -> bool {
         let is_confirmed = self.iter_retirements().any(|(other, successor)| {
             other.get_epoch() == retired.get_epoch()
-                && self.confirmations.contains(&successor.get_epoch())
+                && (self.confirmations.contains(&successor.get_epoch())
+                    || self.local_confirmations.contains(&successor.get_epoch()))
         });
         is_confirmed
             || self.find_signers(retired).is_some_and(|signers| {
-                (signers & self.list_staying_parties(retired)).is_empty()
+                (signers & list_staying_parties(retired, self.get_roster())).is_empty()
                     && ((retired.get_parties() - signers).iter())
                         .take(retired.get_parameters().threshold)
                         .any(|other| other == party)
@@ -96,17 +104,13 @@ impl Chain {
             .filter(|_| predecessor.get_epoch() == retired.get_epoch())?;
         Some(certificate.0.iter().map(|&(party, _)| party).collect())
     }
+}
 
-    /// Returns the parties of `retired` whose members have a party in the latest epoch.
-    fn list_staying_parties(&self, retired: &Roster) -> PartySet {
-        let is_staying = |&party: &PartyId| {
-            (self
-                .get_roster()
-                .get_party(retired.expect_party_member(party)))
-            .is_some()
-        };
-        retired.get_parties().iter().filter(is_staying).collect()
-    }
+/// Returns the parties of `retired` whose members have a party in `live`.
+fn list_staying_parties(retired: &Roster, live: &Roster) -> PartySet {
+    let is_staying =
+        |&party: &PartyId| live.get_party(retired.expect_party_member(party)).is_some();
+    retired.get_parties().iter().filter(is_staying).collect()
 }
 
 impl ChainAnswer {
@@ -129,10 +133,23 @@ impl Host {
         chain.apply_update(answer.update);
         let known_count = self.chain.iter_retired_epochs().count();
         let new_count = chain.iter_retired_epochs().count() - known_count;
-        for (index, (_, successor)) in chain.iter_retirements().enumerate() {
+        let retirements = Vec::from_iter(chain.iter_retirements());
+        let mut has_earlier_confirmations = true;
+        for (index, (retired, successor)) in retirements.iter().enumerate().rev() {
             let epoch = successor.get_epoch();
-            (self.evidence.confirmations).extend(answer.confirmations.get(&epoch));
             (self.evidence.followers).extend((index < new_count).then_some((epoch, sender)));
+            if !answer.confirmations.contains(&epoch) {
+                has_earlier_confirmations = false;
+                continue;
+            }
+            let parties = self.evidence.confirming_parties.entry(epoch).or_default();
+            *parties = parties.iter().chain(retired.get_party(sender)).collect();
+            let parameters = retired.get_parameters();
+            if has_earlier_confirmations
+                || parties.len() > parameters.party_count - parameters.get_quorum_size()
+            {
+                self.evidence.confirmations.insert(epoch);
+            }
         }
         self.admit_chain(chain);
     }
@@ -162,7 +179,13 @@ impl Host {
             if self.evidence.confirmations.contains(&successor.get_epoch())
                 || party.is_some_and(|party| !party.has_open_nonces(&successor))
             {
-                chain.confirmations.insert(successor.get_epoch());
+                let has_key = (self.identities.iter()).any(|identity| {
+                    (retired.find_party_by_keys(&identity.get_public_keys())).is_some()
+                });
+                match has_key {
+                    true => chain.confirmations.insert(successor.get_epoch()),
+                    false => chain.local_confirmations.insert(successor.get_epoch()),
+                };
             }
             is_refused |= party.is_some_and(Party::has_intact_state)
                 && !chain.permits_erasure(&retired, own_party)
@@ -188,7 +211,7 @@ impl Host {
         self.evidence.is_incomplete = self.chain.count_confirmations() < retired_count;
     }
 
-    /// Returns whether `party` may be in a quorum of the latest epoch that has no party to confirm the retirement.
+    /// Returns whether `party` may be in a quorum of a live epoch that has no party to confirm the retirement.
     /// Such a quorum consists of added parties, of followers, and of at most n-(2t+1) that have not signed.
     fn may_complete_quorum(
         &self,
@@ -196,20 +219,20 @@ impl Host {
         (retired, successor): (&Roster, &Roster),
         party: PartyId,
     ) -> bool {
-        let staying_parties = chain.list_staying_parties(retired);
         let is_silent = |&other: &PartyId| {
             let follower = (successor.get_epoch(), retired.expect_party_member(other));
             !self.evidence.followers.contains(&follower)
         };
-        let (old, new) = (
-            retired.get_parameters(),
-            chain.get_roster().get_parameters(),
-        );
-        let signer_count = (staying_parties.iter().filter(is_silent).count())
-            .saturating_sub(old.party_count - old.get_quorum_size());
-        staying_parties.contains(party)
-            && (chain.find_signers(retired)).is_none_or(|signers| !signers.contains(party))
-            && new.party_count - signer_count >= new.get_quorum_size()
+        let may_need_party = |live: Roster| {
+            let staying_parties = list_staying_parties(retired, &live);
+            let (old, new) = (retired.get_parameters(), live.get_parameters());
+            let signer_count = (staying_parties.iter().filter(is_silent).count())
+                .saturating_sub(old.party_count - old.get_quorum_size());
+            staying_parties.contains(party)
+                && new.party_count - signer_count >= new.get_quorum_size()
+        };
+        (chain.find_signers(retired)).is_none_or(|signers| !signers.contains(party))
+            && chain.iter_live_epochs().any(may_need_party)
     }
 
     /// Returns the member that has one of this process's keys in any version of `roster`.

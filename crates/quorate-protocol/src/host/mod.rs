@@ -348,7 +348,10 @@ impl Host {
             (self.next_fetch_at, self.fetch_count) = (now + delay, self.fetch_count + 1);
             let mut rosters = vec![head.clone()];
             if let Some(refused) = &evidence.refused_roster {
-                rosters.extend((refused.get_epoch() != head.get_epoch()).then(|| refused.clone()));
+                // Both of its last epochs may be live.
+                let later_epochs = (refused.iter_epochs().take(2))
+                    .take_while(|roster| roster.get_epoch() != head.get_epoch());
+                rosters.extend(later_epochs);
                 rosters.extend(self.chain.iter_live_epochs().skip(1));
             }
             for roster in rosters {

@@ -13,7 +13,7 @@ use crate::restored_epochs::{
 
 const ADDITION: &str = "--add elm/elm.member.toml --remove-party deodar";
 /// How long a store must outlast an abandoned retirement.
-const OBSERVATION_TIME: Duration = Duration::from_secs(15);
+pub const OBSERVATION_TIME: Duration = Duration::from_secs(15);
 const DIRECTORIES: &str = "alder birch cedar deodar state";
 
 /// Runs `change_roster`, restores the files of the first members from before it, and finishes the job `later`.

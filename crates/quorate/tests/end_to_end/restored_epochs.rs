@@ -88,7 +88,7 @@ fn start_unretired_change(consortium: &mut Consortium) {
     (consortium.run_as(DESK, "cluster status --wait")).expect_success();
 }
 
-fn accept_data_loss(consortium: &mut Consortium, banks: &[&str]) {
+pub fn accept_data_loss(consortium: &mut Consortium, banks: &[&str]) {
     for bank in banks {
         consortium.kill_party(bank);
         let command = format!("party accept-data-loss --config {bank}/party.toml");

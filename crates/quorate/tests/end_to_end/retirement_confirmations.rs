@@ -1,10 +1,13 @@
 //! The evidence with which an old party leaves its epoch and erases its store, after abandoned and real changes.
 
+use std::time::Instant;
+
 use quorate_protocol::host::ChainUpdate;
 use quorate_types::ids::encode_value;
 
 use crate::abandoned_changes::{
-    abandon_changes, add_party, export_roster, start_joining_party, start_with_abandoned_roster,
+    OBSERVATION_TIME, abandon_changes, add_party, export_roster, start_joining_party,
+    start_with_abandoned_roster,
 };
 use crate::command::wait_until;
 use crate::consortium::{BANKS, Consortium, DESK};
@@ -12,11 +15,13 @@ use crate::disaster_recovery::{
     STATE_DIRECTORIES, create_job, finish_job, run_script, verify_result,
 };
 use crate::restored_epochs::{
-    apply_change, approve_proposal, change_without_last_party, restart_after, start_with_report,
-    wait_for_erasure, wait_for_erasure_attempt,
+    accept_data_loss, apply_change, approve_proposal, change_without_last_party, restart_after,
+    start_with_report, wait_for_erasure, wait_for_erasure_attempt,
 };
 
 const ADDED_BANKS: [&str; 4] = ["elm", "fir", "ginkgo", "hazel"];
+/// The banks that keep their keys in [`abandon_key_replacement`].
+const REMAINING_BANKS: [&str; 3] = ["alder", "birch", "deodar"];
 
 /// Adds one party for each of `removed_banks`, and waits until the running ones of those have exited.
 fn replace_parties(consortium: &mut Consortium, removed_banks: &[&str]) {
@@ -195,6 +200,30 @@ fn a_party_that_missed_a_change_erases_its_store_if_its_volume_is_full() {
 
 #[test]
 #[ignore = "second tier"]
+fn a_party_that_missed_a_change_keeps_its_store_if_only_its_quota_is_full() {
+    let consortium = &mut start_with_report();
+    change_without_last_party(consortium);
+    let settings = "quota_bytes = 1\nreserve_bytes =";
+    consortium.edit_file("deodar/party.toml", "reserve_bytes =", settings);
+    consortium.start_party("deodar");
+    wait_until("the new store refuses blobs", || {
+        has_logged(consortium, "deodar", "its store is closed")
+            && has_logged(consortium, "deodar", "the disk does not accept blobs")
+    });
+    let started_at = Instant::now();
+    wait_until("the store is erased, or the observation ends", || {
+        !has_first_store(consortium, "state") || started_at.elapsed() > OBSERVATION_TIME
+    });
+    assert!(has_first_store(consortium, "state"), "the store is erased");
+
+    consortium.kill_party("deodar");
+    consortium.edit_file("deodar/party.toml", settings, "reserve_bytes =");
+    consortium.start_party("deodar");
+    wait_for_erasure(consortium, &STATE_DIRECTORIES);
+}
+
+#[test]
+#[ignore = "second tier"]
 fn a_chain_file_of_0_4_0_confirms_its_retirement() {
     let consortium = &mut start_with_report();
     consortium.kill_party("deodar");
@@ -265,4 +294,92 @@ fn a_bank_rotates_its_key_twice_while_its_party_keeps_a_retired_store() {
     consortium.kill_party("alder");
     create_job(consortium, "later");
     finish_job(consortium, "later", 2);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_kept_store_and_the_backup_of_its_key_recover_a_result_after_two_rotations() {
+    let consortium = &mut start_with_report();
+    run_script(consortium, "deodar", "cp identity.key first.key");
+    change_without_last_party(consortium);
+    export_roster(consortium, "repeated.toml");
+    restart_after(consortium, "", &[]);
+    for bank in &BANKS[1..3] {
+        run_script(consortium, bank, "rm -r data; cp -a backup data");
+    }
+    restart_after(consortium, "", &BANKS);
+    (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
+    for _ in 0..2 {
+        approve_proposal(consortium, ("deodar", "key rotate"), &BANKS);
+    }
+
+    restart_after(consortium, "", &[]);
+    let script = "rm -r alder/data birch/data cedar/data; cp -a birch/backup birch/data";
+    run_script(consortium, ".", script);
+    let script = "mv identity.key identity.key.next; mv first.key identity.key";
+    run_script(consortium, "alder", script);
+    let script = "rm -f identity.key.next; mv first.key identity.key";
+    run_script(consortium, "deodar", script);
+    for member in BANKS.into_iter().chain([DESK]) {
+        run_script(consortium, member, "cp ../repeated.toml roster.toml");
+    }
+    let script = "rm -rf party.state.chain data/roster.chain data/epochs";
+    restart_after(consortium, script, &BANKS);
+    accept_data_loss(consortium, &["birch", "deodar"]);
+    verify_result(consortium, "report", 1);
+}
+
+/// Abandons the replacement of cedar's party by one in the directory `next`, and leaves only that one running.
+fn abandon_key_replacement() -> Consortium {
+    let mut consortium = abandon_changes(|consortium| {
+        consortium.kill_party("cedar");
+        let (address, overridden) = (consortium.addresses[2], consortium.addresses[4]);
+        let command = format!("key generate cedar --address {address} --directory next");
+        consortium.run_quorate(&command).expect_success();
+        run_script(consortium, "next", "cp ../alder/roster.toml .");
+        let options =
+            format!("--join --listen-address {address} --address-override deodar={overridden}");
+        (consortium.create_config("next", &consortium.fingerprint, &options)).expect_success();
+        consortium.start_party("next");
+        apply_change(
+            consortium,
+            "--rekey next/cedar.member.toml",
+            &REMAINING_BANKS,
+        );
+        wait_for_erasure(consortium, &["alder", "birch", "state"]);
+        // The new process has then had the time to fetch a confirmation.
+        (consortium.run_as("alder", "cluster status --safe-to-stop --wait")).expect_success();
+    });
+    restart_after(&mut consortium, "", &["next"]);
+    consortium
+}
+
+#[test]
+#[ignore = "second tier"]
+fn restored_parties_keep_their_epoch_although_a_rekeyed_one_has_an_abandoned_change() {
+    let consortium = &mut abandon_key_replacement();
+    for (bank, directory) in REMAINING_BANKS.into_iter().zip(["alder", "birch", "state"]) {
+        consortium.start_party(bank);
+        assert!(wait_for_erasure_attempt(consortium, bank, directory));
+        consortium.kill_party(bank);
+    }
+    restart_after(consortium, "", &REMAINING_BANKS);
+    verify_result(consortium, "later", 2);
+}
+
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "the client has stored the abandoned change")]
+fn a_client_stays_with_the_restored_parties_although_a_rekeyed_one_has_an_abandoned_change() {
+    let consortium = &abandon_key_replacement();
+    let read_roster = || consortium.read_file(&format!("{DESK}/roster.toml"));
+    let restored_roster = read_roster();
+    for timeout_seconds in [2, 5, 10, 20] {
+        let options = format!("--config {DESK}/client.toml --timeout {timeout_seconds}s");
+        consortium.run_quorate(&format!("job list {options}"));
+        assert!(
+            read_roster() == restored_roster,
+            "the client has stored the abandoned change"
+        );
+    }
 }
