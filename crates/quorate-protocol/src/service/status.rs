@@ -102,14 +102,18 @@ pub(super) fn is_progress_unknown(resources: &Resources, job: &Job) -> bool {
 }
 
 /// Returns whether the party knows that each result of the ended `job` has been durable at 2t+1 parties.
+/// Only a final result can be proven lost.
 fn has_committed_results(resources: &Resources, job: &Job) -> bool {
     let directory = &resources.directory;
     let mut reports = directory.iter_reports(&job.get_id()).peekable();
     // A set without its program has no reports, and no result of its own.
     let may_be_set = job.is_outcome_provisional() && !job.is_single();
     let single_job = (reports.peek().is_none() && !may_be_set).then_some(job);
-    (reports.chain(single_job).filter_map(Job::get_plan))
-        .all(|plan| resources.engine.has_finished(plan.digest) || resources.has_result(plan.digest))
+    (reports.chain(single_job).filter_map(Job::get_plan)).all(|plan| {
+        resources.engine.has_finished(plan.digest)
+            || resources.has_result(plan.digest)
+            || resources.results.is_lost(plan.digest)
+    })
 }
 
 /// Returns the view of a skipped occurrence that has not opened. It is due, and has decided nothing.

@@ -33,6 +33,7 @@ mod key_rotation;
 mod late_inputs;
 mod lifecycle;
 mod list_programs;
+mod lost_results;
 mod members;
 mod monitoring;
 mod network;
