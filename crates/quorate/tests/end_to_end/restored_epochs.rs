@@ -1,10 +1,11 @@
 //! The procedures for backups, lost disks and a new cluster, around a change of the roster.
 
 use std::fs;
+use std::time::Instant;
 
 use quorate_protocol::host::has_stored_retirement;
 
-use crate::abandoned_changes::start_joining_party;
+use crate::abandoned_changes::{OBSERVATION_TIME, start_joining_party};
 use crate::command::{run_concurrently, wait_until};
 use crate::consortium::{BANKS, Consortium, DESK};
 use crate::disaster_recovery::{
@@ -306,11 +307,16 @@ pub fn wait_for_erasure_attempt(
     let path = consortium
         .get_path(state_directory)
         .join("data/records.log");
+    let mut refused_at = None;
     wait_until("the party has handled the retirement", || {
         let log = consortium.read_file(&format!("{bank}/party.log"));
+        // A starting party can log this before it has asked any peer.
+        if log.contains("this party stays in its epoch") {
+            refused_at.get_or_insert_with(Instant::now);
+        }
         !path.exists()
             || log.contains("store of a retired epoch is kept")
-            || log.contains("this party stays in its epoch")
+            || refused_at.is_some_and(|time| time.elapsed() > OBSERVATION_TIME)
     });
     path.exists()
 }
