@@ -50,6 +50,15 @@ fn has_logged(consortium: &Consortium, bank: &str, text: &str) -> bool {
     log.contains(text)
 }
 
+/// Returns whether the chain files in both `directories` end with the same single confirmation.
+fn has_equal_confirmation(consortium: &Consortium, directories: [&str; 2]) -> bool {
+    let confirmations = directories.map(|directory| {
+        let chain = std::fs::read(consortium.get_path(directory).join("party.state.chain"));
+        Some(chain.ok()?.last_chunk::<33>()?.to_owned())
+    });
+    confirmations[0].is_some_and(|bytes| bytes[0] == 1) && confirmations[0] == confirmations[1]
+}
+
 fn abandon_two_changes() -> Consortium {
     abandon_changes(|consortium| {
         add_party(consortium);
@@ -249,12 +258,8 @@ fn a_party_that_has_recovered_a_lost_disk_confirms_the_retirement_after_a_restar
     consortium.kill_party("alder");
     run_script(consortium, "alder", "rm -r data party.state*");
     consortium.start_party("alder");
-    let read_chain =
-        |bank: &str| std::fs::read(consortium.get_path(bank).join("party.state.chain"));
     wait_until("alder has the confirmation of birch", || {
-        let confirmations = ["alder", "birch"]
-            .map(|bank| Some(read_chain(bank).ok()?.last_chunk::<33>()?.to_owned()));
-        confirmations[0].is_some_and(|bytes| bytes[0] == 1) && confirmations[0] == confirmations[1]
+        has_equal_confirmation(consortium, ["alder", "birch"])
     });
     restart_after(consortium, "", &["alder"]);
     assert_removed_party_erases(consortium);
@@ -347,8 +352,11 @@ fn abandon_key_replacement() -> Consortium {
             &REMAINING_BANKS,
         );
         wait_for_erasure(consortium, &["alder", "birch", "state"]);
-        // The new process has then had the time to fetch a confirmation.
-        (consortium.run_as("alder", "cluster status --safe-to-stop --wait")).expect_success();
+        let started_at = Instant::now();
+        wait_until("a confirmation is stored, or the observation ends", || {
+            has_equal_confirmation(consortium, ["next", "birch"])
+                || started_at.elapsed() > OBSERVATION_TIME
+        });
     });
     restart_after(&mut consortium, "", &["next"]);
     consortium
@@ -361,6 +369,10 @@ fn restored_parties_keep_their_epoch_although_a_rekeyed_one_has_an_abandoned_cha
     for (bank, directory) in REMAINING_BANKS.into_iter().zip(["alder", "birch", "state"]) {
         consortium.start_party(bank);
         assert!(wait_for_erasure_attempt(consortium, bank, directory));
+        assert!(
+            !has_logged(consortium, bank, "its store is closed"),
+            "{bank} has left its epoch"
+        );
         consortium.kill_party(bank);
     }
     restart_after(consortium, "", &REMAINING_BANKS);
