@@ -165,9 +165,11 @@ impl StoreTask {
                 );
                 return Ok(false);
             }
+            // A later store that has been recovering since an earlier attempt may have only some of the results.
             if is_restored
                 || (erasure == Erasure::OnlyIfReplaced
-                    && self.stores.has_unreplaced_blobs(owner)?)
+                    && (self.intact_versions.contains(&version)
+                        || self.stores.has_unreplaced_blobs(owner)?))
             {
                 intact_versions.extend((!is_restored).then_some(version));
                 tracing::warn!(

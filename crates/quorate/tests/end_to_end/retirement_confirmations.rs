@@ -395,3 +395,36 @@ fn a_client_stays_with_the_restored_parties_although_a_rekeyed_one_has_an_abando
         );
     }
 }
+
+#[test]
+#[ignore = "second tier"]
+fn a_late_confirmation_erases_no_store_while_a_result_is_missing() {
+    let consortium = &mut start_with_report();
+    run_script(consortium, ".", "ls alder/data/results > report.names");
+    create_job(consortium, "later");
+    finish_job(consortium, "later", 2);
+    (consortium.run_as("alder", "cluster status --safe-to-stop --wait")).expect_success();
+    consortium.kill_party("alder");
+    replace_parties(consortium, &BANKS[2..]);
+    wait_for_erasure(consortium, &["birch"]);
+    export_roster(consortium, "alder/roster.toml");
+    restart_after(consortium, "", &[]);
+    for bank in ["birch", "elm", "fir"] {
+        let script = "cd data/epochs/1/results; rm $(cat ../../../../../report.names)";
+        run_script(consortium, bank, script);
+    }
+    restart_after(consortium, "", &["elm", "fir", "alder"]);
+    wait_until("alder has the later result", || {
+        let path = consortium.get_path("alder/data/epochs/1/results");
+        std::fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
+    });
+    consortium.start_party("birch");
+    wait_until("alder has the confirmation of birch", || {
+        has_equal_confirmation(consortium, ["alder", "birch"])
+    });
+    let started_at = Instant::now();
+    wait_until("the store is erased, or the observation ends", || {
+        !has_first_store(consortium, "alder") || started_at.elapsed() > OBSERVATION_TIME
+    });
+    assert!(has_first_store(consortium, "alder"), "the store is erased");
+}
