@@ -67,6 +67,19 @@ fn abandon_two_changes() -> Consortium {
     })
 }
 
+/// Loses the result of `report` in the epoch that deodar has missed, and rotates deodar's key twice.
+fn rotate_twice_with_kept_store(consortium: &mut Consortium) {
+    restart_after(consortium, "", &[]);
+    for bank in &BANKS[1..3] {
+        run_script(consortium, bank, "rm -r data; cp -a backup data");
+    }
+    restart_after(consortium, "", &BANKS);
+    (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
+    for _ in 0..2 {
+        approve_proposal(consortium, ("deodar", "key rotate"), &BANKS);
+    }
+}
+
 /// Starts the last party after its removal.
 fn assert_removed_party_erases(consortium: &mut Consortium) {
     consortium.start_party("deodar");
@@ -286,15 +299,7 @@ fn a_party_that_missed_a_change_completes_a_quorum_of_added_parties() {
 fn a_bank_rotates_its_key_twice_while_its_party_keeps_a_retired_store() {
     let consortium = &mut start_with_report();
     change_without_last_party(consortium);
-    restart_after(consortium, "", &[]);
-    for bank in &BANKS[1..3] {
-        run_script(consortium, bank, "rm -r data; cp -a backup data");
-    }
-    restart_after(consortium, "", &BANKS);
-    (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
-    for _ in 0..2 {
-        approve_proposal(consortium, ("deodar", "key rotate"), &BANKS);
-    }
+    rotate_twice_with_kept_store(consortium);
     assert!(has_first_store(consortium, "state"));
     consortium.kill_party("alder");
     create_job(consortium, "later");
@@ -308,15 +313,7 @@ fn a_kept_store_and_the_backup_of_its_key_recover_a_result_after_two_rotations()
     run_script(consortium, "deodar", "cp identity.key first.key");
     change_without_last_party(consortium);
     export_roster(consortium, "repeated.toml");
-    restart_after(consortium, "", &[]);
-    for bank in &BANKS[1..3] {
-        run_script(consortium, bank, "rm -r data; cp -a backup data");
-    }
-    restart_after(consortium, "", &BANKS);
-    (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
-    for _ in 0..2 {
-        approve_proposal(consortium, ("deodar", "key rotate"), &BANKS);
-    }
+    rotate_twice_with_kept_store(consortium);
 
     restart_after(consortium, "", &[]);
     let script = "rm -r alder/data birch/data cedar/data; cp -a birch/backup birch/data";
