@@ -64,7 +64,7 @@ const FLAG_HEADINGS: &str = "negative isnegative";
 const OTHER_HEADINGS: &str = "rating grade notch modifier outlook trend watch term tenor maturity duration horizon card product";
 
 /// Refuses a `column` that states signs which the amounts of `subject` do not have. The columns of a
-/// list describe its counterparties, so with `is_list` only a heading shows that one has signs.
+/// list describe its counterparties, so with `is_list` the values show signs only under no heading or one like `side`.
 pub(super) fn check_sign_column(
     column: &OtherColumn,
     subject: &Subject<'_>,
@@ -140,8 +140,11 @@ pub(super) fn check_sign_column(
             false => has_indicator_heading && !is_ambiguous && value.text.chars().count() > 1,
         };
         let is_named = has_sign_heading && (column.further_row_count == 0 || has_majority);
-        (is_named || has_only_signs && is_stated && (!is_list || has_word(SIDE_HEADINGS)))
-            .then_some((value, negative))
+        (is_named
+            || has_only_signs
+                && is_stated
+                && (!is_list || heading.is_empty() || has_word(SIDE_HEADINGS)))
+        .then_some((value, negative))
     });
     let Some((value, negative)) = negative_value else {
         let flagged_value = (values.clone())
