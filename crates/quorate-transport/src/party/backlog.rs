@@ -75,6 +75,9 @@ impl BacklogControl {
         }
         let is_held = channel.is_held();
         let may_throttle = is_held && !channel.has_awaited_data();
+        if let Some(path) = path.filter(|_| may_throttle) {
+            self.detector.record_reserved_loss(tcp, path);
+        }
         if self.restraint == Restraint::Throttled {
             if may_throttle {
                 return Ok(());
@@ -83,9 +86,6 @@ impl BacklogControl {
                 return Err(ConnectionError::Backlog(tcp.unacknowledged_bytes));
             }
         } else if may_throttle && tcp.lost_bytes > 0 {
-            if let Some(path) = path {
-                self.detector.record_reserved_loss(tcp, path);
-            }
             self.restraint = Restraint::Throttled;
             return Ok(());
         }
@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn a_backlog_stays_throttled_until_the_reservation_ends() {
         let (mut control, channel) = create_held_channel();
-        for lost_bytes in [1, 0] {
+        for lost_bytes in [1, 50_000, 0] {
             let restraint = apply_sample(&mut control, &channel, (500_000, lost_bytes));
             assert_eq!(restraint, Some(Restraint::Throttled));
         }
@@ -180,7 +180,7 @@ mod tests {
     fn an_awaited_message_ends_the_throttling_and_discards_a_large_backlog() {
         for (size_bytes, expected) in [(50_000, Some(Restraint::LossBased)), (500_000, None)] {
             let (mut control, channel) = create_held_channel();
-            apply_sample(&mut control, &channel, (size_bytes, 1));
+            apply_sample(&mut control, &channel, (size_bytes, size_bytes / 10));
             push_awaited_message(&channel);
             assert_eq!(
                 apply_sample(&mut control, &channel, (size_bytes, 1)),

@@ -18,6 +18,8 @@ const SEGMENTS_PER_RETRANSMISSION: u32 = 5;
 const MIN_FAST_BYTES_PER_SECOND: f64 = 500_000.0;
 /// A queue that stays short for this long while data waits is not what limits the connection.
 const MAX_UNDERUSE_DURATION: Duration = KEEPALIVE_INTERVAL.saturating_mul(5);
+/// An overflow holds while data waits for this long. Only BBR shows whether the link is still slow.
+const MAX_OVERFLOW_DURATION: Duration = MAX_UNDERUSE_DURATION.saturating_mul(2);
 
 pub(super) struct OverflowDetector {
     /// Whether the connection needs a congestion control that reacts to loss.
@@ -25,6 +27,8 @@ pub(super) struct OverflowDetector {
     /// The start of the current period, with the counts of sent and of retransmitted segments.
     period_start: (Instant, u32, u32),
     underuse_duration: Duration,
+    /// For how long data has waited since the last evidence of an overflow.
+    waiting_duration: Duration,
 }
 
 impl OverflowDetector {
@@ -33,6 +37,7 @@ impl OverflowDetector {
             is_overflowing: false,
             period_start: (now, 0, 0),
             underuse_duration: Duration::ZERO,
+            waiting_duration: Duration::ZERO,
         }
     }
 
@@ -47,22 +52,39 @@ impl OverflowDetector {
         let retransmission_count =
             (tcp.retransmission_count).wrapping_sub(first_retransmission_count);
         let sent_bytes = f64::from(sent_count) * f64::from(path.segment_bytes);
+        if path.unsent_bytes > 0 {
+            self.waiting_duration += duration.min(MAX_PERIOD);
+        }
         if has_long_queue(tcp, path) {
             self.underuse_duration = Duration::ZERO;
-            self.is_overflowing |= sent_count >= MIN_SEGMENT_COUNT
-                && retransmission_count >= sent_count.div_ceil(SEGMENTS_PER_RETRANSMISSION);
+            if sent_count >= MIN_SEGMENT_COUNT
+                && retransmission_count >= sent_count.div_ceil(SEGMENTS_PER_RETRANSMISSION)
+            {
+                self.record_overflow();
+            }
         } else if path.unsent_bytes > 0 {
             self.underuse_duration += duration.min(MAX_PERIOD);
         }
         self.is_overflowing &= self.underuse_duration < MAX_UNDERUSE_DURATION
+            && self.waiting_duration < MAX_OVERFLOW_DURATION
             && sent_bytes < MIN_FAST_BYTES_PER_SECOND * duration.as_secs_f64();
     }
 
-    /// Records a loss on a link that the receiver has reserved. The throttled connection gives no further evidence.
+    /// Records the losses on a link that the receiver has reserved, whose throttled connection sends too few
+    /// segments for a period. Half the usual share suffices, since only unrepaired ones count.
     pub(super) fn record_reserved_loss(&mut self, tcp: TcpStatistics, path: PathStatistics) {
-        if has_long_queue(tcp, path) {
-            (self.is_overflowing, self.underuse_duration) = (true, Duration::ZERO);
+        if has_long_queue(tcp, path)
+            && tcp.lost_bytes > u64::from(path.segment_bytes)
+            && 2 * u64::from(SEGMENTS_PER_RETRANSMISSION) * tcp.lost_bytes
+                >= tcp.unacknowledged_bytes
+        {
+            self.record_overflow();
         }
+    }
+
+    fn record_overflow(&mut self) {
+        self.is_overflowing = true;
+        (self.underuse_duration, self.waiting_duration) = (Duration::ZERO, Duration::ZERO);
     }
 }
 
@@ -111,8 +133,41 @@ mod tests {
     #[test]
     fn an_overflow_ends_once_the_queue_stays_short_or_the_rate_is_high() {
         let is_continued = |periods: &[Period]| is_overflowing(&[&[OVERFLOW], periods].concat());
-        assert!(is_continued(&[(30, 0, 70); 100]));
+        assert!(is_continued(&[(30, 0, 70); 19]));
         assert!(is_continued(&[(30, 0, 5); 9]) && !is_continued(&[(30, 0, 5); 10]));
         assert!(!is_continued(&[(400, 0, 70)]));
+    }
+
+    /// After a rise in latency the queue seems long for good, and random loss keeps the rate of Reno low.
+    #[test]
+    fn an_overflow_ends_without_new_evidence_and_returns_with_it() {
+        let periods = [&[OVERFLOW][..], &[(30, 0, 100); 20]].concat();
+        assert!(!is_overflowing(&periods));
+        assert!(is_overflowing(&[&periods[..], &[OVERFLOW]].concat()));
+    }
+
+    #[test]
+    fn random_loss_on_a_reserved_link_is_no_overflow() {
+        let path = PathStatistics {
+            sent_segment_count: 0,
+            segment_bytes: 1448,
+            unsent_bytes: 0,
+            min_round_trip_time: Duration::from_millis(80),
+        };
+        for (lost_count, window_count, expected) in [(1, 4, false), (5, 500, false), (3, 20, true)]
+        {
+            let tcp = TcpStatistics {
+                lost_bytes: lost_count * 1448,
+                unacknowledged_bytes: window_count * 1448,
+                round_trip_time: Duration::from_millis(180),
+                ..TcpStatistics::default()
+            };
+            let mut detector = OverflowDetector::new(Instant::now());
+            detector.record_reserved_loss(tcp, path);
+            assert_eq!(
+                detector.is_overflowing, expected,
+                "{lost_count} of {window_count}"
+            );
+        }
     }
 }
