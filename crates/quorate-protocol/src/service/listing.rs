@@ -43,7 +43,10 @@ impl PageRequests {
             let (requested_at, repeated_at) = self.0.entry(requester).or_insert((now, now));
             *repeated_at = now;
             for view in &mut views {
-                if !runs.add_inherited_progress(resources, view, *requested_at) {
+                // No later report changes a finished job.
+                if !runs.add_inherited_progress(resources, view, *requested_at)
+                    && view.state != JobState::Finished
+                {
                     view.stored_progress = StoredProgress::Unknown;
                 }
             }

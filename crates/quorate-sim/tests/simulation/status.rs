@@ -45,6 +45,31 @@ fn ended_jobs_are_listed_unchanged_during_a_change_of_the_parties() -> TestResul
 }
 
 #[test]
+fn a_finished_job_is_listed_with_a_quorum_during_a_change_of_the_parties() -> TestResult {
+    let simulation = &mut start_parties(4, 1)?;
+    start_job(simulation, "finished", Duration::ZERO);
+    simulation.run_until("the job ends", TIMEOUT, |simulation| {
+        has_shown_end(simulation, "finished")
+    })?;
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    // A state is recorded only with a quorum.
+    let is_state = |kind: &_| matches!(kind, EventKind::StateReported { .. });
+    let timeout_at = simulation.get_time() + TIMEOUT;
+    while simulation.get_latest_roster().get_version() == 0
+        || !simulation.list_unerased_machines().is_empty()
+    {
+        assert!(simulation.get_time() < timeout_at);
+        let state_count = simulation.count_events(is_state);
+        simulation.list_jobs()?;
+        assert!(
+            simulation.count_events(is_state) > state_count,
+            "the job has no quorum"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn a_power_loss_at_the_release_of_a_result_keeps_the_end_time() -> TestResult {
     let simulation = &mut start_parties(4, 1)?;
     start_job(simulation, "job", Duration::ZERO);
