@@ -25,3 +25,4 @@ and was dropped if it stated no scale.
 and `market_currency` beside `market_value` was refused. A heading now loses the amounts' words only if the rest names a sign, and a report needs its whole heading before `currency`.
 It also found further forms that were ignored: `Loans EUR k`, units before their subjects, a footnote, a row of units, `swap_sign` beside an assigned `sign`, and `short` under `--negative C`.
 `no_form_of_a_statement_about_one_input_is_ignored` has them. A title in any other form still counts as one about all inputs.
+A third model found that a report then summed USD and JPY under `loan_amount` beside `loan_ccy`, as release 0.4.0 does. A final `amount` is now no part of the name, whereas the `value` of `market_value` is.

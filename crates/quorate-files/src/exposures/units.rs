@@ -307,16 +307,19 @@ fn is_subject_scale_heading(heading: &str, subject: &Subject<'_>) -> bool {
         || is_scale_heading(heading, subject.get_input_name())
 }
 
-/// Returns whether `heading` is like `loan_ccy` for the `subject` `loan`, or among several inputs for `loan_amount`.
+/// Returns whether `heading` is like `loan_ccy` for the `subject` `loan` or `loan_amount`, or among several inputs for `loan_value`.
 pub(crate) fn is_subject_currency_heading(heading: &str, subject: &Subject<'_>) -> bool {
     is_own_currency_heading(heading, subject.get_heading())
         || is_own_currency_heading(heading, subject.get_input_name())
-        || subject.has_other_inputs()
+        || (subject.has_other_inputs() || ends_with_word(subject.get_heading(), "amount amt"))
             && subject
                 .remove_from(heading)
                 .is_some_and(|rest| rest.is_empty())
-            && (iter_words(&normalize_heading(heading)).last())
-                .is_some_and(|word| contains_word("currency ccy", word))
+            && ends_with_word(heading, "currency ccy")
+}
+
+fn ends_with_word(heading: &str, words: &str) -> bool {
+    (iter_words(&normalize_heading(heading)).last()).is_some_and(|word| contains_word(words, word))
 }
 
 /// Refuses a `column` that gives a row another scale than the `applied_scale`. `parser` has read the
