@@ -16,3 +16,5 @@ but needs a new encoding of the record, and a second policy in every check of a 
 **Tests.** `a_cancellation_restores_no_input_with_a_deleted_recipient`, `a_stricter_policy_refuses_the_repetition_of_an_input_that_a_cancellation_can_restore`.
 
 **Cost.** That bank is absent until its next submission, also from a job that its stricter policy accepts.
+
+**Follow-up.** A model that tried to break this fix lost a carried input of release 0.3.0, which had signed "all banks" as a number. A minimum that covers all current banks now equals that: `a_cancellation_restores_an_input_whose_minimum_is_the_number_of_all_banks`.

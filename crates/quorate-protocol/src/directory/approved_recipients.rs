@@ -64,7 +64,12 @@ impl Directory {
         later: &InputRecord,
         earlier: &InputRecord,
     ) -> bool {
-        let build_policy = |record| self.build_saved_policy(BankId::from_index(bank), record);
+        let build_policy = |record| {
+            let mut policy = self.build_saved_policy(BankId::from_index(bank), record)?;
+            // Earlier releases signed "all banks" as their number.
+            (policy.min_bank_count).take_if(|count| *count >= self.roster.get_banks().len());
+            Some(policy)
+        };
         let needs_more_holders = |(later, earlier): (&InputTerms, &InputTerms)| {
             let holder_count = earlier.holder_rule.map_or(0, |rule| rule.min_count);
             later.min_holder_count > holder_count.max(earlier.min_holder_count)

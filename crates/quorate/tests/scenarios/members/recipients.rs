@@ -217,6 +217,27 @@ async fn a_cancellation_restores_no_input_with_a_deleted_recipient() {
     }
 }
 
+/// Release 0.3.0 signed the number of all banks for the same file.
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_restores_an_input_whose_minimum_is_the_number_of_all_banks() {
+    let mut cluster = Cluster::start_default().await;
+    let series = create_series(&cluster).await;
+    let policy = Policy {
+        min_bank_count: Some(4),
+        ..Policy::default()
+    };
+    cluster.set_policy(3, policy);
+    cluster.submit_inputs(&series, [3], 100).await;
+    let job = wait_for_occurrence(&cluster, &series, 2).await;
+    cluster.set_policy(3, Policy::default());
+    cluster.submit_inputs(&job, [3], 200).await;
+    let id = job.get_id();
+    (cluster.desk.cancel_job(&id, cluster.get_deadline()).await).unwrap();
+    let job = wait_for_occurrence(&cluster, &series, 3).await;
+    cluster.submit_inputs(&job, 0..3, 1).await;
+    assert_eq!(cluster.wait_for_total(&job).await, 103);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stricter_policy_refuses_the_repetition_of_an_input_that_a_cancellation_can_restore() {
     let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
