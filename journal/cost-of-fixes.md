@@ -14,3 +14,12 @@ The table has the longest wait from the start of the submissions, in seconds, in
 
 The ranges overlap, and three runs cannot resolve less than about a tenth with 30 jobs. One job was 6 to 35 ms slower in each pair.
 The parties received 1 to 2% more bytes. Each file in [bugs/](bugs/) has the cost of its own fix in availability.
+
+`58a727d6` and `ad472a3c`, which adds signed inputs and the rules for slow links, ran the same way. Every result was right.
+
+| scenario | `58a727d6` | `ad472a3c` | ratio of the medians |
+| --- | --- | --- | --- |
+| `hourly --jobs 1` | 1.91, 1.90, 2.82 | 1.98, 2.03, 3.33 | 1.06 |
+| `hourly` | 5.94, 5.37, 6.57 | 5.56, 5.72, 12.36 | 0.96 |
+
+The host was busy during the third pair, whose CPUs waited for 290 and 371 s. A limit of 100 s per run cut off `hourly-faults` for both commits, so that is not measured.
