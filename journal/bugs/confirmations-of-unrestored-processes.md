@@ -25,4 +25,4 @@ The repeated epoch has started with 2t+1 others, so one of those is among them. 
 
 **Cost.** A party that has missed a change keeps its old store while at most n-(2t+1) parties can confirm, and earlier changes have added or rekeyed them all. It still joins the new epoch. A rekeyed process fetches its confirmation at every start.
 
-**Limit.** A client still follows such a process to the abandoned roster, which is a [known issue](../../docs/known-issues.md). A chain file that release 0.4.0 has written confirms by the member.
+**Limit.** A client still follows such a process to the abandoned roster, which is a [known issue](../../docs/known-issues.md). A chain file of release 0.4.0 confirmed by the member until [a later fix](old-chain-file-confirms-by-member.md).

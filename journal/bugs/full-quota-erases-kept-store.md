@@ -9,6 +9,3 @@
 **Fix.** The probe of the disk records whether only the quota is full. The store is then kept.
 
 **Test.** `a_party_that_missed_a_change_keeps_its_store_if_only_its_quota_is_full`. **Cost.** None.
-
-**Not changed.** A second `key rotate` replaces the key of a kept store, since the client does not know the party's files. The manual keeps the backup of a replaced key until the erasure, and the recovery needs such backups at other banks too.
-`a_kept_store_and_the_backup_of_its_key_recover_a_result_after_two_rotations` runs that recovery. Refusing the rotation was rejected: a lost result keeps the store indefinitely.

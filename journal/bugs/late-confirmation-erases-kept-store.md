@@ -10,6 +10,4 @@
 
 **Test.** `a_late_confirmation_erases_no_store_while_a_result_is_missing`.
 
-**Cost.** With a lost result, such a party keeps its old store until its next start.
-
-**Limit.** A start still applies the [weaker test](../../docs/storage.md#erasure).
+**Cost.** With a lost result, such a party keeps its old store while a job names that result. A start applied a weaker test until [a later fix](start-erases-kept-store.md).

@@ -19,4 +19,5 @@ the party's own new store counts as intact, so one further intact disk recovers 
 **Cost.** A party that was away keeps its old store and its replaced key until its repair ends. With a lost result, it keeps them until it restarts with another result.
 
 **Limit.** The store goes without that wait if the party is removed, or if its volume is full. `a_party_that_missed_a_change_erases_its_store_if_its_volume_is_full` tests the second exception.
-The kept store does not block `key rotate`, whose client replaces the key file itself: `a_bank_rotates_its_key_twice_while_its_party_keeps_a_retired_store`. That deletes the key of the kept store.
+The kept store does not block `key rotate`, whose client replaces the key file itself: `a_bank_rotates_its_key_twice_while_its_party_keeps_a_retired_store`. The key of the kept store is [retained](second-rotation-erases-kept-key.md).
+The rule at a start was [tightened later](start-erases-kept-store.md).

@@ -57,7 +57,8 @@ impl NodeConfig {
             *relative_path = base_directory.join(&relative_path);
         }
         let files = config.membership.load_files(base_directory)?;
-        let chain = (config.storage).load_chain(files.roster_file.roster.clone())?;
+        let chain =
+            (config.storage).load_chain(files.roster_file.roster.clone(), &files.identities)?;
         let roster = chain.get_roster();
         if let Err(cause) = files.validate_address_names(roster) {
             tracing::warn!("{cause}: the address applies once a change adds that party");

@@ -182,7 +182,7 @@ impl Layout {
     pub(crate) fn measure_space(&mut self, host: &mut Host) {
         let roles = Vec::from_iter(host.iter_pending_roles().cloned());
         let Some(role) = roles.first() else {
-            self.space_probe = SpaceProbe::default();
+            self.space_probe.discard_outcome();
             return;
         };
         let owner = StoreOwner::new(&role.roster, role.party);
@@ -383,9 +383,12 @@ impl Layout {
         let has_role = (host.iter_roles())
             .any(|role| role.roster.get_epoch() == chain.get_roster().get_epoch());
         let has_recovered = host.has_recovered_retirement();
+        let witnessed_version = (chain.iter_retired_epochs().next())
+            .filter(|_| host.has_witnessed_retirement())
+            .map(|roster| roster.get_epoch_version());
         // A removed party has no epoch to recover, and a full volume can prevent the recovery.
         let erases_intact_stores = !has_role
-            || (has_recovered && !self.has_unreplaced_store())
+            || (witnessed_version.is_some() && !self.has_unreplaced_store())
             || ((has_recovered || !self.closed_stores.is_empty()) && self.is_disk_full());
         let confirmation_count = chain.count_confirmations();
         let has_new_input =
@@ -414,6 +417,7 @@ impl Layout {
                 .then_some(versions),
             erasure: erasure.filter(|_| self.is_erasure_pending(chain)),
             intact_versions: self.intact_versions.clone(),
+            witnessed_version,
             opened_roles,
         };
         if !task.is_empty() {

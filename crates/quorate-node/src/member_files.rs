@@ -2,7 +2,7 @@
 
 use quorate_protocol::host::{Chain, Host};
 use quorate_transport::membership::{
-    ConfigError, MemberFiles, RosterFile, promote_next_identity, read_identity_file,
+    ConfigError, MemberFiles, RosterFile, erase_replaced_identities, read_identity_file,
     read_next_identity,
 };
 use quorate_types::roster::Roster;
@@ -71,7 +71,7 @@ pub(crate) fn admit_own_client(files: &MemberFiles, chain: &Chain) {
     }
 }
 
-/// Replaces the key file by the next key, once no live epoch of `chain` needs the old one.
+/// Replaces the key file by the next key, once no live epoch of `chain` needs the old one, and erases the retained keys.
 pub(crate) fn erase_replaced_key(files: &MemberFiles, chain: &Chain) -> Result<(), ConfigError> {
     let Some(path) = &files.identity_path else {
         return Ok(());
@@ -80,7 +80,9 @@ pub(crate) fn erase_replaced_key(files: &MemberFiles, chain: &Chain) -> Result<(
     if (chain.iter_live_epochs()).all(|roster| roster.find_by_keys(&old_keys).is_none()) {
         store_roster(files, &chain.get_effective_roster());
     }
-    match promote_next_identity(path, &Vec::from_iter(chain.iter_live_epochs())) {
+    let live_epochs = Vec::from_iter(chain.iter_live_epochs());
+    let is_removed = !(live_epochs.iter()).any(|roster| is_party_member(files, roster));
+    match erase_replaced_identities(path, &live_epochs, is_removed) {
         // A removed party must exit, and the next `key rotate` of its organization repeats the step.
         Err(error) if !is_party_member(files, chain.get_roster()) => {
             tracing::warn!(%error, "cannot erase the replaced key");

@@ -39,6 +39,16 @@ impl SpaceProbe {
         self.free_bytes
     }
 
+    /// Forgets the last outcome. A probe in progress stays pending, because a second one would use the same files.
+    pub(crate) fn discard_outcome(&mut self) {
+        let pending = (self.pending.take())
+            .filter(|(_, receiver)| matches!(receiver.try_recv(), Err(TryRecvError::Empty)));
+        *self = Self {
+            pending,
+            ..Self::default()
+        };
+    }
+
     fn record_outcome(&mut self, outcome: Result<u64, StorageError>) {
         if !std::mem::replace(&mut self.has_failed, outcome.is_err())
             && let Err(error) = &outcome
@@ -46,5 +56,25 @@ impl SpaceProbe {
             tracing::error!(%error, "cannot follow a change of the parties yet");
         }
         self.free_bytes = Some(outcome.unwrap_or(0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probe_stays_pending_until_its_thread_has_ended() {
+        let (sender, receiver) = mpsc::channel();
+        let mut probe = SpaceProbe {
+            pending: Some((Instant::now(), receiver)),
+            free_bytes: Some(1),
+            has_failed: false,
+        };
+        probe.discard_outcome();
+        assert!(probe.pending.is_some() && probe.free_bytes.is_none());
+        sender.send(Ok(2)).unwrap();
+        probe.discard_outcome();
+        assert!(probe.pending.is_none() && probe.free_bytes.is_none());
     }
 }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use quorate_component::storage::StoredState;
 use quorate_protocol::host::{Chain, Role};
-use quorate_transport::membership::MemberFiles;
+use quorate_transport::membership::{MemberFiles, claim_identity};
 use quorate_types::ids::PartyId;
 use quorate_types::roster::Roster;
 
@@ -29,6 +29,8 @@ pub(crate) struct StoreTask {
     /// The first versions of the retired epochs whose stores an earlier task has found intact, and kept. A later
     /// store may since have taken their region of the state file.
     pub intact_versions: BTreeSet<u32>,
+    /// The first version of the epoch whose retirement the process has seen while it ran the successor.
+    pub witnessed_version: Option<u32>,
     pub opened_roles: Vec<Role>,
 }
 
@@ -38,7 +40,8 @@ pub(crate) enum Erasure {
     AllStores,
     /// A restored backup may be the only copy, until the party has recovered all shares of the live epoch from its peers.
     ExceptRestoredStores,
-    /// The later epoch may have lost its stores, so an intact store that no later one has replaced may have the only shares too.
+    /// The later epoch may have lost its stores, so an intact store may have the only shares too. It counts as replaced
+    /// only if the process has witnessed its retirement, or if an earlier one has begun its erasure.
     OnlyIfReplaced,
 }
 
@@ -97,6 +100,11 @@ impl StoreTask {
                     break;
                 }
             }
+        }
+        if let Some(path) = &self.files.identity_path
+            && (outcome.has_kept_restored_store || !outcome.opened_stores.is_empty())
+        {
+            claim_identity(path);
         }
         outcome
     }
@@ -169,7 +177,9 @@ impl StoreTask {
             if is_restored
                 || (erasure == Erasure::OnlyIfReplaced
                     && (self.intact_versions.contains(&version)
-                        || self.stores.has_unreplaced_blobs(owner)?))
+                        || self.stores.has_unreplaced_blobs(owner)?
+                        || (self.witnessed_version != Some(version)
+                            && self.stores.has_unmarked_blobs(owner)?)))
             {
                 intact_versions.extend((!is_restored).then_some(version));
                 tracing::warn!(

@@ -122,11 +122,16 @@ impl StorageConfig {
     }
 
     /// Extends `roster` by the chain files that are not abandoned. They have their own signatures, so an invalid one is ignored.
-    pub(crate) fn load_chain(&self, roster: Roster) -> Result<Chain, StorageError> {
+    /// `identities` determine what a file of release 0.4.0 confirms.
+    pub(crate) fn load_chain(
+        &self,
+        roster: Roster,
+        identities: &[Arc<Identity>],
+    ) -> Result<Chain, StorageError> {
         let (mut chain, max_version) = (Chain::new(roster), self.read_chain_version()?);
         for (_, version, data) in self.read_chain_files()? {
             let convert_update =
-                |update| ChainAnswer::from_stored_update(update, chain.get_roster());
+                |update| ChainAnswer::from_stored_update(update, chain.get_roster(), identities);
             if version <= max_version
                 && let Ok(answer) = postcard::from_bytes(&data)
                     .or_else(|_| postcard::from_bytes(&data).map(convert_update))
@@ -210,7 +215,7 @@ impl PartyStores {
     /// Returns whether the state file may have been restored with the store of the retired epoch of `roster`: it is of
     /// an earlier release, or a chain file has the retirement already. The store then proves nothing about later epochs.
     pub(crate) fn may_be_rolled_back(&self, roster: &Roster) -> Result<bool, StorageError> {
-        let chain = self.config.load_chain(roster.clone())?;
+        let chain = self.config.load_chain(roster.clone(), &[])?;
         Ok(self.config.read_chain_version()? < CHAIN_FORMAT_VERSION
             || (chain.iter_retired_epochs())
                 .any(|retired| retired.get_epoch() == roster.get_epoch()))
@@ -238,7 +243,7 @@ impl PartyStores {
             {
                 return self
                     .config
-                    .load_chain(roster.get_certified_ancestor())
+                    .load_chain(roster.get_certified_ancestor(), identities)
                     .map(Some);
             }
         }

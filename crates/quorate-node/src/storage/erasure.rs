@@ -17,6 +17,9 @@ use super::{
     PartyStores, StorageConfig, StorageError, StoreOwner, WithPath, files, frame, read_records,
 };
 
+/// The empty file that is in the directory of a store from the first step of its erasure to the last.
+const ERASURE_MARK_NAME: &str = "erasing";
+
 impl StorageConfig {
     /// Returns whether the store of the epoch that starts at `epoch_version` has any blob.
     pub(super) fn has_blobs(&self, epoch_version: u32) -> Result<bool, StorageError> {
@@ -77,6 +80,12 @@ impl PartyStores {
         Ok(has_results(later_version)? || !has_results(owner.store.epoch_version)?)
     }
 
+    /// Returns whether the store of `owner` has blobs, and no erasure of it has begun.
+    pub(crate) fn has_unmarked_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
+        let config = self.config.select_version(owner.store.epoch_version);
+        Ok(!config.data_directory.join(ERASURE_MARK_NAME).exists() && self.has_blobs(owner)?)
+    }
+
     /// Returns whether the store of `owner` has any blob.
     pub(crate) fn has_blobs(&self, owner: StoreOwner) -> Result<bool, StorageError> {
         self.config.has_blobs(owner.store.epoch_version)
@@ -105,14 +114,18 @@ impl PartyStores {
 /// The log goes last, because it names the owner. A file that cannot be deleted keeps no other blob.
 fn erase_directory(directory: &Path, owner: StoreOwner) -> Result<(), StorageError> {
     let log_path = directory.join(LOG_FILE_NAME);
+    let mark_path = directory.join(ERASURE_MARK_NAME);
     if let Some(log) = ignore_missing(File::open(&log_path)).with_path(&log_path)? {
         let mut header = Vec::new();
         (log.take(SLOT_SIZE_BYTES as u64).read_to_end(&mut header)).with_path(&log_path)?;
         frame::decode_header(&mut header.as_slice(), owner.store.digest, &log_path)?;
+        // Without the mark, as on a full volume, an interrupted erasure resumes once the party holds all shares.
+        let _ = files::open_private_file(&mark_path).and_then(|_| sync_directory(directory));
     }
     (list_directory_names().into_iter())
         .map(|name| erase_blob_directory(&directory.join(name)))
         .fold(Ok(()), Result::and)?;
+    remove_file(&mark_path).with_path(&mark_path)?;
     for path in [directory.join(CHAIN_FILE_NAME), log_path] {
         for path in [path.with_extension(files::TEMPORARY_EXTENSION), path] {
             remove_file(&path).with_path(&path)?;

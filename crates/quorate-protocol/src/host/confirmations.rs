@@ -13,7 +13,9 @@
 //! signed. They are a quorum. `retirement.rs` in the models of `quorate-agreement` checks these rules.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, MemberId, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use serde::{Deserialize, Serialize};
@@ -113,12 +115,24 @@ fn list_staying_parties(retired: &Roster, live: &Roster) -> PartySet {
     retired.get_parties().iter().filter(is_staying).collect()
 }
 
+fn has_party_key(identities: &[Arc<Identity>], roster: &Roster) -> bool {
+    (identities.iter())
+        .any(|identity| (roster.find_party_by_keys(&identity.get_public_keys())).is_some())
+}
+
 impl ChainAnswer {
-    /// Converts a chain file of release 0.4.0 for the cluster of `roster`. That release confirmed every retirement.
-    pub fn from_stored_update(update: ChainUpdate, roster: &Roster) -> Self {
+    /// Converts a chain file of release 0.4.0 for the cluster of `roster`. That release also stored the retirements
+    /// of epochs in which the process had no files, so the file confirms only those with a party of one of `identities`.
+    pub fn from_stored_update(
+        update: ChainUpdate,
+        roster: &Roster,
+        identities: &[Arc<Identity>],
+    ) -> Self {
         let mut chain = Chain::new(roster.get_ancestor(0).unwrap_or_else(|| roster.clone()));
         chain.apply_update(update.clone());
-        let successors = chain.iter_retirements().map(|(_, next)| next.get_epoch());
+        let successors = (chain.iter_retirements())
+            .filter(|(retired, _)| has_party_key(identities, retired))
+            .map(|(_, next)| next.get_epoch());
         Self {
             update,
             confirmations: successors.collect(),
@@ -179,10 +193,7 @@ impl Host {
             if self.evidence.confirmations.contains(&successor.get_epoch())
                 || party.is_some_and(|party| !party.has_open_nonces(&successor))
             {
-                let has_key = (self.identities.iter()).any(|identity| {
-                    (retired.find_party_by_keys(&identity.get_public_keys())).is_some()
-                });
-                match has_key {
+                match has_party_key(&self.identities, &retired) {
                     true => chain.confirmations.insert(successor.get_epoch()),
                     false => chain.local_confirmations.insert(successor.get_epoch()),
                 };

@@ -94,6 +94,8 @@ pub struct Host {
     has_run_party: bool,
     /// The first version of an epoch whose store has proven that no later epoch had a store on another disk.
     unsealed_version: Option<u32>,
+    /// The last epoch in which a party was in contact with its quorum before the retirement of the predecessor.
+    witnessed_epoch: Option<Digest>,
     /// When the party of each epoch was last in contact with its quorum, if that was recently.
     contact_times: BTreeMap<Digest, Timestamp>,
     /// Since when this process has had no intact party, and has heard no peer.
@@ -122,6 +124,7 @@ impl Host {
             actions: VecDeque::new(),
             has_run_party: false,
             unsealed_version: None,
+            witnessed_epoch: None,
             contact_times: BTreeMap::new(),
             isolated_since: None,
             evidence: RetirementEvidence::default(),
@@ -154,8 +157,19 @@ impl Host {
         (self.iter_parties()).any(|party| party.is_in_contact() && party.has_decided_retirement())
     }
 
-    /// Returns whether such a party also holds all inputs and results. The retirement proves only that its epoch
-    /// held them once: after an accepted loss of data, the restored stores of a retired epoch may have the only shares.
+    /// Returns whether such a party has run since before the last retirement. One that has only fetched that decision
+    /// cannot tell whether its epoch has lost data since.
+    pub fn has_witnessed_retirement(&self) -> bool {
+        self.epochs.iter().any(|hosted| {
+            self.witnessed_epoch == Some(hosted.epoch)
+                && self.is_predecessor_retired(&hosted.role)
+                && (hosted.party.as_ref())
+                    .is_some_and(|party| party.is_in_contact() && party.has_decided_retirement())
+        })
+    }
+
+    /// Returns whether a party that has recovered the retirement also holds all inputs and results. The retirement proves only
+    /// that its epoch held them once: after an accepted loss of data, the restored stores of a retired epoch may have the only shares.
     pub fn check_recovered_shares(&mut self, now: Timestamp) -> bool {
         self.iter_parties_mut().any(|party| {
             party.is_in_contact() && party.has_decided_retirement() && party.check_all_shares(now)
@@ -289,6 +303,9 @@ impl Host {
             }
             let (retirement, members) = (party.take_retirement(), party.get_members());
             self.has_run_party |= party.is_in_contact();
+            if party.is_in_contact() && !party.has_decided_retirement() {
+                self.witnessed_epoch = Some(hosted.epoch);
+            }
             if party.is_unsealed() {
                 (self.unsealed_version).get_or_insert(hosted.role.roster.get_epoch_version());
             }

@@ -1,4 +1,7 @@
-//! The two key files of a rotation. Every step is atomic and durable, and takes the lock of the key's directory.
+//! The key files of a rotation. Every step is atomic and durable, and takes the lock of the key's directory.
+//!
+//! A store is usable only with the party's key of its epoch, and a client does not know which stores exist. So a party
+//! *claims* the key file. A client then retains each party key that it replaces, and the party erases that with the stores.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -13,6 +16,11 @@ use super::key_files::{
     encode_identity, parse_identity, read_identity_file, read_private_file, sync_parent,
     write_private_file_like,
 };
+
+/// The extension of the empty file that exists while a party has stores under the keys of a key file.
+const CLAIM_EXTENSION: &str = "claimed";
+/// The extension of a retained key, before the first roster version of the last epoch in which it has a party.
+const RETAINED_EXTENSION: &str = "retired";
 
 /// Returns where the key that replaces the one at `identity_path` is kept during a rotation: beside the
 /// target of a symbolic link, unless the link itself has such a file beside it.
@@ -86,8 +94,54 @@ pub fn discard_next_identity(path: &Path, keys: &PublicKeys) -> Result<(), Confi
 }
 
 /// Replaces the key at `path` by the next one, if that is in effect and no party needs the old one. `live_epochs` has
-/// the last version of each epoch that may not have retired, the later one first.
+/// the last version of each epoch that may not have retired, the later one first. If a party has claimed the file, a
+/// copy of its old key stays until [`erase_replaced_identities`].
 pub fn promote_next_identity(path: &Path, live_epochs: &[Roster]) -> Result<(), ConfigError> {
+    replace_identity(path, live_epochs, true)
+}
+
+/// Records that a party has stores under the keys at `path`, unless this process cannot write to their directory.
+pub fn claim_identity(path: &Path) {
+    let create_claim = || {
+        let claim_path = fs::canonicalize(path)?.with_added_extension(CLAIM_EXTENSION);
+        File::create_new(&claim_path).and_then(|_| sync_parent(&claim_path))
+    };
+    let _ = create_claim();
+}
+
+/// Like [`promote_next_identity`], for a party that has erased its stores of all epochs before `live_epochs`. It also
+/// erases the retained keys of those, and ends its claim if it `is_removed`.
+pub fn erase_replaced_identities(
+    path: &Path,
+    live_epochs: &[Roster],
+    is_removed: bool,
+) -> Result<(), ConfigError> {
+    let promotion_outcome = replace_identity(path, live_epochs, false);
+    // The directory of a key that no party could claim may be unreadable.
+    let is_claimed = |target: PathBuf| target.with_added_extension(CLAIM_EXTENSION).exists();
+    if !fs::canonicalize(path).is_ok_and(is_claimed) {
+        return promotion_outcome;
+    }
+    let (target, _lock) = lock_key_directory(path)?;
+    let oldest_version = live_epochs.last().map_or(0, Roster::get_epoch_version);
+    let retained_paths = (0..oldest_version).map(|version| get_retained_path(&target, version));
+    let claim_path = is_removed.then(|| target.with_added_extension(CLAIM_EXTENSION));
+    for erased_path in (retained_paths.chain(claim_path)).filter(|path| path.exists()) {
+        (fs::remove_file(&erased_path).and_then(|()| sync_parent(&erased_path)))
+            .map_err(|error| ConfigError::new(&erased_path, error))?;
+    }
+    promotion_outcome
+}
+
+fn get_retained_path(target: &Path, epoch_version: u32) -> PathBuf {
+    target.with_added_extension(format!("{RETAINED_EXTENSION}.{epoch_version}"))
+}
+
+fn replace_identity(
+    path: &Path,
+    live_epochs: &[Roster],
+    may_have_retired_stores: bool,
+) -> Result<(), ConfigError> {
     if !get_next_identity_path(path).exists() {
         return Ok(());
     }
@@ -95,10 +149,8 @@ pub fn promote_next_identity(path: &Path, live_epochs: &[Roster]) -> Result<(), 
     let Some(next) = read_next_identity(path)? else {
         return Ok(());
     };
-    let (old_keys, next_keys) = (
-        read_identity_file(path)?.get_public_keys(),
-        next.get_public_keys(),
-    );
+    let old = read_identity_file(path)?;
+    let (old_keys, next_keys) = (old.get_public_keys(), next.get_public_keys());
     let is_in_effect =
         (live_epochs.first()).is_some_and(|roster| roster.find_by_keys(&next_keys).is_some());
     let is_needed = old_keys != next_keys
@@ -107,7 +159,16 @@ pub fn promote_next_identity(path: &Path, live_epochs: &[Roster]) -> Result<(), 
         return Ok(());
     }
     let next_path = get_next_identity_path(path);
+    let is_retained = may_have_retired_stores
+        && old_keys != next_keys
+        && target.with_added_extension(CLAIM_EXTENSION).exists();
+    let retired_epoch = (live_epochs[0].iter_epochs())
+        .find(|roster| is_retained && roster.find_party_by_keys(&old_keys).is_some());
     let replace_durably = || {
+        if let Some(roster) = retired_epoch {
+            let retained_path = get_retained_path(&target, roster.get_epoch_version());
+            write_private_file_like(&retained_path, &encode_identity(&old), &target)?;
+        }
         match fs::rename(&next_path, &target) {
             Err(error) if error.kind() == ErrorKind::CrossesDevices => {
                 write_private_file_like(&target, &encode_identity(&next), &target)?;
@@ -179,6 +240,21 @@ mod tests {
         }
         promote_next_identity(&path, &[second]).unwrap();
         assert!(has_next_key(&path));
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_claimed_key_is_retained_until_the_party_has_erased_its_epoch() {
+        let directory = TempDir::new().unwrap();
+        let (path, first, second) = create_key_file(&directory);
+        let old_key = fs::read(&path).unwrap();
+        claim_identity(&path);
+        prepare_next_identity(&path, derive_next_identity()).unwrap();
+        promote_next_identity(&path, std::slice::from_ref(&second)).unwrap();
+        assert!(has_next_key(&path));
+        erase_replaced_identities(&path, &[second.clone(), first], false).unwrap();
+        assert_eq!(fs::read(get_retained_path(&path, 0)).unwrap(), old_key);
+        erase_replaced_identities(&path, &[second], true).unwrap();
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     }
 

@@ -29,6 +29,7 @@ mod http_refusals;
 mod http_server;
 mod http_tokens;
 mod input_options;
+mod kept_stores;
 mod key_rotation;
 mod late_inputs;
 mod lifecycle;

@@ -59,6 +59,16 @@ fn has_equal_confirmation(consortium: &Consortium, directories: [&str; 2]) -> bo
     confirmations[0].is_some_and(|bytes| bytes[0] == 1) && confirmations[0] == confirmations[1]
 }
 
+/// Rewrites the chain files in `state_directory` in the format of release 0.4.0.
+fn convert_chain_files(consortium: &Consortium, state_directory: &str) {
+    for name in ["party.state.chain", "data/epochs/1/roster.chain"] {
+        let path = consortium.get_path(state_directory).join(name);
+        let data = std::fs::read(&path).unwrap();
+        let (_, update): (u8, ChainUpdate) = postcard::from_bytes(&data).unwrap();
+        std::fs::write(path, encode_value(&(1u8, update))).unwrap();
+    }
+}
+
 fn abandon_two_changes() -> Consortium {
     abandon_changes(|consortium| {
         add_party(consortium);
@@ -252,12 +262,7 @@ fn a_chain_file_of_0_4_0_confirms_its_retirement() {
     apply_change(consortium, "--remove-party deodar", &BANKS);
     wait_for_erasure(consortium, &BANKS[..3]);
     restart_after(consortium, "", &[]);
-    for name in ["party.state.chain", "data/epochs/1/roster.chain"] {
-        let path = consortium.get_path("alder").join(name);
-        let data = std::fs::read(&path).unwrap();
-        let (_, update): (u8, ChainUpdate) = postcard::from_bytes(&data).unwrap();
-        std::fs::write(path, encode_value(&(1u8, update))).unwrap();
-    }
+    convert_chain_files(consortium, "alder");
     consortium.start_party("alder");
     assert_removed_party_erases(consortium);
 }
@@ -308,9 +313,8 @@ fn a_bank_rotates_its_key_twice_while_its_party_keeps_a_retired_store() {
 
 #[test]
 #[ignore = "second tier"]
-fn a_kept_store_and_the_backup_of_its_key_recover_a_result_after_two_rotations() {
+fn a_kept_store_and_its_retained_key_recover_a_result_after_two_rotations() {
     let consortium = &mut start_with_report();
-    run_script(consortium, "deodar", "cp identity.key first.key");
     change_without_last_party(consortium);
     export_roster(consortium, "repeated.toml");
     rotate_twice_with_kept_store(consortium);
@@ -320,7 +324,7 @@ fn a_kept_store_and_the_backup_of_its_key_recover_a_result_after_two_rotations()
     run_script(consortium, ".", script);
     let script = "mv identity.key identity.key.next; mv first.key identity.key";
     run_script(consortium, "alder", script);
-    let script = "rm -f identity.key.next; mv first.key identity.key";
+    let script = "rm -f identity.key.next; mv identity.key.retired.1 identity.key";
     run_script(consortium, "deodar", script);
     for member in BANKS.into_iter().chain([DESK]) {
         run_script(consortium, member, "cp ../repeated.toml roster.toml");
@@ -362,7 +366,20 @@ fn abandon_key_replacement() -> Consortium {
 #[test]
 #[ignore = "second tier"]
 fn restored_parties_keep_their_epoch_although_a_rekeyed_one_has_an_abandoned_change() {
+    assert_restored_parties_stay(&mut abandon_key_replacement());
+}
+
+#[test]
+#[ignore = "second tier"]
+fn restored_parties_keep_their_epoch_although_a_rekeyed_one_has_a_chain_file_of_0_4_0() {
     let consortium = &mut abandon_key_replacement();
+    consortium.kill_party("next");
+    convert_chain_files(consortium, "next");
+    consortium.start_party("next");
+    assert_restored_parties_stay(consortium);
+}
+
+fn assert_restored_parties_stay(consortium: &mut Consortium) {
     for (bank, directory) in REMAINING_BANKS.into_iter().zip(["alder", "birch", "state"]) {
         consortium.start_party(bank);
         assert!(wait_for_erasure_attempt(consortium, bank, directory));

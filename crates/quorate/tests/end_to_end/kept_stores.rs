@@ -1,0 +1,159 @@
+//! A retired store that may have the last shares outlasts restarts and rotations, and its key with it.
+
+use std::fs;
+
+use quorate::cluster::allocate_addresses;
+use quorate_node::storage::read_records;
+use quorate_protocol::host::{has_stored_retirement, is_store_active};
+
+use crate::command::wait_until;
+use crate::consortium::{BANKS, Consortium, DESK};
+use crate::disaster_recovery::{STATE_DIRECTORIES, create_job, finish_job, run_script};
+use crate::restored_epochs::{
+    apply_change, approve_proposal, restart_after, start_with_report, wait_for_erasure,
+    wait_for_erasure_attempt,
+};
+
+/// Returns a running consortium with the finished jobs `report` and `later`.
+fn start_with_two_results() -> Consortium {
+    let consortium = start_with_report();
+    run_script(&consortium, ".", "ls alder/data/results > report.names");
+    create_job(&consortium, "later");
+    finish_job(&consortium, "later", 2);
+    (consortium.run_as("alder", "cluster status --safe-to-stop --wait")).expect_success();
+    consortium
+}
+
+/// Stops all parties, and deletes the result of `report` from the second stores in `state_directories`.
+fn delete_moved_result(consortium: &mut Consortium, state_directories: &[&str]) {
+    restart_after(consortium, "", &[]);
+    for directory in state_directories {
+        let script = "cd data/epochs/1/results; rm $(cat ../../../../../report.names)";
+        run_script(consortium, directory, script);
+    }
+}
+
+fn wait_for_moved_results(consortium: &Consortium, state_directory: &str, result_count: usize) {
+    let path = (consortium.get_path(state_directory)).join("data/epochs/1/results");
+    wait_until("the second store has the results", || {
+        let entries = fs::read_dir(&path).into_iter().flatten().flatten();
+        (entries.filter(|entry| entry.path().extension().is_none())).count() == result_count
+    });
+}
+
+/// Restarts the party of `bank`, and returns whether it keeps its first store.
+fn restart_with_first_store(
+    consortium: &mut Consortium,
+    bank: &str,
+    state_directory: &str,
+) -> bool {
+    if (consortium.list_started_parties()).contains(&bank.to_owned()) {
+        consortium.kill_party(bank);
+    }
+    run_script(consortium, bank, "rm party.log");
+    consortium.start_party(bank);
+    wait_for_erasure_attempt(consortium, bank, state_directory)
+}
+
+/// Returns the contents of the files of `bank` whose names start with that of its key.
+fn read_key_files(consortium: &Consortium, bank: &str) -> Vec<String> {
+    let entries = fs::read_dir(consortium.get_path(bank)).unwrap().flatten();
+    entries
+        .filter(|entry| (entry.file_name().to_string_lossy()).starts_with("identity.key"))
+        .filter_map(|entry| fs::read_to_string(entry.path()).ok())
+        .filter(|content| !content.is_empty())
+        .collect()
+}
+
+/// Stops alder between the seal and the retirement of a change. Then stops all parties, and deletes the result of
+/// `report` from the second epoch.
+fn miss_retirement_and_lose_result(consortium: &mut Consortium) {
+    create_job(consortium, "open");
+    (consortium.run_as("cedar", "input submit open input.csv")).expect_success();
+    let (address, overridden) = (allocate_addresses(1).unwrap()[0], consortium.addresses[4]);
+    let command = format!("key generate cedar --address {address} --directory next");
+    consortium.run_quorate(&command).expect_success();
+    run_script(consortium, "next", "cp ../alder/roster.toml .");
+    let options =
+        format!("--join --listen-address {address} --address-override deodar={overridden}");
+    (consortium.create_config("next", &consortium.fingerprint, &options)).expect_success();
+    consortium.start_party("next");
+    // The retirement waits for the approval that the input of the rekeyed bank needs.
+    let approvers = ["alder", "birch", "deodar"];
+    apply_change(consortium, "--rekey next/cedar.member.toml", &approvers);
+    let state_directories = ["alder", "birch", "state", "next"];
+    for directory in state_directories {
+        wait_for_moved_results(consortium, directory, 2);
+    }
+    consortium.kill_party("alder");
+    (consortium.run_as(DESK, "job cancel open")).expect_success();
+    wait_for_erasure(consortium, &["birch", "state"]);
+
+    delete_moved_result(consortium, &state_directories);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_start_erases_no_kept_store_while_a_result_is_missing() {
+    let consortium = &mut start_with_two_results();
+    miss_retirement_and_lose_result(consortium);
+    // Without a quorum of the second epoch, alder learns the retirement from the chain of birch.
+    consortium.start_party("birch");
+    assert!(restart_with_first_store(consortium, "alder", "alder"));
+    consortium.start_party("deodar");
+    wait_until("the second store is active and has the retirement", || {
+        read_records(&consortium.get_path("alder/data/epochs/1/records.log"))
+            .is_ok_and(|records| is_store_active(&records) && has_stored_retirement(records))
+    });
+    let is_kept = restart_with_first_store(consortium, "alder", "alder");
+    assert!(is_kept, "the store is erased");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_missed_only_the_retirement_keeps_its_store_while_a_result_is_missing() {
+    let consortium = &mut start_with_two_results();
+    miss_retirement_and_lose_result(consortium);
+    restart_after(consortium, "", &["birch", "deodar", "next"]);
+    (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
+    let is_kept = restart_with_first_store(consortium, "alder", "alder");
+    assert!(is_kept, "the store is erased");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_start_without_a_quorum_completes_an_interrupted_erasure() {
+    let consortium = &mut start_with_report();
+    // The erasure cannot delete a directory that has the name of a blob.
+    let blob_path = format!("data/results/{}", "0".repeat(64));
+    run_script(consortium, "birch", &format!("mkdir {blob_path}"));
+    approve_proposal(consortium, ("alder", "key rotate"), &BANKS);
+    wait_until("the erasure has failed", || {
+        (consortium.read_file("birch/party.log")).contains(&blob_path)
+    });
+    restart_after(consortium, "", &[]);
+    let script = format!("rmdir {blob_path}; touch {blob_path}");
+    run_script(consortium, "birch", &script);
+    let is_kept = restart_with_first_store(consortium, "birch", "birch");
+    assert!(!is_kept, "the store is kept");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn the_key_of_a_stopped_party_outlasts_two_rotations_and_is_erased_with_its_store() {
+    let consortium = &mut start_with_report();
+    let first_key = consortium.read_file("deodar/identity.key");
+    consortium.kill_party("deodar");
+    for _ in 0..2 {
+        approve_proposal(consortium, ("deodar", "key rotate"), &BANKS);
+    }
+    let has_first_key = read_key_files(consortium, "deodar").contains(&first_key);
+    assert!(has_first_key, "the key of the first store is erased");
+
+    consortium.start_party("deodar");
+    wait_for_erasure(consortium, &STATE_DIRECTORIES);
+    wait_until("only the current key is left", || {
+        read_key_files(consortium, "deodar").len() == 1
+    });
+    assert_ne!(consortium.read_file("deodar/identity.key"), first_key);
+}
