@@ -225,6 +225,8 @@ impl Deref for TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         self.kill_parties(self.get_parties()).unwrap();
+        // The roster is that of the start, and lacks the parties that have joined since.
+        self.stop_cluster().unwrap();
         let has_panicked = |party| {
             self.read_log_tail(party, usize::MAX)
                 .contains("panicked at")

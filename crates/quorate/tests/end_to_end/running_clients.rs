@@ -68,6 +68,9 @@ fn a_running_client_lists_a_bank_that_has_joined_with_a_party() {
         client.get_roster().get_bank_count() == 5
     });
     assert_eq!(client.get_bank_names()[4..], ["bank-05"]);
+    let pid_file = fs::File::open(cluster.get_directory().join("bank-05/party.pid")).unwrap();
+    drop(cluster);
+    (pid_file.try_lock_shared()).expect("the added party has exited with the cluster");
 }
 
 #[test]
