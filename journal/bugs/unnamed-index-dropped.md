@@ -12,4 +12,4 @@
 
 **Tests.** `an_index_without_a_heading_may_have_the_currencies`, and the tables with an `index` in `test_misreads.py`.
 
-**Cost.** Copies that differ only in such a level now count as copies that differ in any other column do.
+**Cost.** Copies that differ only in such a level now count as copies that differ in any other column do. That let [short copies count twice](copies-under-index-keys.md).

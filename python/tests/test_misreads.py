@@ -90,6 +90,9 @@ TABLES = {
     "renumbered copies": Table(
         COPIES, amounts=(5, 7) * 2, ids="ABAB", columns={"row": [1, 2, 3, 4]}
     ),
+    "copies under the keys of an index": Table(
+        COPIES, amounts=(5, 7) * 2, ids="ABAB", index=("first", "first", "second", "second")
+    ),
     "copies with the total 0": Table(
         COPIES, amounts=(5, -5) * 2, ids="ABAB", options={"expect_total": "0"}
     ),

@@ -83,14 +83,25 @@ pub(super) fn disregard_bookkeeping_columns(
     }));
     if !has_repeated_block(rows, pair_copy_count) {
         let mut kinds = HashMap::<usize, ColumnKind>::default();
+        let mut index_hashes = HashMap::<usize, Vec<u64>>::default();
         visit_cells(&mut |line, index, text| {
-            if find_row(rows, line).is_some() {
-                (kinds.entry(index).and_modify(|kind| kind.add_cell(text)))
-                    .or_insert_with(|| ColumnKind::new(text));
+            let Some(row_index) = find_row(rows, line) else {
+                return;
+            };
+            (kinds.entry(index).and_modify(|kind| kind.add_cell(text)))
+                .or_insert_with(|| ColumnKind::new(text));
+            if *rows[row_index].hundredths != 0
+                && (columns.get(index)).is_some_and(|column| column.heading.is_empty())
+            {
+                (index_hashes.entry(index).or_default()).push(hash_cell(index, text));
             }
         })?;
+        let nonzero_count = rows.iter().filter(|row| *row.hundredths != 0).count();
         for (index, flag) in is_disregarded.iter_mut().enumerate() {
-            *flag &= (kinds.get(&index)).is_some_and(|kind| kind.is_bookkeeping(rows.len()));
+            *flag &= (kinds.get(&index)).is_some_and(|kind| kind.is_bookkeeping(rows.len()))
+                || (index_hashes.get(&index)).is_some_and(|hashes| {
+                    hashes.len() == nonzero_count && has_one_key_per_copy(hashes, pair_copy_count)
+                });
         }
     }
     visit_cells(&mut |line, index, text| {
@@ -100,6 +111,14 @@ pub(super) fn disregard_bookkeeping_columns(
             rows[row_index].content_hash ^= hash_cell(index, text);
         }
     })
+}
+
+/// Returns whether the `hashes` of a column without a heading are like the keys of `pandas.concat`: they form
+/// runs of one length above 1, and each run has an equal part of the `copy_count` copies.
+fn has_one_key_per_copy(hashes: &[u64], copy_count: usize) -> bool {
+    let run_lengths = Vec::from_iter(hashes.chunk_by(u64::eq).map(<[u64]>::len));
+    copy_count.is_multiple_of(run_lengths.len())
+        && (run_lengths.iter()).all(|&length| length > 1 && length == run_lengths[0])
 }
 
 /// Returns whether the nonzero `rows` are one sequence of IDs and amounts, `copy_count` times in a row.

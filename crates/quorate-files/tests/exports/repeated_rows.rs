@@ -99,3 +99,29 @@ fn a_doubled_export_with_row_numbers_is_refused() {
         "[A 10.00, B 14.00]"
     );
 }
+
+#[test]
+fn copies_under_the_keys_of_an_index_without_a_heading_are_refused() {
+    let refusal = "pass --copies 2 ";
+    let cases = [
+        (",$x,A,5$x,B,7$y,A,5$y,B,7", refusal),
+        (",,$0,0,A,5$0,1,B,7$1,0,A,5$1,1,B,7", refusal),
+        (",$x,A,5$x,C,0$x,B,7$y,B,7$y,A,5", refusal),
+        (",$x,A,5$x,B,7$y,A,5$y,B,8", "[A 10.00, B 15.00]"),
+        (",$x,A,5$y,A,5", "[A 10.00]"),
+        (",$T1,A,5$T2,B,7$T3,A,5$T4,B,7", "[A 10.00, B 14.00]"),
+        (",$x,A,5$y,A,5$x,B,7$y,B,7", "[A 10.00, B 14.00]"),
+        (
+            ",loan,$x,1,A,5$x,2,B,7$y,3,A,5$y,4,B,7",
+            "[A 10.00, B 14.00]",
+        ),
+        ("desk,$x,A,5$x,B,7$y,A,5$y,B,7", "[A 10.00, B 14.00]"),
+    ];
+    let build_text =
+        |text: &str| (text.replacen('$', "counterparty_id,exposure\n", 1)).replace('$', "\n");
+    assert_cases(&cases, |text| read_amounts(build_text(text), json!({})));
+    for (copy_count, expected) in [(2, "[A 5.00, B 7.00]"), (1, "[A 10.00, B 14.00]")] {
+        let options = json!({"copies": copy_count});
+        assert_eq!(read_amounts(build_text(cases[0].0), options), expected);
+    }
+}
