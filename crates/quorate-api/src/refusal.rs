@@ -142,6 +142,11 @@ pub enum Refusal {
     /// Every party has denied having the record of this archived job.
     #[error("the record of job {0} is lost: no party still holds it")]
     LostRecord(JobId),
+    /// The slot has an input, which no job will use.
+    #[error(
+        "job {0} was cancelled, so it is closed, and this bank's input to it counts in no result"
+    )]
+    DiscardedInput(JobId),
 }
 
 impl Refusal {

@@ -407,9 +407,9 @@ impl SlotStatus {
         self.revision_count >= MAX_REVISION_COUNT || self.position >= MAX_SUBMISSION_COUNT
     }
 
-    /// Returns whether the last input is a timely one of a cancelled occurrence.
+    /// Returns whether the last input is a timely one of a cancelled job or occurrence.
     pub fn is_discarded(&self) -> bool {
-        self.kept_occurrence != self.source_occurrence
+        (self.kept_occurrence, self.kept_tag) != (self.source_occurrence, self.amounts_tag)
     }
 }
 

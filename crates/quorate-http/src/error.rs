@@ -76,6 +76,7 @@ impl ErrorCode {
             | Refusal::RestatementWindow(..)
             | Refusal::TooManyRestatements(_)
             | Refusal::JobClosed(_)
+            | Refusal::DiscardedInput(_)
             | Refusal::AlreadySubmitted(_)
             | Refusal::AlreadyDue(_)
             | Refusal::JoinedLater(_)

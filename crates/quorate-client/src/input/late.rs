@@ -147,7 +147,7 @@ pub(crate) async fn submit_with_options<E: Environment>(
             Err(error @ ClientError::UnknownAmounts(_)) if is_job_closed => {
                 (closed_receipt, closed_refusal) = (None, Some(error))
             }
-            Err(ClientError::Refused(Refusal::JobClosed(_))) => {
+            Err(ClientError::Refused(Refusal::JobClosed(_) | Refusal::DiscardedInput(_))) => {
                 if !is_replacement
                     && let latest = read_status().await?
                     && has_source(&latest)

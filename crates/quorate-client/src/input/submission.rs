@@ -189,7 +189,9 @@ impl StoredInput {
         let is_unrecognized = status.may_have_earlier_key
             && !self.has_same_amounts()
             && self.compare_periods() == Some(Ordering::Equal);
-        if self.is_repeated() {
+        if status.is_discarded() {
+            Err(Refusal::DiscardedInput(self.job.get_id()).into())
+        } else if self.is_repeated() {
             Ok(())
         } else if self.compare_periods() == Some(Ordering::Less) {
             let newer_id = self.job.get_id().with_occurrence(status.source_occurrence);

@@ -6,7 +6,7 @@ use quorate_protocol::directory::DirectoryConfig;
 
 use super::{PERIOD, create_series, sleep_until, wait_for_occurrence};
 use crate::amendments::choose_parameters;
-use crate::cluster::{Cluster, get_refusal, sleep_seconds};
+use crate::cluster::{Cluster, build_parameters, get_refusal, sleep_seconds};
 
 async fn cancel_occurrence(cluster: &Cluster, series: &Job, occurrence: u32) {
     let id = series.get_id().with_occurrence(Some(occurrence));
@@ -50,6 +50,26 @@ async fn future_occurrences_are_skipped_and_inputs_are_carried_past_them() {
             assert!(is_cancelled(cluster, &series, occurrence).await);
         }
         cluster.stop_parties(0..4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_repetition_of_an_input_that_a_cancellation_has_discarded_is_refused() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, 10 * PERIOD).await;
+    let single = cluster.create_job(&build_parameters("daily")).await;
+    for job in [&series, &single.unwrap()] {
+        let id = job.get_id();
+        cluster.submit_input(job, 3, 100).await.unwrap();
+        (cluster.desk.cancel_job(&id, cluster.get_deadline()).await).unwrap();
+        for outcome in [
+            cluster.submit_input(job, 3, 100).await,
+            cluster.replace_input(job, 3, 100).await,
+        ] {
+            let error = outcome.unwrap_err();
+            assert_eq!(error.get_exit_status(), 1, "{error}");
+            assert!(error.to_string().contains("was cancelled"), "{error}");
+        }
     }
 }
 
