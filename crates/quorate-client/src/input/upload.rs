@@ -27,7 +27,8 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
 use crate::requests::exchange::{
-    Exchange, OWN_PARTY_TIMEOUT, estimate_transfer_time, find_common_refusal,
+    Exchange, OWN_PARTY_TIMEOUT, count_supporting_refusals, estimate_transfer_time,
+    find_common_refusal,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -321,7 +322,12 @@ impl<'a, E: Environment> Upload<'a, E> {
                 {
                     self.restart_transfer();
                 }
-                Some(refusal) if refusals.len() > spare_count && !self.should_retry(&refusal) => {
+                Some(refusal)
+                    if refusals.len() > spare_count
+                        && !self.should_retry(&refusal)
+                        && (!refusal.is_transient()
+                            || count_supporting_refusals(&refusals, &refusal) > spare_count) =>
+                {
                     return Err(refusal.into());
                 }
                 refusal if self.get_time() >= self.client.progress.extend_deadline(deadline) => {

@@ -1,6 +1,7 @@
 //! One request to many parties, repeated until each has answered.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
@@ -328,6 +329,23 @@ impl<'a, E: Environment> Exchange<'a, E> {
         }
     }
 
+    /// Returns whether `refusal`, the most frequent one, ends an exchange that `required_count` parties can refuse.
+    fn is_conclusive(&self, refusal: &Refusal, required_count: usize) -> bool {
+        let final_count = (self.refusals.values())
+            .filter(|other| !other.is_transient())
+            .count();
+        let is_credible =
+            !refusal.is_transient() && final_count > self.client.roster.get_parameters().threshold;
+        // Only the caller can remove these causes, by uploading and reserving again.
+        let needs_new_attempt = matches!(refusal, Refusal::ContentMissing | Refusal::NotReserved)
+            && matches!(
+                self.body,
+                RequestBody::CreateJob(_) | RequestBody::AmendSeries { .. }
+            );
+        count_supporting_refusals(&self.refusals, refusal) >= required_count
+            || (self.refusals.len() >= required_count && (is_credible || needs_new_attempt))
+    }
+
     fn handle_event(
         &mut self,
         event: ChannelEvent,
@@ -404,7 +422,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                     quorum_size
                 };
                 if let Some(refusal) = find_common_refusal(&self.refusals)
-                    .filter(|_| self.refusals.len() >= required_count)
+                    .filter(|refusal| self.is_conclusive(refusal, required_count))
                 {
                     return Err(refusal.into());
                 }
@@ -466,6 +484,17 @@ pub(crate) fn find_common_refusal(refusals: &BTreeMap<PartyId, Refusal>) -> Opti
         (is_closed, count_equal(refusal), !refusal.is_transient())
     };
     refusals.values().max_by_key(get_rank).cloned()
+}
+
+/// Returns the number of `refusals` that are final or have the cause of `refusal`. Another transient cause
+/// says nothing about that one, and may pass first.
+pub(crate) fn count_supporting_refusals(
+    refusals: &BTreeMap<PartyId, Refusal>,
+    refusal: &Refusal,
+) -> usize {
+    let is_supporting =
+        |other: &&Refusal| !other.is_transient() || discriminant(*other) == discriminant(refusal);
+    refusals.values().filter(is_supporting).count()
 }
 
 /// Returns how long `size_bytes` take on a slow link.

@@ -30,5 +30,6 @@ mod snapshot_files;
 mod stalls;
 mod submission;
 mod submission_traffic;
+mod transient_refusals;
 mod upgrade;
 mod world;

@@ -1,0 +1,66 @@
+//! Refusals whose causes pass end a command only if enough parties share the cause.
+
+use std::cell::Cell;
+
+use quorate_api::refusal::Refusal;
+use quorate_api::request::{RequestBody, Response, ResponseBody};
+
+use crate::cluster::{Cluster, build_parameters, build_values, get_refusal};
+use crate::world::Packet;
+
+/// Runs `steps`. The party with each index of `refusals` refuses the first request for which `is_selected` holds.
+async fn run_with_refusals<T>(
+    cluster: &Cluster,
+    is_selected: fn(&RequestBody) -> bool,
+    refusals: &[Refusal],
+    steps: impl Future<Output = T>,
+) -> T {
+    let pending = Vec::from_iter(refusals.iter().cloned().map(Some).map(Cell::new));
+    let edit_packet = |packet| {
+        if let Packet::Request(_, party, request) = &packet
+            && is_selected(&request.body)
+            && let Some(refusal) = pending.get(party.to_index()).and_then(Cell::take)
+        {
+            let (id, body) = (request.id, ResponseBody::Refused(refusal));
+            return vec![Packet::Response(*party, Response { id, body })];
+        }
+        vec![packet]
+    };
+    let output = cluster.run_with_edits(edit_packet, steps).await;
+    assert!(pending.iter().all(|refusal| refusal.take().is_none()));
+    output
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_is_repeated_after_transient_refusals_with_different_causes() {
+    let cluster = &Cluster::start_default().await;
+    let job = &(cluster.create_job(&build_parameters("daily")).await).unwrap();
+    let (id, is_selected) = (job.get_id(), |body: &_| {
+        matches!(body, RequestBody::GetSlot(_))
+    });
+    let (unknown, not_open) = (
+        Refusal::UnknownJob(id.clone()),
+        Refusal::NotOpen(id.clone()),
+    );
+    for refusals in [
+        [not_open.clone(), not_open.clone(), Refusal::NotMember],
+        [unknown.clone(), not_open.clone(), Refusal::NotMember],
+        [unknown, not_open.clone(), Refusal::JoinedLater(id)],
+    ] {
+        let submission = cluster.submit_input(job, 0, 100);
+        (run_with_refusals(cluster, is_selected, &refusals, submission).await).unwrap();
+    }
+    let (refusals, submission) = (vec![not_open.clone(); 3], cluster.submit_input(job, 0, 100));
+    let outcome = run_with_refusals(cluster, is_selected, &refusals, submission).await;
+    assert_eq!(get_refusal(outcome), not_open);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_repeated_after_transient_refusals_with_different_causes() {
+    let cluster = &Cluster::start_default().await;
+    let job = &(cluster.create_job(&build_parameters("daily")).await).unwrap();
+    let refusals = [Refusal::NotMember, Refusal::NotOpen(job.get_id())];
+    let is_selected = |body: &_| matches!(body, RequestBody::Transfer(_));
+    let upload = cluster.banks[0].store_input(job, build_values(1), false, cluster.get_deadline());
+    (run_with_refusals(cluster, is_selected, &refusals, upload).await).unwrap();
+}
