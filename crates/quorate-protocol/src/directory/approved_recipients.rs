@@ -57,6 +57,13 @@ impl Directory {
         Some(policy)
     }
 
+    /// Returns `policy` without a minimum that covers all current banks. Earlier releases signed "all banks" as
+    /// their number.
+    pub(crate) fn generalize_bank_count(&self, mut policy: Policy) -> Policy {
+        (policy.min_bank_count).take_if(|count| *count >= self.roster.get_banks().len());
+        policy
+    }
+
     /// Returns whether the `later` input of `bank` refuses a job that its `earlier` one accepts.
     pub(super) fn has_stricter_terms(
         &self,
@@ -65,10 +72,8 @@ impl Directory {
         earlier: &InputRecord,
     ) -> bool {
         let build_policy = |record| {
-            let mut policy = self.build_saved_policy(BankId::from_index(bank), record)?;
-            // Earlier releases signed "all banks" as their number.
-            (policy.min_bank_count).take_if(|count| *count >= self.roster.get_banks().len());
-            Some(policy)
+            let policy = self.build_saved_policy(BankId::from_index(bank), record)?;
+            Some(self.generalize_bank_count(policy))
         };
         let needs_more_holders = |(later, earlier): (&InputTerms, &InputTerms)| {
             let holder_count = earlier.holder_rule.map_or(0, |rule| rule.min_count);

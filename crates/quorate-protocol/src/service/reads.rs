@@ -133,7 +133,12 @@ pub(super) fn read_slot(
         let record = (slot.filter(|_| status.revision_count > 0))
             .and_then(|slot| slot.find_end(Certainty::Decided).record);
         let saved_policy = (record.filter(|record| directory.may_carry_input(id, bank, record)))
-            .and_then(|record| directory.build_saved_policy(bank, record));
+            .and_then(|record| directory.build_saved_policy(bank, record))
+            // An open slot can still take the policy that also covers added banks.
+            .map(|policy| match status.is_closed {
+                true => directory.generalize_bank_count(policy),
+                false => policy,
+            });
         let next_occurrence = job.and_then(|job| directory.find_next_occurrence(job, bank));
         let (bank, position) = (bank.to_index(), status.position);
         let key = id.to_register_key(JobRegister::Slot { bank, position });

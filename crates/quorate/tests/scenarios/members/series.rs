@@ -459,6 +459,31 @@ async fn a_stricter_policy_refuses_a_repetition_only_while_the_series_can_carry_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_closed_input_whose_minimum_is_the_number_of_all_banks_can_be_repeated() {
+    let mut cluster = Cluster::start_default().await;
+    let mut parameters = build_parameters("hourly");
+    parameters.series = Some(Series::new(3 * PERIOD, 30 * PERIOD).with_start_at_creation());
+    let series = cluster.create_job(&parameters).await.unwrap();
+    // Earlier releases signed this number for the default policy.
+    let policy = Policy {
+        min_bank_count: Some(4),
+        ..Policy::default()
+    };
+    for bank in [0, 1] {
+        cluster.set_policy(bank, policy.clone());
+        cluster.submit_input(&series, bank, 100).await.unwrap();
+        cluster.set_policy(bank, Policy::default());
+    }
+    // An open slot takes the policy that also covers added banks.
+    let receipt = cluster.submit_input(&series, 1, 100).await.unwrap();
+    assert_eq!(receipt.revision, 1);
+    cluster.submit_inputs(&series, 2..4, 1).await;
+    assert_eq!(cluster.wait_for_total(&series).await, 202);
+    let receipt = cluster.submit_input(&series, 0, 100).await.unwrap();
+    assert_eq!(receipt.revision, 0);
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "UnknownAmounts")]
 async fn a_new_key_repeats_a_submission_of_the_replaced_one() {
     let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
