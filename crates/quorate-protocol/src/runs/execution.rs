@@ -20,6 +20,7 @@ use super::{FailureVote, Resources, Runs};
 use crate::context::Context;
 use crate::directory::{Directory, InputMaps, Job, JobRegister, JobRegisters};
 use crate::inputs::InputGroups;
+use crate::migration::holder_rule::check_earlier_rule;
 
 impl Runs {
     /// Lets the due jobs that wait for memory load their programs, in the job order.
@@ -103,6 +104,9 @@ impl Runs {
         let find_source = |maps| {
             if let Some(report) = job.get_program().as_deref().and_then(Program::get_report) {
                 (plan.value).check_bounds(directory.get_roster(), report, id.get_report())?;
+                if id.get_report().is_some() {
+                    check_earlier_rule(&plan.value, report)?;
+                }
             }
             Ok((
                 self.randomness.find_source(directory, job, key_epoch?)?,

@@ -1,11 +1,14 @@
 //! A series with `min_holders` while banks join.
 
 use futures_util::future::join_all;
+use quorate_api::request::{InputProposal, RequestBody};
 use quorate_client::{AmendmentOptions, Job, JobOptions, format_time};
+use quorate_types::signed::Signed;
 
 use super::*;
 use crate::amendments::restate_occurrence;
 use crate::series::{PERIOD, wait_for_occurrence};
+use crate::world::Packet;
 
 const MIN_HOLDER_COUNT: usize = 3;
 const REPORTS: &str = "[[report]]\nname = \"all\"\n";
@@ -127,5 +130,52 @@ async fn an_outgrown_series_runs_with_few_inputs_and_can_be_restated_and_amended
     let job = wait_for_occurrence(cluster, &job, job.get_id().get_occurrence().unwrap()).await;
     submit_inputs(cluster, &job, 0..18).await;
     assert_eq!(fetch_totals(cluster, &job).await, [18]);
+    cluster.stop_parties(0..4);
+}
+
+/// Gives the input that `packet` proposes, if any, the terms that release 0.4.0 would have signed.
+fn downgrade_terms(cluster: &Cluster, roster: &Roster, mut packet: Packet) -> Packet {
+    if let Packet::Request(_, _, request) = &mut packet
+        && let RequestBody::CommitInput {
+            job,
+            position,
+            proposal,
+            signature,
+            ..
+        } = &mut request.body
+        && let InputProposal::Input(record) = &mut **proposal
+        && let Some(signed) = (record.terms.clone()).filter(|terms| terms.value.approvals.is_some())
+    {
+        let identity = (cluster.identities.iter().cloned())
+            .chain((6..=u8::MAX).map(derive_identity))
+            .find(|identity| {
+                roster.find_by_keys(&identity.get_public_keys()) == Some(signed.signer)
+            })
+            .unwrap();
+        let mut terms = signed.value.clone();
+        terms.approvals = None;
+        record.terms = Some(Signed::new(roster, &identity, signed.signer, terms).into());
+        *signature = proposal.sign_value(roster, &identity, (job, *position));
+    }
+    packet
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "second tier"]
+async fn a_set_that_release_0_4_0_has_failed_for_its_holder_rule_gets_no_result() {
+    let (cluster, series) = &start_outgrown_series(false, Some(REPORTS), 17).await;
+    let job = wait_for_occurrence(cluster, series, 2).await;
+    let roster = cluster.banks[16].get_roster().clone();
+    let edit_packet = |packet| vec![downgrade_terms(cluster, &roster, packet)];
+    (cluster.run_with_edits(edit_packet, submit_inputs(cluster, &job, 0..17))).await;
+    let id = job.get_id();
+    let result = (cluster.desk).get_named_result(&id, Some("all"), true, cluster.get_deadline());
+    let error = result.await.unwrap_err().to_string();
+    assert!(error.contains("at most 16 banks"), "{error}");
+
+    // The next occurrence can carry such inputs.
+    let job = wait_for_occurrence(cluster, series, 3).await;
+    submit_inputs(cluster, &job, 0..3).await;
+    assert_eq!(fetch_totals(cluster, &job).await, [17, -21]);
     cluster.stop_parties(0..4);
 }
