@@ -26,3 +26,12 @@ The repeated epoch has started with 2t+1 others, so one of those is among them. 
 **Cost.** A party that has missed a change keeps its old store while at most n-(2t+1) parties can confirm, and earlier changes have added or rekeyed them all. It still joins the new epoch. A rekeyed process fetches its confirmation at every start.
 
 **Limit.** A client still follows such a process to the abandoned roster, which is a [known issue](../../docs/known-issues.md). A chain file of release 0.4.0 confirmed by the member until [a later fix](old-chain-file-confirms-by-member.md).
+
+**Why the client follows.** The same answers reach it after a [restore of all backups](../../docs/deployment.md#more-than-2t-damaged-disks), where the change must hold: one process has the signed change, and the others are in the earlier epoch.
+Each of these options would there let it upload to the replaced key, so none was built:
+
+| option | in that restore |
+| --- | --- |
+| Store a change of the parties only once a quorum of the new epoch answers. | The next command starts with the retired roster, and uses it while the one process is unreachable. |
+| Return to the earlier epoch if 2t+1 of its parties answer unsealed. | The restored parties do, and so can the holder of the replaced key. |
+| A process without a confirmation serves no chain, or none once the earlier epoch contradicts it. | It can be the only one that knows that the key was replaced. |

@@ -17,6 +17,10 @@
 | Convert the tags during the rotation. | The client does not keep the amounts, and decided registers cannot change. |
 | Exit 0 without a comparison. | Other amounts would be reported as saved. |
 | Compare the amounts under sharing. | It needs a new computation for a closed job, whose inputs may be erased. |
+| Use a tag that can be converted without the amounts, such as a hash of them to the power of the key. | It needs both keys, so it fails after a `--rekey`, and for all stored tags. Each rotation would have to convert every retained input. |
+| Seal shares of a random tag key to the parties, who release them to the bank's current key. | The record grows by a share per party, and is in every plan and receipt. With t+1 identity keys it tests guesses even after the input's deletion. It does not survive a replacement of the parties. |
+
+After a `--rekey` the bank has no secret of the earlier key, so only the parties could tell it whether the amounts are equal. They would have to keep a test of guesses beyond the deletion of the input. None of these options was built.
 
 **Tests.** `a_new_key_does_not_call_the_amounts_of_the_replaced_one_refused`, and the expected failure `a_new_key_repeats_a_submission_of_the_replaced_one`.
 
