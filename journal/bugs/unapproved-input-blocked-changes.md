@@ -15,4 +15,4 @@ would fail the same reports, also those that the old parties can still finish, a
 
 **Test.** `an_unapproved_input_of_the_previous_change_blocks_no_change_that_drops_it`.
 
-**Cost.** If that next change is withdrawn after its approvals, the input may already be erased.
+**Cost.** If that next change is withdrawn after its approvals, the input was already erased, until [a later fix](withdrawn-change-erases-input.md).

@@ -196,11 +196,12 @@ impl HandoverSource {
     }
 
     /// Takes every step that the new parties permit. The directory must have handled all decisions.
+    /// `is_decidable` tells whether the retirement of the previous epoch lets this party decide a successor.
     pub(crate) fn handle_tick(
         &mut self,
         now: Timestamp,
         directory: &mut Directory,
-        is_predecessor_retired: bool,
+        is_decidable: impl Fn(&Roster) -> bool,
     ) {
         self.new_parties
             .retain(|_, party| now - party.heard_at <= ANNOUNCEMENT_LIFETIME);
@@ -232,7 +233,7 @@ impl HandoverSource {
             None => {
                 let ready_successor = successors.iter().find(|roster| {
                     is_log_copied
-                        && is_predecessor_retired
+                        && is_decidable(roster)
                         && self.find_connected_quorum(roster, |_| true).is_some()
                         && directory.list_awaited_approvers(roster).is_empty()
                 });

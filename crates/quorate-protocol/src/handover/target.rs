@@ -18,6 +18,7 @@ use super::outcomes::OutcomeQueries;
 use super::predecessor::Predecessor;
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::inputs::ResharedInputs;
 use crate::resharing::{Item, Resharing, ResharingEvent};
 use crate::runs::{Resources, Runs};
 
@@ -29,6 +30,8 @@ pub(crate) struct HandoverTarget {
     blobs: BlobDownloads,
     outcomes: OutcomeQueries,
     synced_at: Option<Timestamp>,
+    /// Whether the retirement waited for nothing but approvals of banks at the last announcement.
+    lacks_only_approvals: bool,
 }
 
 impl HandoverTarget {
@@ -43,7 +46,13 @@ impl HandoverTarget {
             blobs: BlobDownloads::default(),
             outcomes: OutcomeQueries::default(),
             synced_at: None,
+            lacks_only_approvals: false,
         })
+    }
+
+    /// Returns whether the retirement waits only for `inputs` that the change to `successor` erases.
+    pub(crate) fn is_unblocked_by(&self, inputs: &ResharedInputs, successor: &Roster) -> bool {
+        self.lacks_only_approvals && inputs.drops_awaited_inputs(successor)
     }
 
     /// Returns how much later deadlines pass, so that the uploads which the seal has interrupted can be repeated.
@@ -135,13 +144,19 @@ impl HandoverTarget {
             && self
                 .outcomes
                 .send_queries(&resources.directory, &mut self.predecessor);
+        let has_data = have_jobs_ended && runs.check_inherited_data(context, resources);
+        let awaits_approval =
+            (resources.inputs.get_reshared()).is_some_and(ResharedInputs::awaits_approval);
+        self.lacks_only_approvals = has_data
+            && awaits_approval
+            && self.predecessor.list_responsive_parties(now).len() >= quorum_size;
         let progress = Progress {
             is_ready: true,
             linked_peers: context.responsive_peers,
             nonce: None,
             preparation: Some(self.predecessor.preparation),
             readiness: Some(self.predecessor.readiness),
-            is_complete: have_jobs_ended && runs.check_inherited_data(context, resources),
+            is_complete: has_data && !awaits_approval,
         };
         self.predecessor.announce_progress(now, progress);
         self.advance_retirement(&mut resources.directory)

@@ -22,7 +22,7 @@ pub struct ChainUpdate {
     proposals: Vec<RosterChange>,
 }
 
-/// The certified roster, and which of its epochs are live. A change of the parties is decided only after the
+/// The certified roster, and which of its epochs are live. A change of the parties is signed only after the
 /// retirement of the previous epoch, so at most two are.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Chain {

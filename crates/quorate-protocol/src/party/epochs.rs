@@ -16,8 +16,15 @@ use crate::resharing::ResharingOutput;
 impl Components {
     pub(super) fn advance_handovers(&mut self, context: &mut Context) {
         let resources = &mut self.resources;
+        // A change that ends the wait for an approval is decided first, so that no input is erased for a withdrawn one.
+        let is_decidable = |successor: &Roster| {
+            self.target.as_ref().is_none_or(|target| {
+                (resources.inputs.get_reshared())
+                    .is_some_and(|inputs| target.is_unblocked_by(inputs, successor))
+            })
+        };
         self.source
-            .handle_tick(context.now, &mut resources.directory, self.target.is_none());
+            .handle_tick(context.now, &mut resources.directory, is_decidable);
         self.source
             .deal_shares(context, (resources, &mut self.runs));
         if let Some(target) = &mut self.target

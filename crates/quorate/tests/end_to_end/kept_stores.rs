@@ -1,18 +1,25 @@
 //! A retired store that may have the last shares outlasts restarts and rotations, and its key with it.
 
 use std::fs;
+use std::time::Instant;
 
 use quorate::cluster::allocate_addresses;
 use quorate_node::storage::read_records;
 use quorate_protocol::host::{has_stored_retirement, is_store_active};
 
+use crate::abandoned_changes::OBSERVATION_TIME;
 use crate::command::wait_until;
 use crate::consortium::{BANKS, Consortium, DESK};
-use crate::disaster_recovery::{STATE_DIRECTORIES, create_job, finish_job, run_script};
+use crate::disaster_recovery::{
+    STATE_DIRECTORIES, create_job, finish_job, run_script, verify_result,
+};
 use crate::restored_epochs::{
     apply_change, approve_proposal, restart_after, start_with_report, wait_for_erasure,
     wait_for_erasure_attempt,
 };
+
+/// The banks that keep their keys in [`rekey_bank_with_open_input`].
+const APPROVERS: [&str; 3] = ["alder", "birch", "deodar"];
 
 /// Returns a running consortium with the finished jobs `report` and `later`.
 fn start_with_two_results() -> Consortium {
@@ -65,9 +72,20 @@ fn read_key_files(consortium: &Consortium, bank: &str) -> Vec<String> {
         .collect()
 }
 
-/// Stops alder between the seal and the retirement of a change. Then stops all parties, and deletes the result of
-/// `report` from the second epoch.
-fn miss_retirement_and_lose_result(consortium: &mut Consortium) {
+/// Returns the fingerprint of a proposal with `options` that [`APPROVERS`] have approved.
+fn propose_approved_change(consortium: &Consortium, options: &str) -> String {
+    let outcome = consortium.run_as(DESK, &format!("roster propose {options}"));
+    let output = outcome.expect_success().stdout;
+    let fingerprint = output.split_whitespace().last().unwrap();
+    for bank in APPROVERS {
+        (consortium.run_as(bank, &format!("roster approve {fingerprint}"))).expect_success();
+    }
+    fingerprint.to_owned()
+}
+
+/// Replaces the party of cedar by one in the directory `next`, while the job `open` has an input of cedar.
+/// Returns the fingerprint of that change.
+fn rekey_bank_with_open_input(consortium: &mut Consortium) -> String {
     create_job(consortium, "open");
     (consortium.run_as("cedar", "input submit open input.csv")).expect_success();
     let (address, overridden) = (allocate_addresses(1).unwrap()[0], consortium.addresses[4]);
@@ -79,8 +97,15 @@ fn miss_retirement_and_lose_result(consortium: &mut Consortium) {
     (consortium.create_config("next", &consortium.fingerprint, &options)).expect_success();
     consortium.start_party("next");
     // The retirement waits for the approval that the input of the rekeyed bank needs.
-    let approvers = ["alder", "birch", "deodar"];
-    apply_change(consortium, "--rekey next/cedar.member.toml", &approvers);
+    let fingerprint = propose_approved_change(consortium, "--rekey next/cedar.member.toml");
+    (consortium.run_as(DESK, "roster status --wait")).expect_success();
+    fingerprint
+}
+
+/// Stops alder between the seal and the retirement of a change. Then stops all parties, and deletes the result of
+/// `report` from the second epoch.
+fn miss_retirement_and_lose_result(consortium: &mut Consortium) {
+    rekey_bank_with_open_input(consortium);
     let state_directories = ["alder", "birch", "state", "next"];
     for directory in state_directories {
         wait_for_moved_results(consortium, directory, 2);
@@ -156,4 +181,42 @@ fn the_key_of_a_stopped_party_outlasts_two_rotations_and_is_erased_with_its_stor
         read_key_files(consortium, "deodar").len() == 1
     });
     assert_ne!(consortium.read_file("deodar/identity.key"), first_key);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_withdrawn_change_erases_no_unapproved_input() {
+    let consortium = &mut start_with_report();
+    let rekeyed_fingerprint = rekey_bank_with_open_input(consortium);
+    // The change cannot be decided, since its quorum needs a party that never starts.
+    let address = allocate_addresses(1).unwrap()[0];
+    let command = format!("key generate elm --address {address} --directory elm");
+    consortium.run_quorate(&command).expect_success();
+    let options = "--add elm/elm.member.toml --threshold 2 --drop-unapproved-inputs";
+    propose_approved_change(consortium, options);
+    let has_first_store = || consortium.get_path("alder/data/records.log").exists();
+    let started_at = Instant::now();
+    wait_until("the store is erased, or the observation ends", || {
+        !has_first_store() || started_at.elapsed() > OBSERVATION_TIME
+    });
+    consortium.run_as(DESK, "roster withdraw").expect_success();
+    assert!(has_first_store(), "the input is erased");
+
+    (consortium.run_as("next", &format!("roster approve {rekeyed_fingerprint}"))).expect_success();
+    for bank in APPROVERS {
+        (consortium.run_as(bank, "input submit open input.csv")).expect_success();
+    }
+    verify_result(consortium, "open", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_change_that_drops_an_unapproved_input_ends_the_wait_of_the_previous_one() {
+    let consortium = &mut start_with_report();
+    rekey_bank_with_open_input(consortium);
+    let options = "--remove-party deodar --drop-unapproved-inputs";
+    apply_change(consortium, options, &APPROVERS);
+    consortium.wait_for_exit("deodar");
+    wait_for_erasure(consortium, &STATE_DIRECTORIES);
+    verify_result(consortium, "report", 1);
 }

@@ -216,6 +216,35 @@ fn a_party_that_missed_the_replacement_of_all_parties_and_a_further_change_erase
 
 #[test]
 #[ignore = "second tier"]
+#[should_panic(expected = "the store is kept")]
+fn a_removed_party_erases_its_store_if_an_earlier_change_has_added_the_only_remaining_signer() {
+    let consortium = &mut start_with_report();
+    add_party(consortium);
+    consortium.kill_party("alder");
+    let mut options = Vec::new();
+    for (added, removed) in ADDED_BANKS[1..].iter().zip(BANKS) {
+        start_joining_party(consortium, added);
+        options.push(format!(
+            "--add {added}/{added}.member.toml --remove-party {removed}"
+        ));
+    }
+    apply_change(
+        consortium,
+        &options.join(" "),
+        &[&BANKS[..], &["elm"]].concat(),
+    );
+    (BANKS[1..3].iter()).for_each(|bank| consortium.wait_for_exit(bank));
+    consortium.start_party("alder");
+    let path = consortium.get_path("alder/data/epochs/1/records.log");
+    let started_at = Instant::now();
+    wait_until("the store is erased, or the observation ends", || {
+        !path.exists() || started_at.elapsed() > OBSERVATION_TIME
+    });
+    assert!(!path.exists(), "the store is kept");
+}
+
+#[test]
+#[ignore = "second tier"]
 fn a_party_that_missed_a_change_erases_its_store_if_its_volume_is_full() {
     let consortium = &mut start_with_report();
     change_without_last_party(consortium);

@@ -83,7 +83,13 @@ impl Members {
             roster.filter(|roster| has_preparations(&decision, roster, suffix))
         }))
         .is_some_and(|roster| {
-            self.is_predecessor_retired || roster.get_epoch() == self.roster.get_epoch()
+            // A change that erases the inputs for which the retirement waits is decided before it.
+            let may_drop_inputs = roster.get_change().is_some_and(|change| {
+                change.drops_unapproved_inputs || !change.removed_members.is_empty()
+            });
+            self.is_predecessor_retired
+                || may_drop_inputs
+                || roster.get_epoch() == self.roster.get_epoch()
         })
     }
 

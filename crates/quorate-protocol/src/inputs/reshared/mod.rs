@@ -23,6 +23,7 @@ use quorate_component::storage::{StoredState, WriteId};
 use quorate_transfer::content::{Content, Urgency};
 use quorate_types::ids::Digest;
 use quorate_types::roster::LiveRoster;
+use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
@@ -112,7 +113,7 @@ impl ResharedInputs {
     }
 
     /// Returns whether this party holds every inherited input that a job needs now, or has proven its loss. An input
-    /// that waits for the approval of its bank prevents that, although it does not count as missing.
+    /// that waits for the approval of its bank does not count.
     pub(crate) fn check_completeness(
         &mut self,
         context: &mut Context,
@@ -121,7 +122,17 @@ impl ResharedInputs {
     ) -> bool {
         self.next_scan_at = context.now;
         self.scan_inputs(context, content, directory);
-        !self.queue.awaits_approval() && self.count_missing_reshared(content) == 0
+        self.count_missing_reshared(content) == 0
+    }
+
+    /// Returns whether the previous epoch must keep an input until its bank approves.
+    pub(crate) fn awaits_approval(&self) -> bool {
+        self.queue.awaits_approval()
+    }
+
+    /// Returns whether the change to `successor` erases all such inputs.
+    pub(crate) fn drops_awaited_inputs(&self, successor: &Roster) -> bool {
+        self.queue.drops_awaited_inputs(successor)
     }
 
     /// Finds the inputs that have moved, those that have to, and the files that are no longer needed.

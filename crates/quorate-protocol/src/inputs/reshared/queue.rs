@@ -7,6 +7,7 @@ use quorate_component::action::CLIENT_PRIORITY;
 use quorate_component::peers::timeouts::RESULT_HOLDER_TIMEOUT;
 use quorate_transfer::content::Urgency;
 use quorate_types::ids::{BankId, Digest};
+use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
@@ -52,6 +53,11 @@ impl QueuedInput {
     }
 }
 
+/// Returns whether the change to `successor` erases the input of `need` if its bank does not approve.
+fn is_dropped_by(need: &NeededInput, successor: &Roster) -> bool {
+    !need.awaits_approval(successor) || !successor.get_banks().contains(need.bank)
+}
+
 #[derive(Default)]
 pub(super) struct MoveQueue {
     /// By header.
@@ -83,11 +89,10 @@ impl MoveQueue {
             self.retired_at.is_some() && registers.get_caught_up_time() >= self.retired_at;
         let roster = directory.get_roster();
         let first_roster = roster.get_ancestor(roster.get_epoch_version());
-        // An approved change is decided only after the retirement, which must not wait for what that change erases.
+        // A decided change is signed only after the retirement, which must not wait for what that change erases.
+        let successor = members.find_decided_successor();
         let is_dropped_next = |need: &NeededInput| {
-            (members.list_successors().iter()).any(|successor| {
-                !need.awaits_approval(successor) || !successor.get_banks().contains(need.bank)
-            })
+            (successor.as_ref()).is_some_and(|roster| is_dropped_by(need, roster))
         };
         let previous_inputs = std::mem::take(&mut self.inputs);
         for (header, need) in directory.list_needed_inputs(context.get_confirmed_time(), is_unmoved)
@@ -155,9 +160,19 @@ impl MoveQueue {
 
     /// Returns whether the previous epoch must keep an input until its bank approves.
     pub(super) fn awaits_approval(&self) -> bool {
-        self.inputs.iter().any(|(&header, input)| {
-            input.awaits_approval
-                && matches!(self.get_state(header), Some(MoveState::Unapproved { .. }))
+        self.iter_awaited_inputs().next().is_some()
+    }
+
+    /// Returns whether the change to `successor` erases all such inputs.
+    pub(super) fn drops_awaited_inputs(&self, successor: &Roster) -> bool {
+        (self.iter_awaited_inputs()).all(|need| is_dropped_by(need, successor))
+    }
+
+    fn iter_awaited_inputs(&self) -> impl Iterator<Item = &NeededInput> {
+        self.inputs.iter().filter_map(|(&header, input)| {
+            (input.awaits_approval
+                && matches!(self.get_state(header), Some(MoveState::Unapproved { .. })))
+            .then_some(&input.need)
         })
     }
 
