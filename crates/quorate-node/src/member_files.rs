@@ -2,8 +2,8 @@
 
 use quorate_protocol::host::{Chain, Host};
 use quorate_transport::membership::{
-    ConfigError, MemberFiles, RosterFile, erase_replaced_identities, read_identity_file,
-    read_next_identity,
+    ConfigError, MemberFiles, RosterFile, erase_retained_identities, promote_party_identity,
+    read_identity_file, read_next_identity,
 };
 use quorate_types::roster::Roster;
 
@@ -82,14 +82,17 @@ pub(crate) fn erase_replaced_key(files: &MemberFiles, chain: &Chain) -> Result<(
     }
     let live_epochs = Vec::from_iter(chain.iter_live_epochs());
     let is_removed = !(live_epochs.iter()).any(|roster| is_party_member(files, roster));
-    match erase_replaced_identities(path, &live_epochs, is_removed) {
-        // A removed party must exit, and the next `key rotate` of its organization repeats the step.
+    // An unreadable next key that is not in effect has replaced nothing.
+    let promotion_outcome = match promote_party_identity(path, &live_epochs) {
+        Err(_) if chain.get_roster().find_by_keys(&old_keys).is_some() => Ok(()),
+        outcome => outcome,
+    };
+    match promotion_outcome.and(erase_retained_identities(path, &live_epochs, is_removed)) {
+        // A removed party must exit, and the next `key rotate` of its organization repeats the promotion.
         Err(error) if !is_party_member(files, chain.get_roster()) => {
             tracing::warn!(%error, "cannot erase the replaced key");
             Ok(())
         }
-        // An unreadable next key that is not in effect has replaced nothing.
-        Err(_) if chain.get_roster().find_by_keys(&old_keys).is_some() => Ok(()),
         outcome => outcome,
     }
 }

@@ -25,9 +25,9 @@ pub use self::key_files::{
     read_private_file,
 };
 pub use self::key_rotation::{
-    check_identity_replaceable, claim_identity, discard_next_identity, erase_replaced_identities,
-    get_next_identity_path, prepare_next_identity, promote_next_identity, read_identity_files,
-    read_next_identity,
+    check_identity_replaceable, claim_identity, discard_next_identity, erase_retained_identities,
+    get_next_identity_path, prepare_next_identity, promote_next_identity, promote_party_identity,
+    read_identity_files, read_next_identity,
 };
 use crate::TransportConfig;
 

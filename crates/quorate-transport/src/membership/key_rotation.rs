@@ -95,7 +95,7 @@ pub fn discard_next_identity(path: &Path, keys: &PublicKeys) -> Result<(), Confi
 
 /// Replaces the key at `path` by the next one, if that is in effect and no party needs the old one. `live_epochs` has
 /// the last version of each epoch that may not have retired, the later one first. If a party has claimed the file, a
-/// copy of its old key stays until [`erase_replaced_identities`].
+/// copy of its old key stays until [`erase_retained_identities`].
 pub fn promote_next_identity(path: &Path, live_epochs: &[Roster]) -> Result<(), ConfigError> {
     replace_identity(path, live_epochs, true)
 }
@@ -109,18 +109,21 @@ pub fn claim_identity(path: &Path) {
     let _ = create_claim();
 }
 
-/// Like [`promote_next_identity`], for a party that has erased its stores of all epochs before `live_epochs`. It also
-/// erases the retained keys of those, and ends its claim if it `is_removed`.
-pub fn erase_replaced_identities(
+/// Like [`promote_next_identity`], for a party that has erased its stores of all epochs before `live_epochs`. It leaves no copy.
+pub fn promote_party_identity(path: &Path, live_epochs: &[Roster]) -> Result<(), ConfigError> {
+    replace_identity(path, live_epochs, false)
+}
+
+/// Erases the retained keys of the epochs before `live_epochs`, and ends the claim of a party that `is_removed`.
+pub fn erase_retained_identities(
     path: &Path,
     live_epochs: &[Roster],
     is_removed: bool,
 ) -> Result<(), ConfigError> {
-    let promotion_outcome = replace_identity(path, live_epochs, false);
     // The directory of a key that no party could claim may be unreadable.
     let is_claimed = |target: PathBuf| target.with_added_extension(CLAIM_EXTENSION).exists();
     if !fs::canonicalize(path).is_ok_and(is_claimed) {
-        return promotion_outcome;
+        return Ok(());
     }
     let (target, _lock) = lock_key_directory(path)?;
     let oldest_version = live_epochs.last().map_or(0, Roster::get_epoch_version);
@@ -130,7 +133,7 @@ pub fn erase_replaced_identities(
         (fs::remove_file(&erased_path).and_then(|()| sync_parent(&erased_path)))
             .map_err(|error| ConfigError::new(&erased_path, error))?;
     }
-    promotion_outcome
+    Ok(())
 }
 
 fn get_retained_path(target: &Path, epoch_version: u32) -> PathBuf {
@@ -252,9 +255,9 @@ mod tests {
         prepare_next_identity(&path, derive_next_identity()).unwrap();
         promote_next_identity(&path, std::slice::from_ref(&second)).unwrap();
         assert!(has_next_key(&path));
-        erase_replaced_identities(&path, &[second.clone(), first], false).unwrap();
+        erase_retained_identities(&path, &[second.clone(), first], false).unwrap();
         assert_eq!(fs::read(get_retained_path(&path, 0)).unwrap(), old_key);
-        erase_replaced_identities(&path, &[second], true).unwrap();
+        erase_retained_identities(&path, &[second], true).unwrap();
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     }
 

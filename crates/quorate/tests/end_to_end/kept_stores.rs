@@ -6,6 +6,7 @@ use std::time::Instant;
 use quorate::cluster::allocate_addresses;
 use quorate_node::storage::read_records;
 use quorate_protocol::host::{has_stored_retirement, is_store_active};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::abandoned_changes::OBSERVATION_TIME;
 use crate::command::wait_until;
@@ -219,4 +220,29 @@ fn a_change_that_drops_an_unapproved_input_ends_the_wait_of_the_previous_one() {
     consortium.wait_for_exit("deodar");
     wait_for_erasure(consortium, &STATE_DIRECTORIES);
     verify_result(consortium, "report", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_repeats_the_failed_erasure_of_a_retained_key() {
+    let consortium = &mut start_with_report();
+    // The erasure cannot delete a directory.
+    run_script(consortium, "birch", "mkdir identity.key.retired.0");
+    approve_proposal(consortium, ("alder", "key rotate"), &BANKS);
+    wait_until("the erasure has failed", || {
+        (consortium.read_file("birch/party.log")).contains("identity.key.retired.0")
+    });
+    let path = consortium.get_path("birch/identity.key.retired.0");
+    // The exchange is atomic, so no attempt finds the path missing.
+    fs::write(consortium.get_path("birch/replacement"), "").unwrap();
+    let flags = RenameFlags::EXCHANGE;
+    renameat_with(
+        CWD,
+        consortium.get_path("birch/replacement"),
+        CWD,
+        &path,
+        flags,
+    )
+    .unwrap();
+    wait_until("the retained key is erased", || !path.exists());
 }
