@@ -251,13 +251,14 @@ impl Specification {
         roster: &Roster,
         data: &[u8],
     ) -> Result<Program, SpecificationError> {
+        let first_cluster = self.find_selection_cluster(roster);
         let (cluster, roster) = (roster.get_parameters(), &self.find_roster(roster)?);
         let mut program: Program = postcard::from_bytes(data).map_err(|error| {
             SpecificationError::Program(
                 find_validation_error(data).unwrap_or_else(|| error.to_string()),
             )
         })?;
-        reports::adapt_program(&mut program, roster.get_parameters(), cluster);
+        reports::adapt_program(&mut program, first_cluster, cluster);
         program
             .validate_parameters()
             .map_err(|error| SpecificationError::Program(error.to_string()))?;

@@ -26,6 +26,8 @@ pub struct JobScript {
     pub has_long_names: bool,
     /// The algorithm, unless it is the shuffle and the client finds another cheaper.
     pub algorithm: TopKAlgorithm,
+    /// If set, the algorithm that the creator names for every report of a set.
+    pub set_algorithm: Option<TopKAlgorithm>,
     /// The time until the risk desk creates the job.
     pub delay: Duration,
     /// The time from creation to the deadline.
@@ -115,6 +117,7 @@ impl JobScript {
             report_count: None,
             has_long_names: false,
             algorithm: TopKAlgorithm::Shuffle,
+            set_algorithm: None,
             delay: Duration::ZERO,
             deadline: Duration::from_secs(60),
             creator_lifetime: None,

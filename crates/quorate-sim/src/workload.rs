@@ -503,7 +503,7 @@ fn build_parameters(script: &JobScript, is_dealt: bool) -> JobParameters {
         ),
     };
     let id = parse_id(&script.id);
-    let parameters = match script.get_set() {
+    let mut parameters = match script.get_set() {
         Some(set) => {
             (set.build_parameters(id.with_occurrence(None))).expect("a generated set is valid")
         }
@@ -512,6 +512,11 @@ fn build_parameters(script: &JobScript, is_dealt: bool) -> JobParameters {
             ..JobParameters::new(id.with_occurrence(None), program)
         },
     };
+    if let (Some(algorithm), Program::Report(defaults)) =
+        (script.set_algorithm, &mut parameters.program)
+    {
+        defaults.algorithm = algorithm;
+    }
     JobParameters {
         series: id.get_occurrence().map(|_| {
             Series::new(script.deadline, MAX_AGE_PERIOD_COUNT * script.deadline)

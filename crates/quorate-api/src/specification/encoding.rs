@@ -236,7 +236,7 @@ impl From<EncodedSpecification> for Specification {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use quorate_circuit::Program;
     use quorate_circuit::custom::{Input, ProgramBuilder};
     use quorate_circuit::report::ReportParameters;
@@ -245,7 +245,7 @@ mod tests {
 
     use super::*;
 
-    fn build_specification(program: &[u8]) -> Specification {
+    pub(crate) fn build_specification(program: &[u8]) -> Specification {
         Specification {
             id: "job".parse().unwrap(),
             program: ContentId::from_bytes(program),

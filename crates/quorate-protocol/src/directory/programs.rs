@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
-use quorate_api::specification::decode_table;
+use quorate_api::specification::Origin;
 use quorate_circuit::report::HolderRule;
 use quorate_circuit::{InputPart, Program};
 use quorate_component::action::CLIENT_PRIORITY;
@@ -123,9 +123,7 @@ impl ProgramLoads {
                 (specification.clone(), roster.clone(), data.clone());
             context.outbox.spawn_task(CLIENT_PRIORITY, move || {
                 let decode = move || match &report {
-                    Some(report) => {
-                        decode_table(&roster, bank_count, report, &data).map(|(program, _)| program)
-                    }
+                    Some(report) => specification.decode_report(&roster, bank_count, report, &data),
                     None => specification.decode_program(&roster, &data),
                 };
                 let program = decode().map_err(|error| error.to_string());
@@ -284,6 +282,9 @@ fn compute_program_key(job: &Job) -> Digest {
         &specification.suppliers,
         (specification.roster_version, job.get_bank_count()),
         specification.is_filtered_first,
+        // These two decide whether the algorithm is selected again.
+        specification.has_signed_slots,
+        specification.origin == Origin::Creation,
         job.get_report(),
     );
     Digest::from_value("quorate v1 decoded program", &fields)

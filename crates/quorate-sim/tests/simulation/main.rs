@@ -15,6 +15,7 @@ mod dealt;
 mod faults_during_changes;
 mod faulty_memory;
 mod filtered_programs;
+mod inherited_algorithms;
 mod inherited_layers;
 mod input_resharing;
 mod long_absences;
