@@ -119,6 +119,28 @@ That floor is about 79 MB. Batching messages could save at most 1.3 MB, so it wa
 With 10 of 31 parties down, one job took 1.12 times its no-fault wait if they failed before its creation (`slow-disk --sync-delay 0s`), and 1.41 times its job time if they failed during it (`hundred`).
 These are single runs of a development build on a busy host, before the change above. In the first case a party received 253 MB.
 
+## Pauses of whole processes
+
+The simulator has one cause of the further bytes on a disturbed host. A job of 1,000 rows at 16 parties deals 34.2 MB, also if every task takes up to 0.3 s.
+If each process also pauses for up to 1 s, about a third of the time, it deals 40.7 MB. The first parts are the same, and the other 19% are all [further parts](../docs/dealing.md#parts).
+
+Until it resumes, a paused dealer looks like a failed one. Saving those bytes means waiting for it, which makes a failure cost that much longer.
+`pauses_of_all_parties_add_no_dealt_bytes` is the expected failure. It has no packed preparation, which 31 parties can also repeat.
+
+## Many banks at one instant
+
+Thirty jobs of 250 banks [had not finished](../docs/scaling.md#many-banks) on one machine. Neither the simulator nor smaller runs show a cause in the protocol.
+
+| 250 banks, one run each | jobs | wait, s | CPU floor, s | per job |
+| --- | --- | --- | --- | --- |
+| simulator, 4 parties, 8 rows | 1 | 3.50 | | 3,430 messages |
+| | 30 | 3.54 | | 2,251 messages |
+| release build on 10 cores, 11 parties, 4,000 rows | 1 | 3.8 | 1.7 | 14.1 MB and 1.2 CPU s per party |
+| | 8 | 15.6 | 12.8 | 14.7 MB and 0.9 CPU s per party |
+
+No simulated submission was repeated. `hundreds_of_banks_submit_to_six_jobs_in_the_time_of_one` keeps it so. The real wait follows the CPU floor, which is 45 s for 30 jobs of 40,000 rows on 32 threads.
+The run with 7,500 client processes was not repeated, so a limit of the transport that only so many connections reach is not excluded.
+
 ## Still open
 
 - Only the command line takes turns. `hourly --parties 31` once failed at a load average of 280, and was not repeated at that load.

@@ -58,3 +58,10 @@ the slow downlink. Confirmations and heartbeats are lost. The sender then replac
 
 The last row also has the faster circuit, which accounts for 1 to 2 s, and its two changes were not timed separately. It is still twice the emulated wait.
 Seed 2 changed its route 16 times, and seed 3 only twice, so something else also keeps the uplink below its rate. That was not isolated.
+
+A later release build took 17.4 s for its slowest submission, against a floor of 7.7 s (one run, 10 cores). A model sampled the slow party's sockets once a second.
+Its uploads moved to another connection about eight times. In the first seconds, each of those retransmitted up to 1.3 MB per second, often more than it delivered.
+The sender hands a new forwarder's socket 1 MiB at once, and BBR's window of 200 to 400 segments exceeds the path and its queue of 125 kB.
+How many of the changes were due to the scenario's freezes is not known.
+
+`a_bank_at_10_mbit_sends_no_more_at_once_than_a_queue_of_100_ms_holds` counts that backlog, and is expected to fail. It does not model the drops.

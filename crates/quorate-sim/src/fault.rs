@@ -80,6 +80,16 @@ impl Simulation {
             .limit_downlink(self.roster.expect_party_member(party));
     }
 
+    /// Makes every link lose this share of its packets while UDP is blocked. Each lost packet delays its connection by a round trip.
+    pub fn set_segment_loss(&mut self, probability: f64) {
+        self.network.set_segment_loss(probability);
+    }
+
+    /// Replaces [`crate::ClusterConfig::link_bandwidth_mbit`] for the rest of the run.
+    pub fn set_link_bandwidth(&mut self, bandwidth_mbit: u64) {
+        self.network.set_bandwidth(bandwidth_mbit);
+    }
+
     /// Ends all clients at the time of `rollback`, and applies it.
     pub fn apply_rollback(&mut self, rollback: &Rollback) {
         self.run_for(rollback.delay);

@@ -22,6 +22,8 @@ pub struct Link {
     pub control_idle_at: Duration,
     /// The arrival time of the last control frame.
     pub control_arrival_at: Duration,
+    /// No bulk frame arrives before this time, at which a retransmitted segment does.
+    pub bulk_blocked_until: Duration,
     /// Whether a bulk frame is being transmitted.
     pub is_transmitting: bool,
     /// Per class, the frames by priority and age.

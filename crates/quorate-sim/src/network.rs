@@ -24,6 +24,8 @@ const LOCAL_LATENCY: Duration = Duration::from_micros(200);
 const SLOW_LINK_LATENCY: Duration = Duration::from_millis(400);
 const SLOW_LINK_MBIT: u64 = 1;
 const LOSS_PROBABILITY: f64 = 0.2;
+/// The payload of a TCP segment at an MTU of 1,500 bytes.
+const SEGMENT_BYTES: usize = 1448;
 
 /// A party process or a client process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,6 +90,8 @@ pub struct Network {
     bandwidth_mbit: u64,
     max_chunk_bytes: usize,
     duplicate_probability: f64,
+    /// The probability that TCP has to retransmit a segment between two organizations.
+    segment_loss_probability: f64,
     /// The number of active faults with this effect, sender and receiver.
     impairments: BTreeMap<(Impairment, MemberId, MemberId), u32>,
     endpoints: BTreeSet<Endpoint>,
@@ -116,6 +120,7 @@ impl Network {
             bandwidth_mbit: config.link_bandwidth_mbit,
             max_chunk_bytes: config.link_chunk_bytes.unwrap_or(usize::MAX),
             duplicate_probability: config.duplicate_probability,
+            segment_loss_probability: 0.0,
             impairments: BTreeMap::new(),
             endpoints: BTreeSet::new(),
             links: BTreeMap::new(),
@@ -201,6 +206,14 @@ impl Network {
         self.downlink_idle_at.entry(receiver).or_default();
     }
 
+    pub fn set_segment_loss(&mut self, probability: f64) {
+        self.segment_loss_probability = probability;
+    }
+
+    pub fn set_bandwidth(&mut self, bandwidth_mbit: u64) {
+        self.bandwidth_mbit = bandwidth_mbit;
+    }
+
     /// Queues `frame`, or drops it if the link is not open.
     pub fn send_frame(
         &mut self,
@@ -210,7 +223,10 @@ impl Network {
         delivery: Delivery,
     ) {
         let transmission_time = self.compute_transmission_time(route, frame.len());
-        let latency = self.draw_latency(route);
+        let mut latency = self.draw_latency(route);
+        if matches!(delivery, Delivery::Control) {
+            latency += self.draw_retransmission_delay(route, frame.len());
+        }
         let Some(link) = self.links.get_mut(&route) else {
             return;
         };
@@ -321,8 +337,15 @@ impl Network {
                 sent_at,
                 Event::Network(NetworkEvent::Transmitted(route, link_id)),
             );
+            let delay = self.draw_retransmission_delay(route, size_bytes);
+            let retransmitted_at = sent_at + self.get_latency(route) + delay;
+            let link = self.links.get_mut(&route).expect("the link is open");
+            if !delay.is_zero() {
+                link.bulk_blocked_until = link.bulk_blocked_until.max(retransmitted_at);
+            }
+            let blocked_until = link.bulk_blocked_until;
             if let Some(frame) = frame {
-                let arrival_at = sent_at + self.draw_latency(route);
+                let arrival_at = blocked_until.max(sent_at + self.draw_latency(route));
                 self.schedule_arrival(queue, route, link_id, frame, arrival_at);
             }
         }
@@ -391,6 +414,25 @@ impl Network {
 
     fn draw_latency(&mut self, route: Route) -> Duration {
         self.get_latency(route) + self.random.random_range(Duration::ZERO..=self.max_jitter)
+    }
+
+    /// Returns one round trip for each transmission of `size_bytes` in which a segment is lost. This is a lower
+    /// bound for TCP, which also has retransmission timeouts and a congestion window.
+    fn draw_retransmission_delay(&mut self, route: Route, size_bytes: usize) -> Duration {
+        let probability = self.segment_loss_probability;
+        let mut delay = Duration::ZERO;
+        if probability > 0.0 && route.0.get_member() != route.1.get_member() {
+            let mut segment_count = size_bytes.div_ceil(SEGMENT_BYTES);
+            loop {
+                let segments = (0..segment_count).filter(|_| self.random.random_bool(probability));
+                segment_count = segments.count();
+                if segment_count == 0 {
+                    break;
+                }
+                delay += 2 * self.get_latency(route);
+            }
+        }
+        delay
     }
 
     fn compute_transmission_time(&self, route: Route, size_bytes: usize) -> Duration {

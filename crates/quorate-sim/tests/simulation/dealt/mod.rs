@@ -11,6 +11,7 @@ mod input_holders;
 mod job_order;
 mod open_jobs;
 mod overload;
+mod overloaded_host;
 mod oversized_preparation;
 mod packed_preparation;
 mod restarts_during_job;

@@ -86,6 +86,38 @@ fn a_bank_keeps_its_forwarder_if_all_links_are_equally_slow() {
     );
 }
 
+/// A known issue. TCP's window still has the size that the fast link allowed, so the socket sends at once what it gets. A queue that
+/// all flows share drops the excess, together with the heartbeats and the confirmations.
+#[test]
+#[should_panic(expected = "overflows the queue of the link")]
+fn a_bank_at_10_mbit_sends_no_more_at_once_than_a_queue_of_100_ms_holds() {
+    const QUEUE_BYTES: usize = 125_000;
+    const MAX_BACKLOG_BYTES: usize = 1 << 20;
+    const TRANSFER_COUNT: usize = 12;
+    let mut network = Network::new(10);
+    network.start_transfers(TRANSFER_COUNT as u64);
+    network.run_for(Duration::from_secs(1));
+    let now = Timestamp(network.now_us);
+    assert!(network.nodes[0].receiver.is_link_saturated(now));
+    let mut peak_bytes = 0;
+    for _ in 0..400 {
+        network.run_for(Duration::from_millis(10));
+        let messages = network.nodes[0].queues.iter().flatten();
+        let sizes = messages.map(|(_, message)| match message {
+            Message::Range(range) => range.data.len(),
+            Message::Status(..) => 0,
+        });
+        peak_bytes = peak_bytes.max(sizes.sum());
+    }
+    let stored_count = network.list_stored_transfers(QUORUM_SIZE).len();
+    assert_eq!(stored_count, TRANSFER_COUNT);
+    assert!(peak_bytes <= MAX_BACKLOG_BYTES, "peak_bytes={peak_bytes}");
+    assert!(
+        peak_bytes <= QUEUE_BYTES,
+        "peak_bytes={peak_bytes} overflows the queue of the link"
+    );
+}
+
 #[test]
 fn small_inputs_do_not_renew_an_ended_saturation() {
     let mut network = Network::new(1);
