@@ -1,6 +1,6 @@
 # A report set kept its algorithms when the cluster crossed 13 parties
 
-**This bug stays open for a set that release 0.4.0 or an earlier one created, until that is amended.**
+**This bug stays open for a set that release 0.4.0 or an earlier one created, unless it is a series that has been amended since.**
 
 **Found by** a model reading the code.
 

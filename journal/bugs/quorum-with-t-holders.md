@@ -16,6 +16,9 @@
 - Under PRSS, the new parties turn a moved input into a masked one before they count as complete. That does not cover results, which have this limit also without a change if their job was archived during the outage.
 - The holders compute each absent party's share under pads from their pairwise keys with it, and store that. It covers both, at n'-(2t'+1) further shares per holder.
 
+**Rejected without being built.** With unchanged t, such a quorum has at least t+1 parties that have missed the change, and they could reshare from their old stores. That covers only an input that was saved before their outage,
+and no party that the change has added. Any t+1 shares also lie on a polynomial of degree t, so nothing would detect a corrupted one, and the input's register would need a second decision.
+
 **Tests.** `a_bare_quorum_with_the_parties_that_missed_a_change_runs_a_job_with_moved_inputs` is an expected failure.
 
 **Cost.** None.

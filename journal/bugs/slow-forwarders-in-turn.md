@@ -20,3 +20,7 @@ forwarder pass the bundle on costs a whole copy's time per slow party.
 If every link is below 12 Mbit/s, the samples are right and the changes gain nothing. In the model of the transfer tests, one input took 3.9 s instead of 2.6 s with all links at 8 Mbit/s,
 and 6.8 s instead of 5.0 s with the bank's at 1 Mbit/s. The loss is bounded by n-(2t+1) partial copies per route. Stopping earlier was rejected: until that many forwarders
 are slow, the sender cannot tell this from the case that the fix is for. `a_bank_keeps_its_forwarder_if_all_links_are_equally_slow` is the expected failure.
+
+**Why keeping the forwarder has a price.** Until a second party has measured its uplink, the sender sees the same messages whether only its forwarder is slow or all are. So it must leave in both cases, or wait in both for other parties' samples.
+Asking for those after the first verdict delays the escape from a slow forwarder by two round trips. Asking before it costs n-(2t+1) further samples in every slow submission.
+Either way, false verdicts would then keep a bank at a forwarder that is really slow, whereas now one costs half a second. Idle connections with BBR [pace at a low rate](tcp-after-datagrams.md), so they may be common. Neither variant was built.

@@ -73,3 +73,6 @@ With dealt randomness no scheduling helps. One job of 9,000 rows takes up to 43 
 need k·m·T byte seconds at each party of the quorum, and a party with the budget B takes at least k·m·T/B for them. Without a fault, the other parties run them together in T.
 The ratio is thus at least k·m/B for every order and every division of the budget, and exceeds 3 whenever B < k·m/3. A budget below one job runs them one by one, which gives k.
 Only the terms can change: a larger B breaks the setting, a larger T slows a healthy cluster, and a smaller m is the design on disk above, which misses the bound at 32 jobs.
+
+That argument covers every rule that keeps a waiting job in memory. It does not show that no fix exists. With the stages and the preparations on disk, k jobs that take c seconds of computing
+and d seconds of writing and reading each need k·(c+d) at that party, against at least k·c without a fault. The ratio then tends to 1 + d/c, and is within 3 on a disk with d <= 2c. That design remains unbuilt.
