@@ -378,6 +378,11 @@ pub enum FileErrorKind {
         "a quote after a space may start a cell of several lines, or be text; remove the space before it, or remove the quote"
     )]
     AmbiguousQuote,
+    /// Two quotes enclose line breaks, and each of those lines is a whole row if the quotes are text.
+    #[error(
+        "the quotes may enclose a cell of several lines, or be text in separate rows; remove them, or export the file with all its text quoted"
+    )]
+    StrayQuotes,
     /// A cell has bytes that are not valid in the file's encoding.
     #[error("{0} is not valid UTF-8; save the file as CSV UTF-8 or as xlsx")]
     InvalidEncoding(&'static str),

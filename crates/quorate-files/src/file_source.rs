@@ -36,6 +36,7 @@ impl FileSource {
             allow_empty: _,
             amount_name: _,
             input_subjects: _,
+            is_scalar: _,
         } = options.clone();
         let options = [
             ("sheet", sheet),

@@ -41,6 +41,9 @@ pub struct InputOptions {
     /// The names of all of a program's inputs by ID, while one of them is read.
     #[serde(skip)]
     pub input_subjects: InputSubjects,
+    /// Whether the amounts are one value for the whole file. Only a column that is named after them has their sign.
+    #[serde(skip)]
+    pub is_scalar: bool,
 }
 
 /// The names that the option `column` can dismiss in every kind of table.

@@ -175,12 +175,8 @@ pub(crate) fn parse_scalar_column(
         }
     })?;
     reader.ambiguity.map_or(Ok(()), Err)?;
-    // A column of signs describes the rows, and so only the amounts by ID.
     let options = InputOptions {
-        column: Some(format!(
-            "sign=,{}",
-            options.column.as_deref().unwrap_or_default()
-        )),
+        is_scalar: true,
         ..options.clone()
     };
     let headings = [id_heading, heading, currency_heading, None];

@@ -128,8 +128,16 @@ pub(crate) fn find_other_code(word: &str) -> Option<&'static str> {
 
 /// Returns whether `heading` is like `limit_currency` for the `amount_heading` `limit`.
 pub(crate) fn is_own_currency_heading(heading: &str, amount_heading: &str) -> bool {
-    (["currency", "ccy"].iter())
-        .any(|name| matches_column(heading, &format!("{amount_heading} {name}")))
+    ([
+        "currency",
+        "ccy",
+        "currency code",
+        "ccy code",
+        "currency cd",
+        "ccy cd",
+    ]
+    .iter())
+    .any(|name| matches_column(heading, &format!("{amount_heading} {name}")))
 }
 
 /// Returns the labels of the currencies in a title, if it states one of them for the amounts, as

@@ -33,6 +33,7 @@ impl ArrayRows {
                 id_hash: hash_id(id),
                 content_hash: FixedState::default().hash_one(Vec::from_iter(cells)),
                 filled_columns: 0,
+                placeholder_columns: 0,
                 hundredths: Zeroizing::new(0),
             };
             checks.marks.start_row(row.line, id, row.id_hash);

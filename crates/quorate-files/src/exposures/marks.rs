@@ -141,32 +141,39 @@ impl MarkCollector {
                 .map(|row| lines.binary_search(&row.line).is_ok())
                 .collect(),
         });
-        let filled_columns = rows.iter().fold(0, |bits, row| bits | row.filled_columns);
-        let empty_columns = rows.iter().fold(0, |bits, row| bits | !row.filled_columns);
-        let columns = columns
-            .iter()
-            .zip((0..=LAST_COLUMN_INDEX).map(get_column_bit));
-        let empty_cells = columns
-            .filter(move |(_, bit)| filled_columns & empty_columns & bit != 0)
-            .map(|(column, bit)| {
-                let heading = column.heading.to_lowercase();
-                let is_key = iter_words(&heading)
-                    .last()
-                    .is_some_and(|word| contains_word(KEY_HEADINGS, word));
-                Mark {
-                    kind: if is_key {
-                        MarkKind::EmptyKey
-                    } else {
-                        MarkKind::Hint
-                    },
-                    flags: rows
-                        .iter()
-                        .map(|row| row.filled_columns & bit == 0)
-                        .collect(),
-                }
-            });
-        labels.chain(empty_cells)
+        // Either may mark the totals while ordinary rows have the other.
+        let empty_cells = iter_column_marks(rows, columns, |row| !row.filled_columns);
+        let placeholders = iter_column_marks(rows, columns, |row| row.placeholder_columns);
+        labels.chain(empty_cells).chain(placeholders)
     }
+}
+
+/// Returns a mark for each of `columns` that is among the `get_missing_columns` of some `rows`, and not of all.
+fn iter_column_marks(
+    rows: &[RowRecord],
+    columns: &[OtherColumn],
+    get_missing_columns: fn(&RowRecord) -> u64,
+) -> impl Iterator<Item = Mark> {
+    let row_bits = rows.iter().map(get_missing_columns);
+    let missing_columns = row_bits.clone().fold(0, |bits, row| bits | row);
+    let filled_columns = row_bits.clone().fold(0, |bits, row| bits | !row);
+    (columns.iter())
+        .zip((0..=LAST_COLUMN_INDEX).map(get_column_bit))
+        .filter(move |(_, bit)| filled_columns & missing_columns & bit != 0)
+        .map(move |(column, bit)| {
+            let heading = column.heading.to_lowercase();
+            let is_key = iter_words(&heading)
+                .last()
+                .is_some_and(|word| contains_word(KEY_HEADINGS, word));
+            Mark {
+                kind: if is_key {
+                    MarkKind::EmptyKey
+                } else {
+                    MarkKind::Hint
+                },
+                flags: row_bits.clone().map(|row| row & bit != 0).collect(),
+            }
+        })
 }
 
 /// `subjects` are the texts that a label in this row can name.

@@ -12,6 +12,7 @@ use super::{AMOUNT_COLUMN, Exposures};
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding, get_text_sign};
 use crate::counterparties::{ID_COLUMN, MAX_COUNTERPARTY_COUNT, check_id};
 use crate::error::{FileErrorKind, LineError, check_limit, truncate_cell};
+use crate::group_ids::is_placeholder;
 use crate::net_table::NetTable;
 use crate::options::InputOptions;
 use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
@@ -23,6 +24,9 @@ use crate::table::{
 
 /// The size of a legal entity identifier.
 const USUAL_ID_BYTES: usize = 20;
+
+/// The size of `(not applicable)`.
+const MAX_PLACEHOLDER_BYTES: usize = 16;
 
 const COLUMN_COUNT: usize = 6;
 pub(crate) const COLUMNS: [Column; COLUMN_COUNT] = [
@@ -214,6 +218,7 @@ impl<'a> ExposureReader<'a> {
             id_hash: hash_id(id.text),
             content_hash: 0,
             filled_columns: 0,
+            placeholder_columns: 0,
             hundredths: Zeroizing::new(0),
         });
         let is_deferred = scale_text.is_some()
@@ -250,6 +255,9 @@ impl<'a> ExposureReader<'a> {
             if !text.is_empty() {
                 record.content_hash ^= hash_cell(column_index, text);
                 record.filled_columns |= get_column_bit(column_index);
+                if text.len() <= MAX_PLACEHOLDER_BYTES && is_placeholder(text) {
+                    record.placeholder_columns |= get_column_bit(column_index);
+                }
                 marks.add_cell(column_index, text);
                 other_columns.add_cell(line, column_index, text, amount_sign);
             }

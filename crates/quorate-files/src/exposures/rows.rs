@@ -18,6 +18,8 @@ pub(super) struct RowRecord {
     pub(super) content_hash: u64,
     /// The columns that are not read and have content, as [`super::marks::get_column_bit`] numbers them.
     pub(super) filled_columns: u64,
+    /// Those of them that have a placeholder such as `NULL`.
+    pub(super) placeholder_columns: u64,
     pub(super) hundredths: Zeroizing<i64>,
 }
 

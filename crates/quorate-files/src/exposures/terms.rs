@@ -77,6 +77,9 @@ impl<'a> TermChecks<'a> {
         // The amounts have the signs of an assigned column by now, so a column that agrees with it passes.
         if !self.options.is_dismissed("sign") {
             (own_columns.iter())
+                .filter(|column| {
+                    !self.options.is_scalar || subject.remove_from(&column.heading).is_some()
+                })
                 .try_for_each(|column| check_sign_column(column, subject, self.is_list))?;
         }
         if self.options.find_heading("sign").is_none() {
@@ -96,7 +99,7 @@ impl<'a> TermChecks<'a> {
             if !has_heading && self.options.find_heading("currency").is_none() {
                 let currencies = columns
                     .iter()
-                    .flat_map(|column| list_own_currencies(column, subject));
+                    .flat_map(|column| list_own_currencies(column, columns, subject));
                 qualifiers.add_stated_currencies(currencies);
             }
             let has_currency = qualifiers.has_general_currency();

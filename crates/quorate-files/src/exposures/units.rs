@@ -421,12 +421,22 @@ pub(super) fn list_unit_currencies(
 /// Returns the currencies in `column`, if it is named after `subject`.
 pub(super) fn list_own_currencies(
     column: &OtherColumn,
+    columns: &[OtherColumn],
     subject: &Subject<'_>,
 ) -> Vec<StatedCurrency> {
+    let is_general = |column: &OtherColumn| {
+        (["amount", "amt"].iter()).any(|name| is_own_currency_heading(&column.heading, name))
+    };
+    let has_other_amounts = |column: &OtherColumn| {
+        !is_general(column)
+            && iter_words(&normalize_heading(&column.heading))
+                .any(|word| contains_word("amount amt", word))
+    };
+    // `amount_currency` describes the only amounts of the table, whatever their heading.
+    let is_own = is_subject_currency_heading(&column.heading, subject)
+        || is_general(column) && !columns.iter().any(has_other_amounts);
     (column.values.iter())
-        .filter(|value| {
-            value.is_significant() && is_subject_currency_heading(&column.heading, subject)
-        })
+        .filter(|value| is_own && value.is_significant())
         .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
         .collect()
 }

@@ -6,7 +6,9 @@ use csv_core::{ReadFieldResult, ReaderBuilder};
 use zeroize::Zeroizing;
 
 use super::cell::trim_padding;
+use crate::amount::is_numeric;
 use crate::error::{FileErrorKind, LineError, check_limit};
+use crate::group_ids::is_placeholder;
 
 /// The longest record, which bounds the memory for the cells of a row.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -179,13 +181,17 @@ impl<'a> RecordReader<'a> {
         self.skip_bytes(read_bytes);
         let text = str::from_utf8(&self.unquoted_bytes[..end])
             .expect("the parser removes whole characters");
-        Ok(Record {
+        let record = Record {
             line,
             is_terminated: source[..read_bytes].ends_with(['\r', '\n', '"']),
             has_quote: true,
             text,
             cell_ranges: &self.cell_ranges,
-        })
+        };
+        if has_separate_rows(&record, &source[..read_bytes], self.separator.into()) {
+            return Err(FileErrorKind::StrayQuotes);
+        }
+        Ok(record)
     }
 
     /// Consumes `size_bytes` and counts their line ends. A CRLF counts at its LF.
@@ -232,6 +238,24 @@ fn measure_spaced_quote(text: &str, separator: char) -> (usize, Option<usize>) {
         return (0, None);
     }
     (space_bytes, Some(content.matches(separator).count()))
+}
+
+/// Returns whether the `source` of `record` is also several rows of an export that quotes nothing: each line
+/// has as many cells as `record`, and no text where that has a number. In prose, a space follows a separator.
+fn has_separate_rows(record: &Record<'_>, source: &str, separator: char) -> bool {
+    let is_row = |line: &str| {
+        line.split(separator).count() == record.get_cell_count()
+            && (line.split(separator).map(trim_padding))
+                .zip(record.iter_texts(0))
+                .all(|(cell, text)| !is_numeric(text) || is_numeric(cell) || is_placeholder(cell))
+    };
+    let is_unspaced =
+        |content: &str| (content.split(separator).skip(1)).all(|cell| !cell.starts_with(' '));
+    let mut lines = source.split(['\r', '\n']).filter(|line| !line.is_empty());
+    has_line_break(source.trim_end())
+        && record.get_cell_count() > 1
+        && matches!(Vec::from_iter(source.split('"'))[..], [_, content, _] if is_unspaced(content))
+        && lines.all(is_row)
 }
 
 /// Returns the offset of the first quote of `content` that is not doubled.

@@ -245,6 +245,15 @@ fn a_currency_column_that_is_named_after_the_amounts_describes_them() {
     let cases = [
         ("EAD,EAD_CCY\nA,1,EUR\nB,2,JPY", "JPY"),
         ("EAD,EAD currency\nA,1,KZT", "KZT"),
+        ("EAD,EAD_CCY_CODE\nA,1,EUR\nB,2,JPY", "JPY"),
+        ("EAD,EAD_CCY_CD\nA,1,JPY", "JPY"),
+        ("EAD,ead_currency_code\nA,1,EUR", "[A 1.00]"),
+        ("EAD,amount_currency\nA,1,JPY", "JPY"),
+        (
+            "EAD,original_amount,amount_currency\nA,1,160,JPY",
+            "[A 1.00]",
+        ),
+        ("EAD,limit_ccy_code\nA,1,JPY", "[A 1.00]"),
         ("EAD,EAD_CCY\nA,1,GBp", "states the unit"),
         ("EAD,EAD_CCY\nA,1,eur\nB,2,", "[A 1.00, B 2.00]"),
         // Some ledgers have the amount in its original currency under that heading.

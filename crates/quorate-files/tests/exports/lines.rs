@@ -90,3 +90,26 @@ fn a_last_line_that_is_shorter_than_all_others_is_refused() {
     let list = "counterparty_id,name,group_id\nA,a,G\nB,b,G\nC,c,G\nD,Del";
     assert_cases(&[(list, refusal)], |text| read_groups(text));
 }
+
+#[test]
+fn stray_quotes_do_not_join_rows() {
+    let refusal = "line 2: the quotes may enclose";
+    assert_csv_cases(&[
+        (
+            "name,exposure\nA,\"Acme,100\nB,Bolt,200\nC,Tubes 5\",400\n",
+            refusal,
+        ),
+        ("exposure,name\r\nA,1,\"\r\n\r\nB,2,\"\r\n", refusal),
+        ("name,exposure\nA,\"Acme,Inc\nLondon,UK\",4\n", "[A 4.00]"),
+        ("name,exposure\nA,\"Lot, 5\nLondon, UK\",4\n", "[A 4.00]"),
+        ("name,exposure\nA,\"Lot,5\nLondon\",4\n", "[A 4.00]"),
+        ("name,exposure\n\"A\",\"Acme,1\nB,Bolt\",4\n", "[A 4.00]"),
+    ]);
+    let cases = [
+        ("A,\"Acme,G\nB,Tubes 5\",H", refusal),
+        ("A,\"Acme, Inc.\nLondon, UK\",G", "[G]"),
+    ];
+    assert_cases(&cases, |rows| {
+        read_groups(format!("counterparty_id,name,group_id\n{rows}\n"))
+    });
+}

@@ -219,3 +219,18 @@ fn only_the_cells_of_a_file_are_unescaped() {
     let file = ListFile::parse_table("frame", source, &InputOptions::default(), Vec::new());
     assert_eq!(file.unwrap().list.get_counterparty(0).id, "'-2");
 }
+
+#[test]
+fn a_scalar_has_the_signs_of_its_own_column_only() {
+    let cases = [
+        ("capital_sign\nA,1,2,9,negative", "states a sign"),
+        ("capital_sign\nA,1,2,-9,negative", "[-9]"),
+        ("capital_sign\nA,1,2,9,positive", "[9]"),
+        ("sign\nA,-1,-2,9,negative", "[9]"),
+    ];
+    assert_cases(&cases, |text| {
+        let text = format!("counterparty_id,loan,swap,capital,{text}\n");
+        assert!(read_arrays(&text, true, json!({"column": "sign="})).contains("9]"));
+        read_arrays(text, true, json!({}))
+    });
+}

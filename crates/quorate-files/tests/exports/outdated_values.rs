@@ -33,6 +33,11 @@ fn an_amount_must_be_the_result_of_its_lookup_condition_or_reference() {
         ("IF(C2=\"x1\",Sheet2!B2,NPV(1,2))", 10),
         ("IF(AND(C2<>\"\",Sheet2!B2>=11),1,2)", 2),
         ("IF(OR(D2=\"\",Sheet2!B2<0),1,2)", 1),
+        ("IF(Sheet2!B2>0,Sheet2!B2)", 10),
+        ("VLOOKUP(C2,Sheet2!A:B,2,)", 10),
+        ("INDEX(Sheet2!B:B,MATCH(C2,Sheet2!A:A,FALSE))", 10),
+        ("_xlfn.XLOOKUP(C2,Sheet2!A:A,Sheet2!B:B,0,0,1)", 10),
+        ("IFNA(_xlfn.XLOOKUP(\"x9\",Sheet2!A:A,Sheet2!B:B,,,1),3)", 3),
     ] {
         let (saved, expected) = (
             [result, result + 1].map(|value| value.to_string()),
@@ -85,6 +90,12 @@ fn a_formula_keeps_its_saved_value_where_spreadsheets_may_differ() {
         ("VLOOKUP(C2,Sheet2!A:B,2,0)", "Strasse", "Straße|1"),
         ("VLOOKUP(C2,Sheet2!A:B,2,TRUE)", "ab", "ab|1"),
         ("VLOOKUP(C2,Sheet2!A:B,2)", "ab", "ab|1"),
+        ("INDEX(Sheet2!B:B,MATCH(C2,Sheet2!A:A,TRUE))", "ab", "ab|1"),
+        (
+            "_xlfn.XLOOKUP(C2,Sheet2!A:A,Sheet2!B:B,0,0,-1)",
+            "ab",
+            "ab|1",
+        ),
         ("VLOOKUP(C2&\"\",Sheet2!A:B,2,0)", "12", "12|1"),
         ("SUMIF(Sheet2!A:A,\"007\",Sheet2!B:B)", "", "7|1"),
         (
@@ -126,4 +137,28 @@ fn the_lookups_of_a_long_table_fit_the_bound_on_work() {
     });
     let refusal = read_with_trades(&String::from_iter(rows), &trades);
     assert!(refusal.contains("the saved value of B8001 "), "{refusal}");
+}
+
+#[test]
+fn a_lookup_in_a_named_table_is_computed() {
+    for (formula, result) in [
+        ("VLOOKUP(C2,Trades,2,FALSE)", 10),
+        ("VLOOKUP(C2,Trades[],2,FALSE)", 10),
+        ("VLOOKUP(C2,Trades[#All],2,FALSE)", 10),
+        ("VLOOKUP(C2,Trades[[#Data],[trade]:[amount]],2,FALSE)", 10),
+        ("MATCH(C2,Trades[[#All],[trade]],0)", 2),
+        ("INDEX(Trades[#Data],2,2)", 20),
+    ] {
+        let read_saved_value = |saved: i32| {
+            let mut workbook = Workbook::new();
+            let rows = format!("counterparty_id|exposure|key\nA|={formula}->{saved}|x1");
+            add_sheet(&mut workbook, &rows);
+            let table = rust_xlsxwriter::Table::new().set_name("Trades");
+            (add_sheet(&mut workbook, TRADES).add_table(0, 0, 4, 3, &table)).unwrap();
+            let bytes = workbook.save_to_buffer().unwrap();
+            read_amounts(bytes, json!({"sheet": "Sheet1"}))
+        };
+        assert_eq!(read_saved_value(result), format!("[A {result}.00]"));
+        assert!(read_saved_value(result + 1).contains(REFUSAL), "{formula}");
+    }
 }

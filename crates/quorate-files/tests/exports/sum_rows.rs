@@ -368,3 +368,20 @@ fn an_exposure_that_looks_like_a_subtotal_is_accepted() {
         ),
     ]);
 }
+
+#[test]
+fn a_placeholder_marks_a_subtotal_as_an_empty_cell_does() {
+    for placeholder in ["NULL", "null", "\\N", "NA", "-"] {
+        let read_rows = |rows: &str| {
+            let text = format!("counterparty_id,facility_id,exposure\n{rows}");
+            read_amounts(text.replace('?', placeholder), json!({}))
+        };
+        let cases = [
+            ("A,F1,100\nA,?,300\nA,F2,200\nB,F3,5\nB,?,5\n", REFUSAL),
+            ("A,F1,100\nA,?,300\nA,F2,200\nB,?,5\n", "[A 600.00, B 5.00]"),
+            // Placeholders in ordinary rows do not hide the empty cells of the subtotals.
+            ("A,F1,100\nA,,307\nA,?,200\nA,?,3\nA,?,4\n", REFUSAL),
+        ];
+        assert_cases(&cases, read_rows);
+    }
+}

@@ -54,6 +54,7 @@ impl InputArguments {
             skip_unknown: self.skip_unknown,
             amount_name: None,
             input_subjects: Default::default(),
+            is_scalar: false,
         }
     }
 }

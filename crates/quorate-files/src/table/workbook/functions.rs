@@ -42,6 +42,10 @@ impl<'a> Evaluator<'a> {
                 true => self.evaluate_expression(if_true)?,
                 false => self.evaluate_expression(if_false)?,
             },
+            ("IF", [condition, if_true]) => match self.evaluate_condition(condition)? {
+                true => self.evaluate_expression(if_true)?,
+                false => Value::Boolean(false),
+            },
             ("AND" | "OR", _) => {
                 let mut flags = Vec::new();
                 for argument in arguments {
@@ -77,7 +81,7 @@ impl<'a> Evaluator<'a> {
             }
             ("VLOOKUP", [key, table, column_number, is_sorted]) => {
                 let table = self.parse_whole_range(table)?;
-                (!self.evaluate_condition(is_sorted)?).then_some(())?;
+                self.require_exact_match(is_sorted)?;
                 let (mut keys, column_offset) = (table, self.evaluate_count(column_number)? - 1);
                 keys.last.0 = keys.first.0;
                 match self.find_offset(key, keys)? {
@@ -86,7 +90,10 @@ impl<'a> Evaluator<'a> {
                 }
             }
             ("XLOOKUP", [key, keys, values, options @ ..])
-                if matches!(options, [] | [_] | [_, ["0"]]) =>
+                if matches!(
+                    options,
+                    [] | [_] | [_, [] | ["0"]] | [_, [] | ["0"], [] | ["1"]]
+                ) =>
             {
                 let (keys, values) = (
                     self.parse_whole_range(keys)?,
@@ -95,13 +102,15 @@ impl<'a> Evaluator<'a> {
                 (keys.get_line_span()? == values.get_line_span()?).then_some(())?;
                 match (self.find_offset(key, keys)?, options) {
                     (Some(offset), _) => self.read_at_offset(values, (0, offset))?,
-                    (None, []) => Value::NotFound,
+                    (None, [] | [[], ..]) => Value::NotFound,
                     (None, [fallback, ..]) => self.evaluate_expression(fallback)?,
                 }
             }
-            ("MATCH", [key, keys, ["0"]]) => (self
-                .find_offset(key, self.parse_whole_range(keys)?)?)
-            .map_or(Value::NotFound, |offset| Value::Number(offset as f64 + 1.0)),
+            ("MATCH", [key, keys, match_type]) => {
+                self.require_exact_match(match_type)?;
+                (self.find_offset(key, self.parse_whole_range(keys)?)?)
+                    .map_or(Value::NotFound, |offset| Value::Number(offset as f64 + 1.0))
+            }
             ("INDEX", [table, row_number, column_number @ ..]) => {
                 let table = self.parse_whole_range(table)?;
                 let column_offset = match column_number {
@@ -126,6 +135,11 @@ impl<'a> Evaluator<'a> {
         let number = self.evaluate_number(tokens)?;
         (number == 0.0 || number == 1.0 || number.abs() > RELATIVE_TOLERANCE * self.magnitude)
             .then_some(number != 0.0)
+    }
+
+    /// Returns `None` unless the last argument of a lookup is 0, `FALSE` or empty.
+    fn require_exact_match(&mut self, tokens: Tokens<'_>) -> Option<()> {
+        (tokens.is_empty() || !self.evaluate_condition(tokens)?).then_some(())
     }
 
     fn evaluate_count(&mut self, tokens: Tokens<'_>) -> Option<usize> {

@@ -69,6 +69,8 @@ pub(super) struct NamedTable {
     first_cell: Position,
     /// The last line above the table's own totals.
     last_line: usize,
+    /// The first and the last cell, with the header and the totals.
+    corners: [Position; 2],
     /// The position of each column, by lower-case name.
     column_positions: HashMap<String, usize>,
 }
@@ -96,6 +98,7 @@ impl NamedTable {
             sheet_name: sheet.name.clone(),
             first_cell: (first.0, first.1.saturating_add(header_count)),
             last_line: last.1.saturating_sub(totals_count),
+            corners: [first, last],
             column_positions: HashMap::default(),
         };
         for position in 0..=last.0.saturating_sub(first.0) {
@@ -110,10 +113,24 @@ impl NamedTable {
     /// Returns the cells that `selector`, such as `[ead]` or `[[#This Row],[drawn]:[undrawn]]`, names at `line`.
     fn format_range(&self, selector: &str, line: usize) -> Option<String> {
         let inner = strip_brackets(selector)?;
-        let (lines, inner) = match inner.strip_prefix("[#This Row],") {
-            Some(columns) => ([line; 2], columns.trim_start()),
-            None => ([self.first_cell.1, self.last_line], inner),
+        let (specifier, inner) = match inner.split_once("],") {
+            Some((specifier, columns)) if specifier.starts_with("[#") => {
+                (&specifier[1..], columns.trim_start())
+            }
+            _ if inner.starts_with('#') => (inner, ""),
+            _ => ("#Data", inner),
         };
+        let lines = match specifier {
+            "#This Row" => [line; 2],
+            "#Data" => [self.first_cell.1, self.last_line],
+            "#All" => self.corners.map(|corner| corner.1),
+            _ => return None,
+        };
+        if inner.is_empty() {
+            let [first, last] =
+                [0, 1].map(|corner| format_position((self.corners[corner].0, lines[corner])));
+            return Some(format!("{first}:{last}"));
+        }
         let names = match Vec::from_iter(iter_tokens(inner))[..] {
             _ if !inner.starts_with('[') => [inner; 2],
             [name] => [strip_brackets(name)?; 2],
@@ -197,11 +214,14 @@ impl<'a> FormulaResolver<'a> {
             if is_local && next_token == "!" && sheet.has_name(&unquote_sheet_name(token)) {
                 tokens.next();
             } else if is_local
-                && next_token.starts_with('[')
+                && !workbook.tables.is_empty()
+                && (next_token.starts_with('[')
+                    || !matches!(next_token, "(" | "!" | ":") && !text.ends_with(':'))
                 && let Some(table) = workbook.tables.get(&token.to_lowercase())
-                && let Some(range) = table.format_range(next_token, position.1)
+                && let selector = Some(next_token).filter(|token| token.starts_with('['))
+                && let Some(range) = table.format_range(selector.unwrap_or("[]"), position.1)
             {
-                tokens.next();
+                tokens.next_if(|_| selector.is_some());
                 if table.sheet_name != sheet.name {
                     text += &format!("'{}'!", table.sheet_name.replace('\'', "''"));
                 }
