@@ -31,6 +31,13 @@ use crate::state::status::{JobStatus, format_precise_time, format_time, list_con
 /// The jobs whose results are fetched concurrently, and held in memory.
 const BATCH_JOB_COUNT: usize = 16;
 
+/// How far a party's time can be behind a client's. A client's is within 1 s of some party's, and each party's
+/// within 2 s of a correct clock.
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(5);
+
+/// The delay before a page with a running job is read again.
+const RUNNING_JOB_RETRY_DELAY: Duration = Duration::from_millis(250);
+
 /// Selects the jobs of an export. The names are those of `quorate audit export`.
 #[derive(Clone, Debug, Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -119,6 +126,8 @@ impl<E: Environment> Client<E> {
         let now = self.follow_epochs(read_time).await?;
         // Jobs can still open after the present, so the export says nothing about them.
         let until = until.map_or(now, |until| until.min(now));
+        // A job that is still open after this delay gets an end time in the next period, by any party's clock.
+        (self.sleep_until(self.compute_deadline(until + MAX_CLOCK_DIFFERENCE - now))).await;
         Ok(AuditExport {
             client: self.clone().with_progress_timeout(timeout),
             timeout,
@@ -152,8 +161,9 @@ impl<E: Environment> AuditExport<E> {
         let mut jobs = Vec::new();
         let next_filter = loop {
             let (page_filter, deadline) = (&filter, client.compute_deadline(timeout));
+            let until = self.period.end;
             let read_page = |client| async move {
-                list_confirmed_jobs(&client, page_filter.clone(), deadline).await
+                list_settled_jobs(&client, page_filter, until, deadline).await
             };
             let page = client.follow_epochs(read_page).await?;
             let after =
@@ -216,6 +226,30 @@ impl<E: Environment> AuditExport<E> {
         };
         finish_file().map_err(build_error)?;
         Ok(self.summary)
+    }
+}
+
+/// Returns the page of `filter` once its jobs that became due before `until` have ended. A party that is cut off
+/// may have finished such a job already, and the next export would omit it because of that end time.
+async fn list_settled_jobs<E: Environment>(
+    client: &Client<E>,
+    filter: &JobFilter,
+    until: Timestamp,
+    deadline: Timestamp,
+) -> Result<Vec<JobStatus>, ClientError> {
+    let is_unsettled = |job: &&JobStatus| {
+        matches!(job.state, JobState::Paused | JobState::Running) && job.due_at < Some(until)
+    };
+    loop {
+        let page = list_confirmed_jobs(client, filter.clone(), deadline).await?;
+        let Some(job) = page.iter().find(is_unsettled) else {
+            return Ok(page);
+        };
+        let retry_at = client.compute_deadline(RUNNING_JOB_RETRY_DELAY);
+        if retry_at >= deadline {
+            return Err(ClientError::Unfinished(job.id.clone()));
+        }
+        client.sleep_until(retry_at).await;
     }
 }
 

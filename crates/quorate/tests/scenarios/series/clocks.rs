@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use quorate_api::plan::JobFailure;
-use quorate_client::{Client, ClientError, Environment, Policy, RestatementOptions};
+use quorate_client::{Client, ClientError, Environment, Policy, RestatementOptions, format_time};
 use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_types::ids::PartySet;
 use quorate_types::time::Timestamp;
 
+use super::late_creation::export_results_as;
 use super::{PERIOD, create_series};
 use crate::amendments::restate_occurrence;
 use crate::cluster::{Cluster, build_parameters, build_values, sleep_seconds};
@@ -324,4 +325,23 @@ async fn a_creator_with_a_wrong_clock_dates_its_job_by_the_time_of_the_parties()
         let expected = started_at..=cluster.lock_world().now;
         assert!(expected.contains(&opened_at), "{name}: {opened_at:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn adjacent_exports_with_a_slightly_fast_clock_omit_no_result() {
+    let cluster = &Cluster::start_default().await;
+    let client = &build_client(cluster, cluster.desk.get_member().0 as usize, 1);
+    let since = format_time(cluster.desk.get_wall_time());
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    cluster.submit_inputs(&job, 0..3, 1).await;
+    let finish_job = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        cluster.submit_inputs(&job, 3..4, 1).await;
+        cluster.wait_for_result(&job).await.unwrap();
+    };
+    let ((until, first_ids), ()) =
+        tokio::join!(export_results_as(cluster, client, since), finish_job);
+    sleep_seconds(10).await;
+    let (_, second_ids) = export_results_as(cluster, client, until).await;
+    assert!([first_ids, second_ids].concat().contains(&"job".to_owned()));
 }

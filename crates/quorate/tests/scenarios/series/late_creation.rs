@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use quorate_api::request::RequestBody;
-use quorate_client::{ExportOptions, Series, format_time, verify_files};
+use quorate_client::{Client, Environment, ExportOptions, Series, format_time, verify_files};
+use quorate_protocol::message::Message;
 use serde_json::Value;
 
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
@@ -11,12 +12,21 @@ use crate::world::Packet;
 
 /// Exports the period from `since` to the present. Returns its `until`, and the jobs that have a result.
 async fn export_results(cluster: &Cluster, since: String) -> (String, Vec<String>) {
+    export_results_as(cluster, &cluster.desk, since).await
+}
+
+/// Like [`export_results`], with another `client`.
+pub(super) async fn export_results_as(
+    cluster: &Cluster,
+    client: &Client<impl Environment>,
+    since: String,
+) -> (String, Vec<String>) {
     let options = ExportOptions {
         since,
         until: None,
         series: None,
     };
-    let export = (cluster.desk).start_export(&options, Duration::from_secs(30));
+    let export = client.start_export(&options, Duration::from_secs(30));
     let (mut export, mut text) = (export.await.unwrap(), String::new());
     while let Some(lines) = export.read_lines().await.unwrap() {
         text += &lines;
@@ -97,4 +107,24 @@ async fn an_occurrence_that_is_open_during_an_export_is_in_the_next_one() {
         assert_eq!(ids, ["hourly@2"]);
         assert_eq!(export_results(cluster, until).await.1, [""; 0]);
     }
+}
+
+/// A party that is cut off may have finished such a job, and its end time would precede the next period.
+#[tokio::test(start_paused = true)]
+async fn an_export_waits_for_a_job_that_became_due_in_its_period() {
+    let cluster = &Cluster::start_default().await;
+    let since = format_time(cluster.desk.get_wall_time());
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    let drop_pieces = |packet| match &packet {
+        Packet::Message(_, _, Message::Engine(_)) => Vec::new(),
+        _ => vec![packet],
+    };
+    let submission = async {
+        cluster.submit_inputs(&job, 0..4, 1).await;
+        sleep_seconds(1).await;
+    };
+    cluster.run_with_edits(drop_pieces, submission).await;
+    let outage = cluster.run_with_edits(drop_pieces, sleep_seconds(10));
+    let ((_, ids), ()) = tokio::join!(export_results(cluster, since), outage);
+    assert_eq!(ids, ["job"]);
 }
