@@ -64,7 +64,48 @@ impl From<bool> for SubmitOptions {
 }
 
 /// Saves `values` for `job`, or if `options` allow it, as a late input. `tag_identity` has the key of the amounts tag.
+///
+/// An amendment can change the occurrence after the caller has read it. The reader then supplies the values again.
 pub(crate) async fn submit_with_options<E: Environment>(
+    client: &Client<E>,
+    tag_identity: &Arc<Identity>,
+    job: &Job,
+    mut values: InputValues,
+    options: &SubmitOptions,
+    deadline: Timestamp,
+) -> Result<InputReceipt, ClientError> {
+    let mut job = job.clone();
+    loop {
+        let outcome =
+            submit_for_definition(client, tag_identity, &job, values, options, deadline).await;
+        let (Err(ClientError::Refused(_)), Some(reader), Some(_)) = (
+            &outcome,
+            options.late_reader.clone(),
+            job.instance.get_amendment_deadline(),
+        ) else {
+            return outcome;
+        };
+        let get_number =
+            |instance: &JobInstance| instance.get_specification().get_amendment_number();
+        let (party, instance) = match read_latest_definition(client, &job.instance, deadline).await
+        {
+            Ok(latest) if get_number(&latest.1) > get_number(&job.instance) => latest,
+            _ => return outcome,
+        };
+        job = Job {
+            approved_program: job.approved_program,
+            ..download_job(client, party, instance, deadline).await?
+        };
+        let owned = job.clone();
+        values = (client
+            .environment
+            .run_blocking(move || reader.read_values(&owned)))
+        .await?;
+    }
+}
+
+/// Like [`submit_with_options`], with the definition that `job` has.
+async fn submit_for_definition<E: Environment>(
     client: &Client<E>,
     tag_identity: &Arc<Identity>,
     job: &Job,

@@ -5,9 +5,10 @@ use std::time::Duration;
 use quorate_api::limits::MAX_AMENDMENT_COUNT;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_circuit::Program;
-use quorate_client::{AmendmentOptions, ClientError, Job, Series};
+use quorate_client::{AmendmentOptions, ClientError, Job, Series, SubmitOptions, ValueReader};
+use quorate_files::Exposures;
 
-use super::create_series;
+use super::{amend_list, create_series, format_rows, submit_inputs};
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::world::{LATENCY, Packet};
 
@@ -112,4 +113,26 @@ async fn the_first_definition_can_be_downloaded_after_the_first_occurrence_is_am
         RequestBody::GetContent(first.get_id(), program.digest, 0..1),
     );
     assert!(matches!(answer.await, ResponseBody::Content(..)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_that_an_amendment_overtakes_uses_the_new_list() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, None).await;
+    submit_inputs(cluster, &series, 1, 0..4).await;
+    let (bank, id) = (&cluster.banks[3], "hourly@2".parse().unwrap());
+    let outdated = bank.get_job(&id, cluster.get_deadline()).await.unwrap();
+    amend_list(cluster, (0..101).rev()).await;
+    submit_inputs(cluster, &series, 2, 0..3).await;
+    let exposures = Exposures::from_rows("input", [("C1", "5000")]).unwrap();
+    let reader = ValueReader::new(move |job| Ok(job.compute_values(&exposures)?.into()));
+    let values = reader.read_values(&outdated).unwrap();
+    let options = SubmitOptions {
+        late_reader: Some(reader),
+        ..SubmitOptions::default()
+    };
+    let submission = bank.submit_input(&outdated, values, options, cluster.get_deadline());
+    assert_eq!(submission.await.unwrap().job.occurrence, Some(2));
+    let rows = format_rows(cluster, "hourly@2", None).await;
+    assert_eq!(rows, "C1=5003 C100=300 C99=297");
 }
