@@ -72,8 +72,9 @@ impl Directory {
         let local_time =
             (local_times.get_time(&id)).or((!context.wall_clock.is_unconfirmed).then_some(seen_at));
         // A peer can claim any decision, and a time in the future would postpone the job's deletion.
-        let decided_time = (self.find_decided_end_time(&id, has_failed))
-            .filter(|&time| time <= context.get_wall_time() + MAX_CLOCK_SKEW);
+        let decided_time = (self.find_decided_end_time(&id, has_failed)).filter(|&time| {
+            context.wall_clock.is_unconfirmed || time <= context.get_wall_time() + MAX_CLOCK_SKEW
+        });
         match id.get_report() {
             None => decided_time.or(local_time),
             Some(_) => local_time.into_iter().chain(decided_time).min(),

@@ -157,3 +157,25 @@ async fn archiving_adds_no_absent_bank_to_a_restatement() {
         assert_eq!(fetch_status(cluster, &job).await.absent_banks, [""; 0]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unconfirmed_slow_clock_does_not_void_a_decided_end_time() {
+    let cluster = &start_cluster(false).await;
+    let job = cluster.create_job(&build_parameters("a")).await.unwrap();
+    cluster.stop_parties([0]);
+    let (id, deadline) = (job.get_id(), cluster.get_deadline());
+    cluster.desk.cancel_job(&id, deadline).await.unwrap();
+    let expected = fetch_status(cluster, &job).await.finished_at;
+    sleep_seconds(10).await;
+    cluster.start_parties([0]);
+    sleep_seconds(10).await;
+    cluster.stop_parties(0..4);
+    cluster.start_parties([0]);
+    {
+        let mut world = cluster.lock_world();
+        let (now, party) = (world.now, world.nodes[0].party.as_mut().unwrap());
+        party.set_wall_time(now, Timestamp(now.0 - 86_400_000_000));
+    }
+    assert!(expected.is_some());
+    assert_eq!(fetch_status(cluster, &job).await.finished_at, expected);
+}
