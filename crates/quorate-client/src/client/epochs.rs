@@ -4,6 +4,7 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use quorate_api::mac::MacKeys;
 use quorate_api::refusal::Refusal;
@@ -13,6 +14,10 @@ use quorate_types::roster::{LiveRoster, Roster};
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
+use crate::roster::chain::follow_chain;
+
+/// How often a running client asks for changes of the members. Only those of the parties end its connections.
+const ROSTER_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Returns why the caller of an operation may no longer change anything, if so.
 pub type ProposalGuard = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
@@ -80,14 +85,18 @@ impl<E> Client<E> {
 }
 
 impl<E: Environment> Client<E> {
-    /// Returns a task that follows the changes of the parties while no operation runs, since the known parties may
+    /// Returns a task that follows the changes of the roster while no operation runs, since the known parties may
     /// all be gone before the next one. It ends once this client and its later clones are dropped.
     pub(crate) fn start_following(&mut self) -> impl Future<Output = ()> + use<E> {
         let (client, (sender, receiver)) = (self.clone(), tokio::sync::watch::channel(()));
         self.follower = Some(receiver);
         async move {
-            let wait_for_drop = |_| async {
-                sender.closed().await;
+            let wait_for_drop = |client| async {
+                tokio::select! {
+                    biased;
+                    () = sender.closed() => {}
+                    () = poll_roster(client) => {}
+                }
                 Ok(())
             };
             if let Err(error) = client.follow_epochs(wait_for_drop).await {
@@ -217,5 +226,16 @@ impl<E: Environment> Client<E> {
             identity,
             successor: Successor::default(),
         })
+    }
+}
+
+/// Adopts the changes of the roster until it is dropped.
+async fn poll_roster<E: Environment>(client: Client<E>) {
+    loop {
+        (client.sleep_until(client.compute_deadline(ROSTER_POLL_INTERVAL))).await;
+        let deadline = client.compute_deadline(ROSTER_POLL_INTERVAL);
+        if let Err(error) = follow_chain(&client, |_| false, deadline).await {
+            tracing::debug!(%error, "the roster could not be read");
+        }
     }
 }

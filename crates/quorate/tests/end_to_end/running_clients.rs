@@ -74,6 +74,20 @@ fn a_running_client_lists_a_bank_that_has_joined_with_a_party() {
 }
 
 #[test]
+#[ignore = "second tier"]
+fn an_idle_client_lists_a_bank_that_has_joined_without_a_party() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let path = cluster.get_directory().join(RISK_DESK).join("client.toml");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { NetworkClient::connect_from_file(&path).unwrap() });
+    (runtime.block_on(client.list_jobs(client.compute_deadline(TIMEOUT)))).unwrap();
+    (cluster.run_quorate("cluster change cluster --add-bank bank-05")).expect_success();
+    wait_until("the client follows the change", || {
+        client.get_bank_names().len() == 5
+    });
+}
+
+#[test]
 fn only_a_fixed_timeout_ends_the_parsing_of_a_file() {
     let cluster = TestCluster::start_cluster("--parties 4");
     let path = cluster.get_directory().join("bank-01/client.toml");
