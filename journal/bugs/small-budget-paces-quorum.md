@@ -67,7 +67,11 @@ The last row is what writing preparations to disk could reach if that took no ti
 
 With dealt randomness no scheduling helps. One job of 9,000 rows takes up to 43 MB, so the party runs one at a time, and 8 took 30.4 s against 2.8 s, with and without sharing.
 
-**Test.** `a_quorum_that_needs_a_party_with_a_small_budget_stays_within_three_times_the_job_time` in the scenarios is expected to fail.
+**A fourth attempt** shared the stages' memory without the delay of 10 s, and then also without the limit on checkpoints, under a budget that admits one job. Neither changed any time:
+16 rankings with PRSS took 4.36 s against 0.40 s, and 16 short dealt jobs 2.98 s against 0.38 s. Such a budget also admits only one preparation, so a freed stage has no successor that could run.
+
+**Tests.** `a_quorum_that_needs_a_party_with_a_small_budget_stays_within_three_times_the_job_time` in the scenarios is expected to fail, but does so only with dealt randomness.
+`rankings_with_prss_stay_within_three_times_the_job_time_despite_a_small_budget` is the expected failure for PRSS.
 
 **Why no admission rule fixes it.** A job of no-fault time T holds its state, on average m bytes, while it waits for its layers, and a bare quorum does not shorten that wait. So k jobs
 need k·m·T byte seconds at each party of the quorum, and a party with the budget B takes at least k·m·T/B for them. Without a fault, the other parties run them together in T.

@@ -78,6 +78,59 @@ fn build_report(name: &str, row_count: usize) -> JobParameters {
     }
 }
 
+/// Like [`measure_jobs`], with reports that rank their rows, and so have a preparation and many layers.
+async fn measure_ranking_jobs(
+    cluster: &Cluster,
+    name: &str,
+    stopped_parties: &[usize],
+) -> Duration {
+    const ROW_COUNT: usize = 500;
+    let mut jobs = Vec::new();
+    for index in 0..JOB_COUNT {
+        let parameters = build_report(&format!("{name}-{index}"), ROW_COUNT);
+        let job = cluster.create_job(&parameters).await.unwrap();
+        for bank in &cluster.banks[1..4] {
+            let deadline = cluster.get_deadline();
+            let submission = bank.submit_input(&job, vec![1; ROW_COUNT], false, deadline);
+            submission.await.unwrap();
+        }
+        jobs.push(job);
+    }
+    cluster.stop_parties(stopped_parties.iter().copied());
+    sleep_seconds(1).await;
+    let (started_at, mut results) = (tokio::time::Instant::now(), JoinSet::new());
+    for job in jobs {
+        let (bank, desk) = (cluster.banks[0].clone(), cluster.desk.clone());
+        let deadline = cluster.get_deadline();
+        results.spawn(async move {
+            let submission = bank.submit_input(&job, vec![1; ROW_COUNT], false, deadline);
+            submission.await.unwrap();
+            desk.get_result(&job, true, deadline).await.unwrap();
+        });
+    }
+    results.join_all().await;
+    started_at.elapsed()
+}
+
+/// A known issue. With PRSS, the jobs of [`measure_jobs`] are too short to show it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "exceeds 3 times the reference")]
+#[ignore = "second tier"]
+async fn rankings_with_prss_stay_within_three_times_the_job_time_despite_a_small_budget() {
+    let cluster = start_cluster(false).await;
+    set_budget(&cluster, 3..4, 1).await;
+    let reference = measure_ranking_jobs(&cluster, "reference", &[]).await;
+    let duration = measure_ranking_jobs(&cluster, "fault", &[1]).await;
+    assert!(
+        duration <= JOB_COUNT as u32 * reference,
+        "{duration:?} is longer than running the jobs one by one, with a reference of {reference:?}"
+    );
+    assert!(
+        duration <= 3 * reference,
+        "{duration:?} exceeds 3 times the reference of {reference:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 #[ignore = "second tier"]
 async fn uploads_that_fill_the_heap_displace_preparations_and_every_job_still_ends() {
