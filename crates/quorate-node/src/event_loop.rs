@@ -207,18 +207,19 @@ impl EventLoop {
         }
     }
 
-    /// Describes the party of the latest epoch, and the stores of all epochs.
+    /// Describes the party of the latest epoch, and the counters and the stores of all epochs.
     fn take_snapshot(&self) -> Option<Snapshot> {
         let party = self.host.iter_parties().next_back()?;
         let io = &self.layout.epochs[&party.get_roster().get_epoch()];
         Some(Snapshot {
             party: party.get_statistics(),
+            all_parties: self.host.list_party_statistics(),
             quorum_size: party.get_roster().get_parameters().get_quorum_size(),
             outcomes: party.summarize_outcomes(),
             roster: party.get_roster().clone(),
             is_fenced: io.endpoint.is_fenced(),
             is_bbr_enabled: io.endpoint.get_congestion_control_error().is_none(),
-            traffic: io.endpoint.get_traffic(),
+            traffic: self.layout.sum_traffic(),
             storage: io.storage.get_statistics(),
             earlier_stores: (self.layout.epochs.values())
                 .filter(|other| other.epoch != io.epoch)

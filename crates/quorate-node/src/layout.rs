@@ -11,7 +11,8 @@ use quorate_component::storage::{DiskCondition, StoredState};
 use quorate_protocol::host::{Chain, Host, LinkFrame, LinkId, Role, is_from_after_retirement};
 use quorate_transport::membership::MemberFiles;
 use quorate_transport::{
-    ChainReader, ChainReceiver, ChainServer, DownloadLimiter, Listener, PartyEndpoint, fetch_chain,
+    ChainReader, ChainReceiver, ChainServer, DownloadLimiter, Listener, PartyEndpoint, Traffic,
+    fetch_chain,
 };
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::roster::Roster;
@@ -48,6 +49,8 @@ pub(crate) struct Layout {
     pub epochs: BTreeMap<Digest, EpochIo>,
     /// The statistics of the stores of retired epochs.
     pub closed_stores: Vec<Arc<StorageStatistics>>,
+    /// The traffic of the endpoints of retired epochs.
+    closed_traffic: Traffic,
     pub first_starts: BTreeMap<Digest, FirstStart>,
     files: MemberFiles,
     stores: PartyStores,
@@ -81,6 +84,7 @@ impl Layout {
         Self {
             epochs: BTreeMap::new(),
             closed_stores: Vec::new(),
+            closed_traffic: Traffic::default(),
             first_starts: BTreeMap::new(),
             files,
             stores,
@@ -200,6 +204,12 @@ impl Layout {
         if let Some(endpoint) = self.links.get(&link) {
             endpoint.send_frame(receivers, frame);
         }
+    }
+
+    /// Returns the traffic of all epochs since the start of the process.
+    pub(crate) fn sum_traffic(&self) -> Traffic {
+        let open_traffic = self.epochs.values().map(|io| io.endpoint.get_traffic());
+        self.closed_traffic + open_traffic.sum()
     }
 
     /// Asks `party` of `party_roster` for what follows `roster`, in the background.
@@ -370,7 +380,10 @@ impl Layout {
         let chain = host.get_chain();
         let closed = (chain.iter_retired_epochs())
             .filter_map(|roster| self.epochs.remove(&roster.get_epoch()));
-        let closed_stores = Vec::from_iter(closed.map(|io| io.storage));
+        let closed_stores = Vec::from_iter(closed.map(|io| {
+            self.closed_traffic = self.closed_traffic + io.endpoint.get_traffic();
+            io.storage
+        }));
         (self.first_starts).retain(|epoch, _| self.epochs.contains_key(epoch));
         (self.closed_stores).extend(closed_stores.iter().map(Storage::get_statistics));
         let (open_roles, opened_roles): (Vec<_>, Vec<_>) = (host.iter_roles().cloned())

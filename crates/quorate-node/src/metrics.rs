@@ -54,6 +54,8 @@ fn encode_registry(registry: &Registry) -> Result<String, fmt::Error> {
 /// The state of a party at one moment. It holds no amount or share.
 pub(crate) struct Snapshot {
     pub party: PartyStatistics,
+    /// The parties of all epochs since the start of the process, whose counters are added.
+    pub all_parties: Vec<PartyStatistics>,
     pub quorum_size: usize,
     pub outcomes: Vec<SeriesOutcomes>,
     /// Names the banks and the parties.
@@ -225,7 +227,7 @@ impl Snapshot {
             "1 for each party that has sent corrupted shares",
             faulty_parties,
         );
-        statistics::register_counters(&mut registry, &self.party);
+        statistics::register_counters(&mut registry, &self.all_parties);
         statistics::register_gauges(&mut registry, &self.party);
         self.register_outcomes(&mut registry);
         encode_registry(&registry)
@@ -332,12 +334,14 @@ mod tests {
     }
 
     fn build_example() -> Snapshot {
+        let party = PartyStatistics {
+            faulty_parties: PartySet::from_iter([quorate_types::ids::PartyId(1)]),
+            forwarded_bytes: 4711,
+            ..PartyStatistics::default()
+        };
         Snapshot {
-            party: PartyStatistics {
-                faulty_parties: PartySet::from_iter([quorate_types::ids::PartyId(1)]),
-                forwarded_bytes: 4711,
-                ..PartyStatistics::default()
-            },
+            all_parties: vec![party.clone()],
+            party,
             quorum_size: 3,
             outcomes: Vec::new(),
             roster: Roster::generate_local(

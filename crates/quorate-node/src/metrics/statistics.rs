@@ -5,10 +5,23 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use quorate_protocol::party::PartyStatistics;
 
-/// Registers the cumulative fields of `party`.
-pub(super) fn register_counters(registry: &mut Registry, party: &PartyStatistics) {
+/// Registers the sum of each cumulative field over `parties`.
+pub(super) fn register_counters(registry: &mut Registry, parties: &[PartyStatistics]) {
+    let mut totals = list_counters(&PartyStatistics::default());
+    for party in parties {
+        for ((.., total), (.., value)) in totals.iter_mut().zip(list_counters(party)) {
+            *total += value;
+        }
+    }
+    for (name, help, total) in totals {
+        registry.register(name, help, ConstCounter::new(total));
+    }
+}
+
+/// Returns the name, the help text and the value of each cumulative field of `party`.
+fn list_counters(party: &PartyStatistics) -> Vec<(&'static str, &'static str, u64)> {
     let engine = &party.engine;
-    for (name, help, value) in [
+    vec![
         (
             "link_forwarded_bytes",
             "Bytes sent around cut links, for this party and as a relay for others",
@@ -104,9 +117,7 @@ pub(super) fn register_counters(registry: &mut Registry, party: &PartyStatistics
             "Bytes of its own shares of checkpoints that this party recovered from peers",
             engine.recovered_share_bytes,
         ),
-    ] {
-        registry.register(name, help, ConstCounter::new(value));
-    }
+    ]
 }
 
 /// Registers the fields of `party` that describe its current state.

@@ -43,7 +43,7 @@ use self::recovery::Recovery;
 pub use self::routes::Side;
 use crate::action::Action;
 use crate::directory::DirectoryConfig;
-use crate::party::{Party, PartyConfig, PartyEvent};
+use crate::party::{Party, PartyConfig, PartyEvent, PartyStatistics};
 
 /// An effect for the caller to perform.
 pub enum HostAction {
@@ -86,6 +86,8 @@ pub struct Host {
     chain: Chain,
     /// The live epochs and the candidates in which this organization has a party, in the order of their versions.
     epochs: Vec<HostedEpoch>,
+    /// The last statistics of each party that this process has stopped.
+    stopped_parties: Vec<PartyStatistics>,
     /// By successor, and by the side of the local party.
     meshes: BTreeMap<(Digest, Side), Mesh>,
     actions: VecDeque<HostAction>,
@@ -120,6 +122,7 @@ impl Host {
             create_entropy: Box::new(create_entropy),
             chain,
             epochs: Vec::new(),
+            stopped_parties: Vec::new(),
             meshes: BTreeMap::new(),
             actions: VecDeque::new(),
             has_run_party: false,
@@ -186,6 +189,12 @@ impl Host {
         self.epochs
             .iter()
             .filter_map(|hosted| hosted.party.as_ref())
+    }
+
+    /// Returns the statistics of every party that this process runs or has run.
+    pub fn list_party_statistics(&self) -> Vec<PartyStatistics> {
+        let running = self.iter_parties().map(Party::get_statistics);
+        Vec::from_iter(self.stopped_parties.iter().cloned().chain(running))
     }
 
     /// Like [`Self::iter_parties`], to pass them measurements.
@@ -435,6 +444,8 @@ impl Host {
                 recovery,
             });
         }
+        let stopped = (previous_epochs.iter()).filter_map(|hosted| hosted.party.as_ref());
+        (self.stopped_parties).extend(stopped.map(Party::get_statistics));
         self.update_meshes();
         self.actions.push_back(HostAction::UpdateLayout);
     }

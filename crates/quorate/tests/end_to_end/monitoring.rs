@@ -1,4 +1,4 @@
-//! The monitoring endpoints of a process whose party has not started.
+//! The monitoring endpoints of a process whose party has not started, or changes.
 
 use std::net::SocketAddr;
 
@@ -6,6 +6,7 @@ use quorate::cluster::allocate_addresses;
 
 use crate::command::wait_until;
 use crate::consortium::{BANKS, Consortium};
+use crate::harness::{TestCluster, to_party};
 use crate::key_rotation::{complete_change, propose_change};
 
 /// Returns the status code and the body.
@@ -84,5 +85,27 @@ fn a_party_that_starts_with_its_replaced_key_raises_an_alert() {
         fetch_page(address, "metrics").is_some_and(|(status, body)| {
             status == 503 && body.contains("replaced the identity key")
         })
+    });
+}
+
+#[test]
+#[ignore = "second tier"]
+fn no_counter_decreases_during_a_change_of_the_parties() {
+    let cluster = TestCluster::start_cluster("--parties 5 --threshold 2");
+    let job = cluster.create_generated_job("report", 10, "");
+    job.submit_all_inputs().verify_complete_result();
+    wait_until("the party has finished the job", || {
+        cluster.get_metric(1, "finished_jobs_total") > 0.0
+    });
+    let mut previous = cluster.fetch_metrics(to_party(1)).unwrap();
+    (cluster.run_quorate("cluster change cluster --remove-party bank-05 --threshold 1"))
+        .expect_success();
+    wait_until("the old parties have retired", || {
+        let metrics = cluster.fetch_metrics(to_party(1)).unwrap();
+        for (name, value) in previous.iter().filter(|(name, _)| name.ends_with("_total")) {
+            assert!(metrics[name] >= *value, "{name} has decreased from {value}");
+        }
+        previous = metrics;
+        previous["quorate_party_count"] == 4.0 && previous["quorate_is_changing_parties"] == 0.0
     });
 }
