@@ -119,6 +119,8 @@ impl EventLoop {
             let statistics = storage.get_statistics();
             party.set_disk_error(statistics.health.get_error());
             party.set_blob_bytes(statistics.blob_bytes.load(Ordering::Relaxed));
+            let has_snapshots = storage.has_deferred_snapshots();
+            party.handle_event(now, PartyEvent::DeferredSnapshots(has_snapshots));
             party.set_wall_time(now, Timestamp::default() + read_wall_time());
             party.set_heap_bytes(Allocator::get_live_bytes());
         }

@@ -6,11 +6,12 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use quorate_types::ids::{Digest, PlanDigest};
 use rustix::fs::StatVfs;
 
 use super::data_stamp::{DirectoryId, SnapshotListing, get_change_time};
+use super::deferred_snapshots::{DELETION_DELAY, DeferredSnapshots};
 use super::directory_watch::DirectoryWatch;
 use super::error::{StorageError, WithPath, to_write_error};
 use super::sync_pool::SyncPool;
@@ -29,6 +31,8 @@ use super::{StorageConfig, StorageStatistics, files};
 const MAGIC: &[u8; 4] = b"QBLB";
 const BLOB_FORMAT_VERSION: u32 = 1;
 const HEADER_SIZE_BYTES: usize = 40;
+/// The first byte of a snapshot of the releases up to 0.3.0.
+const CONVERTED_SNAPSHOT_VERSIONS: RangeInclusive<u8> = 1..=4;
 /// The number of concurrent writes of snapshots, and that of other blobs. They mostly wait for their syncs.
 pub(super) const MAX_WRITE_COUNT: usize = 32;
 /// Each kind of blob has its own directory.
@@ -55,6 +59,8 @@ pub(super) struct BlobFiles {
     failed_deletions: Mutex<BTreeSet<BlobName>>,
     /// The temporary files of failed writes that could not be removed.
     undeleted_files: Mutex<Vec<PathBuf>>,
+    /// It stays locked during the removal of such a file, which is not serialized with the operations on its name.
+    deferred_snapshots: Mutex<DeferredSnapshots>,
 }
 
 impl BlobFiles {
@@ -95,6 +101,7 @@ impl BlobFiles {
         Ok((
             Self {
                 config: config.clone(),
+                deferred_snapshots: Mutex::new(DeferredSnapshots::new(statistics.clone())),
                 statistics,
                 directory_syncs: SyncPool::new(2 * MAX_WRITE_COUNT).with_path(&directory)?,
                 watches,
@@ -116,11 +123,13 @@ impl BlobFiles {
         let _operation = self.statistics.health.start_operation();
         let path = self.get_path(name);
         let size_bytes = (HEADER_SIZE_BYTES + data.len()) as u64;
-        self.reserve_bytes(
-            size_bytes,
-            get_file_size(&path),
-            self.get_allowance_bytes(name),
-        )
+        self.reclaim_space(|| {
+            self.reserve_bytes(
+                size_bytes,
+                get_file_size(&path),
+                self.get_allowance_bytes(name),
+            )
+        })
         .map_err(|error| self.record_write_failure(name, size_bytes, &error))?;
         let staged = StagedBlob {
             path: path.with_extension(format!("{sequence}.{}", files::TEMPORARY_EXTENSION)),
@@ -143,6 +152,9 @@ impl BlobFiles {
         staged: Result<StagedBlob, WriteError>,
     ) -> Result<(), WriteError> {
         let _operation = self.statistics.health.start_operation();
+        if matches!(name, BlobName::Checkpoint(_)) && staged.is_ok() {
+            self.deferred_snapshots.lock().remove_snapshot(name);
+        }
         self.failed_deletions.lock().remove(&name);
         let (staged, path, watch) = (staged?, self.get_path(name), self.get_watch(name));
         let old_size_bytes = get_file_size(&path);
@@ -160,6 +172,11 @@ impl BlobFiles {
     /// invalid content, because faulty memory may corrupt the copy of an intact file.
     pub(super) fn read_blob(&self, name: BlobName) -> ReadResult {
         let _operation = self.statistics.health.start_operation();
+        if matches!(name, BlobName::Checkpoint(_))
+            && self.deferred_snapshots.lock().contains_snapshot(name)
+        {
+            return Err(ReadError::Missing);
+        }
         let first_content = self.read_file(name)?;
         self.failed_deletions.lock().remove(&name);
         if let Some(data) = verify_content(name, &first_content) {
@@ -186,8 +203,88 @@ impl BlobFiles {
         Err(ReadError::Corrupted)
     }
 
+    /// Records that [`Self::run_queued_deletion`] will be called.
+    pub(super) fn record_queued_deletion(&self, name: BlobName) {
+        if let BlobName::Checkpoint(_) = name {
+            (self.statistics.pending_snapshot_deletion_count).fetch_add(1, Ordering::SeqCst);
+        }
+    }
+
+    /// Deletes a blob, or defers that for a converted snapshot.
+    pub(super) fn run_queued_deletion(&self, name: BlobName) {
+        let BlobName::Checkpoint(plan) = name else {
+            return self.delete_blob(name);
+        };
+        if !self.defer_deletion(plan) {
+            self.delete_blob(name);
+        }
+        (self.statistics.pending_snapshot_deletion_count).fetch_sub(1, Ordering::SeqCst);
+    }
+
+    /// Defers the deletion of the snapshot `plan` if it was converted within [`DELETION_DELAY`], and returns whether it was.
+    fn defer_deletion(&self, plan: PlanDigest) -> bool {
+        let _operation = self.statistics.health.start_operation();
+        let (name, mut version) = (BlobName::Checkpoint(plan), [0]);
+        let read_version = |file: fs::File| file.read_at(&mut version, HEADER_SIZE_BYTES as u64);
+        if (fs::File::open(self.get_path(name)).and_then(read_version)).is_err()
+            || !CONVERTED_SNAPSHOT_VERSIONS.contains(&version[0])
+        {
+            return false;
+        }
+        // A concurrent deletion of the result either precedes this check, or finds the snapshot.
+        let mut snapshots = self.deferred_snapshots.lock();
+        let delay = list_snapshot_names(plan).into_iter().find_map(|plan| {
+            let metadata = fs::metadata(self.get_path(BlobName::Result(plan))).ok()?;
+            DELETION_DELAY.checked_sub(metadata.modified().ok()?.elapsed().unwrap_or_default())
+        });
+        if let Some(delay) = delay {
+            snapshots.insert_snapshot(name, Instant::now() + delay);
+        }
+        delay.is_some()
+    }
+
+    /// Deletes the deferred snapshot that `select_snapshot` returns. Returns whether there is one.
+    fn delete_deferred_snapshot(
+        &self,
+        select_snapshot: impl FnOnce(&DeferredSnapshots) -> Option<BlobName>,
+    ) -> bool {
+        let mut snapshots = self.deferred_snapshots.lock();
+        let name = select_snapshot(&snapshots);
+        if let Some(name) = name {
+            self.delete_blob(name);
+            snapshots.remove_snapshot(name);
+        }
+        name.is_some()
+    }
+
+    /// Deletes up to `max_count` deferred snapshots whose deadline has passed.
+    pub(super) fn delete_expired_snapshots(&self, max_count: usize) {
+        let find_expired = |snapshots: &DeferredSnapshots| {
+            let (deadline, name) = snapshots.get_first_snapshot()?;
+            (deadline <= Instant::now()).then_some(name)
+        };
+        for _ in 0..max_count {
+            if !self.delete_deferred_snapshot(find_expired) {
+                break;
+            }
+        }
+    }
+
+    /// Runs `operation`. While that lacks space, it deletes a deferred snapshot and repeats it.
+    fn reclaim_space(&self, operation: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let find_first = |snapshots: &DeferredSnapshots| Some(snapshots.get_first_snapshot()?.1);
+        loop {
+            match operation() {
+                Err(error)
+                    if to_write_error(&error) == WriteError::DiskFull
+                        && self.delete_deferred_snapshot(find_first) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// Deletes a blob. A power loss may undo the deletion.
-    pub(super) fn delete_blob(&self, name: BlobName) {
+    fn delete_blob(&self, name: BlobName) {
         if let Err(error) = self.remove_file(name) {
             tracing::warn!(?name, %error, "blob deletion failed, and will be repeated");
             self.failed_deletions.lock().insert(name);
@@ -224,6 +321,13 @@ impl BlobFiles {
         let size_bytes = get_file_size(&path);
         (self.get_watch(name)).run_deletion(|| files::remove_if_present(&path))?;
         self.release_bytes(size_bytes);
+        if let BlobName::Result(plan) = name {
+            for name in list_snapshot_names(plan).map(BlobName::Checkpoint) {
+                self.delete_deferred_snapshot(|snapshots| {
+                    snapshots.contains_snapshot(name).then_some(name)
+                });
+            }
+        }
         Ok(())
     }
 
@@ -240,6 +344,7 @@ impl BlobFiles {
         }
         let is_quota_full = Cell::new(false);
         let probe = |size_bytes, has_failed_write| {
+            is_quota_full.set(false);
             let file_system = self.check_free_space(size_bytes, self.config.reserve_bytes)?;
             let used_bytes = self.statistics.blob_bytes.load(Ordering::Relaxed);
             if (self.config.quota_bytes)
@@ -267,7 +372,7 @@ impl BlobFiles {
         self.statistics
             .health
             .run_probe(|size_bytes, has_failed_write| {
-                probe(size_bytes, has_failed_write).map_err(|error| {
+                (self.reclaim_space(|| probe(size_bytes, has_failed_write))).map_err(|error| {
                     (self.statistics.health).record_quota_state(is_quota_full.get());
                     to_write_error(&error)
                 })

@@ -19,7 +19,7 @@ use crate::pool::PriorityPool;
 const READ_THREAD_COUNT: usize = 2;
 /// A write is refused while this much data of its kind waits for the disk.
 const MAX_QUEUED_BYTES: usize = 2 << 30;
-/// Each probe repeats this many failed deletions.
+/// Each probe repeats this many failed deletions, and performs as many deferred ones.
 const MAX_REPEATED_DELETION_COUNT: usize = 256;
 
 /// An operation on one blob.
@@ -91,6 +91,12 @@ impl BlobQueue {
         self.update_queue(name, |queue| queue.operations.push_back(operation));
     }
 
+    /// Deletes a blob after the earlier operations on `name`.
+    pub(super) fn submit_deletion(self: &Arc<Self>, name: BlobName) {
+        self.files.record_queued_deletion(name);
+        self.submit_operation(name, BlobOperation::Delete);
+    }
+
     /// Writes a blob, which takes effect after the earlier operations on `name`.
     pub(super) fn submit_write(
         self: &Arc<Self>,
@@ -128,6 +134,7 @@ impl BlobQueue {
         let queue = Arc::clone(self);
         (self.content_writers.pool).spawn_task(0, move || {
             queue.repeat_deletions();
+            (queue.files).delete_expired_snapshots(MAX_REPEATED_DELETION_COUNT);
             queue.files.probe_directory()
         });
     }
@@ -194,7 +201,7 @@ impl BlobQueue {
             BlobOperation::Read => {
                 (self.sink)(StorageEvent::Read(name, self.files.read_blob(name)))
             }
-            BlobOperation::Delete => self.files.delete_blob(name),
+            BlobOperation::Delete => self.files.run_queued_deletion(name),
             BlobOperation::RepeatDeletion => self.files.repeat_deletion(name),
         }
     }

@@ -5,6 +5,7 @@ mod blob_files;
 mod blob_queue;
 mod compaction;
 mod data_stamp;
+mod deferred_snapshots;
 mod directory_watch;
 mod epochs;
 mod erasure;
@@ -25,7 +26,7 @@ mod tests;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use blob_files::BlobFiles;
 use blob_queue::{BlobOperation, BlobQueue};
@@ -115,6 +116,8 @@ pub struct StorageStatistics {
     pub failed_read_count: AtomicU64,
     /// Blobs whose checksum did not match when they were read.
     pub corrupted_blob_count: AtomicU64,
+    /// The deletions of snapshots that are queued or deferred.
+    pub pending_snapshot_deletion_count: AtomicU64,
     /// Whether the records are not known to be complete.
     pub is_damaged: AtomicBool,
     /// Whether the disk accepts writes.
@@ -254,7 +257,12 @@ impl Storage {
 
     /// Deletes a blob, if it exists.
     pub fn delete_blob(&self, name: BlobName) {
-        self.blobs.submit_operation(name, BlobOperation::Delete);
+        self.blobs.submit_deletion(name);
+    }
+
+    /// Returns whether a deleted snapshot may still be on the disk, for the backups that are in progress.
+    pub fn has_deferred_snapshots(&self) -> bool {
+        (self.statistics.pending_snapshot_deletion_count).load(Ordering::SeqCst) > 0
     }
 
     /// Updates [`StorageStatistics::health`] in the background.

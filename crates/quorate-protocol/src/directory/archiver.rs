@@ -90,6 +90,8 @@ impl Archiver {
             None => plan.value.get_due_time(directory.get_roster()),
         });
         (job.get_end_time()).is_some_and(|time| context.now >= time + self.delay)
+            // A backup that has copied `results/` before that write needs the snapshot.
+            && job.result_written_at.is_none_or(|time| context.now >= time + self.delay)
             // The register could otherwise decide, and a client show, another time than the entry has.
             && directory.is_end_time_decided(id)
             // An archived job expires by the wall time alone. Only its creator ends it before it is due.

@@ -196,6 +196,13 @@ impl Directory {
         self.loads.iter_jobs()
     }
 
+    /// Records that this party has written a result file of the job or the set `id`.
+    pub(crate) fn record_result_write(&mut self, now: Timestamp, id: &JobId) {
+        if let Some(job) = self.jobs.get_mut(id) {
+            job.result_written_at = Some(now);
+        }
+    }
+
     /// Records that the result of `plan` is settled, and so needs no keys.
     pub(crate) fn release_key_epoch(&mut self, plan: PlanDigest) {
         self.archive.release_key_epoch(plan);

@@ -79,6 +79,8 @@ pub(crate) struct Job {
     phase: JobPhase,
     slots: Slots,
     pub(super) ends: Ends,
+    /// When this process last wrote a result file of the job, or of one of its reports.
+    pub(super) result_written_at: Option<Timestamp>,
     closing: Option<Candidate<Closing>>,
     claim: Option<Claim>,
     program: Option<(Arc<Program>, Option<PreparedProgram>)>,
@@ -129,6 +131,7 @@ impl Job {
             report: None,
             phase: JobPhase::Collecting,
             ends: Ends::default(),
+            result_written_at: None,
             closing: None,
             claim: None,
             program: None,

@@ -25,6 +25,8 @@ pub enum PartyEvent {
     Read(BlobName, ReadResult),
     /// See [`Party::handle_computed`].
     Computed(TaskOutput),
+    /// Whether the disk may still have snapshots that the party has deleted. A backup that copies them needs their keys.
+    DeferredSnapshots(bool),
 }
 
 impl Party {
@@ -40,6 +42,9 @@ impl Party {
             PartyEvent::Written(id, outcome) => self.handle_written(now, id, outcome),
             PartyEvent::Read(name, result) => self.handle_read(now, name, result),
             PartyEvent::Computed(output) => self.handle_computed(now, output),
+            PartyEvent::DeferredSnapshots(has_snapshots) => {
+                self.components.runs.migration.has_deferred_snapshots = has_snapshots
+            }
         }
     }
 }

@@ -57,6 +57,8 @@ pub(crate) enum ResultEvent {
     SharesLoaded(PlanDigest),
     /// [`Results::load_shares`] may return other shares than before.
     SharesChanged(PlanDigest),
+    /// The party has written its file.
+    Written(PlanDigest),
     /// The result is settled.
     Settled(PlanDigest),
     /// The party has no file, although it had one or a peer calls the result final.
@@ -356,6 +358,7 @@ impl Results {
         }
         self.queue.set_stored(plan, self.files.is_confirmed(plan));
         self.changed_plans.insert(plan);
+        (self.events).extend(is_durable.then_some(ResultEvent::Written(plan)));
         true
     }
 

@@ -214,6 +214,11 @@ impl Runs {
                 self.start_recomputation(resources, plan);
                 return None;
             }
+            ResultEvent::Written(plan) => {
+                let id = self.find_owner(resources, plan)?;
+                resources.directory.record_result_write(context.now, &id);
+                return None;
+            }
             ResultEvent::Settled(plan) => {
                 let was_recomputed = self.recomputed_plans.remove(&plan);
                 if !self.is_result_final(resources, plan) {

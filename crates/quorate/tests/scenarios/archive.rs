@@ -1,7 +1,7 @@
 //! Ended jobs lose their inputs and registers, and keep their results, receipts and status.
 
 mod cancelled_series;
-mod hot_backups;
+pub(crate) mod hot_backups;
 mod input_deletion;
 
 use std::collections::BTreeMap;

@@ -1,5 +1,6 @@
 //! Jobs that a release left unfinished complete on this code. See `fixtures/README.md`.
 
+mod hot_backups;
 mod results;
 mod scarce_snapshots;
 

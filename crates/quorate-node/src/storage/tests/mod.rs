@@ -1,6 +1,7 @@
 //! Tests of the storage on real files.
 
 mod blobs;
+mod converted_snapshots;
 mod epochs;
 mod health;
 mod new_stores;

@@ -75,6 +75,8 @@ enum Step {
 pub(crate) struct Migration {
     conversions: BTreeMap<PlanDigest, (Conversion, Step)>,
     retained_keys: RetainedKeys,
+    /// See [`crate::party::PartyEvent::DeferredSnapshots`].
+    pub has_deferred_snapshots: bool,
     next_key_check_at: Timestamp,
     uploads: Uploads,
 }
@@ -140,7 +142,7 @@ impl Migration {
         (directory, engine): (&mut Directory, &Engine),
         content: &mut Content,
     ) {
-        if context.now >= self.next_key_check_at {
+        if context.now >= self.next_key_check_at && !self.has_deferred_snapshots {
             self.next_key_check_at = context.now + FULL_ANNOUNCEMENT_INTERVAL;
             self.retained_keys
                 .delete_unused_keys(context, (directory, engine));

@@ -27,6 +27,13 @@ fn is_unconverted(engine: &Engine, plan: PlanDigest) -> bool {
     engine.get_result_compiler_version(plan) == Some(COMPILER_VERSION)
 }
 
+/// A converted snapshot has no summary if its deletion was deferred, or if it is from a backup with a later log.
+fn may_need_keys(engine: &Engine, plan: PlanDigest) -> bool {
+    engine.may_have_snapshot(plan)
+        && (engine.get_result_compiler_version(plan))
+            .is_none_or(|version| version == COMPILER_VERSION)
+}
+
 #[derive(Default)]
 pub(super) struct RetainedKeys {
     /// By key epoch, the decision and the keys once they are opened.
@@ -51,11 +58,11 @@ impl RetainedKeys {
             ))
         }));
         let plans = Vec::from_iter(stored.blobs.iter().filter_map(|name| match *name {
-            BlobName::Checkpoint(plan) if is_unconverted(engine, plan) => Some(plan),
+            BlobName::Checkpoint(plan) if may_need_keys(engine, plan) => Some(plan),
             _ => None,
         }));
         let mut new_records = Vec::new();
-        if !plans.is_empty() {
+        if plans.iter().any(|&plan| is_unconverted(engine, plan)) {
             for (epoch, value) in directory.iter_key_decisions() {
                 if epochs.insert(epoch, (value.clone(), None)).is_none() {
                     new_records.push((encode_key(epoch), Some(value.clone())));
@@ -82,7 +89,7 @@ impl RetainedKeys {
         context: &mut Context,
         (directory, engine): (&Directory, &Engine),
     ) {
-        while (self.plans.pop_if(|plan| !is_unconverted(engine, *plan))).is_some() {}
+        while (self.plans.pop_if(|plan| !may_need_keys(engine, *plan))).is_some() {}
         let mut unused = BTreeSet::from_iter(self.epochs.keys().copied());
         if !self.plans.is_empty() {
             unused.retain(|_| directory.is_synced());

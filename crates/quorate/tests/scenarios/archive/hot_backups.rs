@@ -1,7 +1,11 @@
 //! Backups of running parties that begin after the release of a result, and end after the archiving of its job.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use quorate_client::ExportOptions;
-use quorate_component::storage::{ACCEPTED_LOSS_KEY, BlobName, UNCHECKED_FILES_KEY};
+use quorate_component::storage::{ACCEPTED_LOSS_KEY, BlobName, RecordKey, UNCHECKED_FILES_KEY};
+use quorate_protocol::message::{DirectoryMessage, Message};
 
 use super::INPUT_DELETION_SECONDS;
 use crate::amendments::{REPORTS, choose_parameters, create_series, format_rows, submit_inputs};
@@ -9,7 +13,7 @@ use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 
 /// The entries of the data directory.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Entry {
+pub(crate) enum Entry {
     Checkpoints,
     Content,
     Log,
@@ -24,15 +28,30 @@ fn get_entry(name: &BlobName) -> Entry {
     }
 }
 
+type DiskCopy = (BTreeMap<BlobName, Bytes>, BTreeMap<RecordKey, Bytes>);
+
+pub(crate) fn copy_disks(cluster: &Cluster) -> Vec<DiskCopy> {
+    Vec::from_iter(
+        (cluster.lock_world().nodes.iter())
+            .map(|node| (node.blobs.clone(), node.stored.records.clone())),
+    )
+}
+
 /// All parties copy `early_entries` before the archiving and the others after it, restore them, and accept the loss.
 async fn back_up_and_restore(cluster: &Cluster, early_entries: &[Entry]) {
     sleep_seconds(1).await;
-    let early_copies = Vec::from_iter(
-        (cluster.lock_world().nodes.iter())
-            .map(|node| (node.blobs.clone(), node.stored.records.clone())),
-    );
+    let early_copies = copy_disks(cluster);
     sleep_seconds(INPUT_DELETION_SECONDS).await;
     assert!(!cluster.count_archived_jobs().contains(&0));
+    restore_backups(cluster, early_copies, early_entries).await;
+}
+
+/// All parties restore `early_entries` from `early_copies`, keep the others, and accept the loss.
+pub(crate) async fn restore_backups(
+    cluster: &Cluster,
+    early_copies: Vec<DiskCopy>,
+    early_entries: &[Entry],
+) {
     cluster.stop_parties(0..4);
     for (index, (mut blobs, records)) in early_copies.into_iter().enumerate() {
         let node = &mut cluster.lock_world().nodes[index];
@@ -84,6 +103,50 @@ async fn a_result_survives_backups_in_any_order() {
         let early = entries.filter_map(|(index, entry)| (mask >> index & 1 == 1).then_some(entry));
         check_backups(is_dealt, &Vec::from_iter(early)).await;
     }
+}
+
+/// The backups begin 50 s after the release, before any party has written its file, and take `duration_seconds`.
+async fn check_late_file(is_dealt: bool, early_entries: &[Entry], duration_seconds: u64) {
+    let parameters = choose_parameters(is_dealt);
+    let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    let is_about_files = |_, _, message: &Message| {
+        matches!(message, Message::Directory(DirectoryMessage::Results(_)))
+    };
+    let release_result = async {
+        cluster.submit_inputs(&job, 0..4, 1).await;
+        assert_eq!(cluster.wait_for_total(&job).await, 4);
+        sleep_seconds(50).await;
+    };
+    cluster.run_with_drops(is_about_files, release_result).await;
+    let count_files = || cluster.count_selected_blobs(|name| matches!(name, BlobName::Result(_)));
+    assert_eq!(count_files(), [0; 4]);
+    let early_copies = copy_disks(cluster);
+    sleep_seconds(duration_seconds).await;
+    assert_eq!(count_files(), [1; 4]);
+    restore_backups(cluster, early_copies, early_entries).await;
+    if let Err(error) = cluster.wait_for_result(&job).await {
+        panic!("{error}: is_dealt={is_dealt}, early_entries={early_entries:?}");
+    }
+    assert_eq!(cluster.wait_for_total(&job).await, 4);
+    sleep_seconds(INPUT_DELETION_SECONDS).await;
+    assert_eq!(cluster.count_archived_jobs(), [1; 4]);
+    cluster.stop_parties(0..4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_with_a_late_file_survives_backups_that_are_shorter_than_the_archive_delay() {
+    for is_dealt in [false, true] {
+        check_late_file(is_dealt, &[Entry::Results], 59).await;
+        check_late_file(is_dealt, &[Entry::Results, Entry::Checkpoints], 59).await;
+    }
+}
+
+/// A known issue: no single path has the result from its release on.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its result is lost")]
+async fn a_result_with_a_late_file_survives_backups_of_any_duration() {
+    check_late_file(false, &[Entry::Results], INPUT_DELETION_SECONDS).await;
 }
 
 #[tokio::test(start_paused = true)]
