@@ -38,6 +38,7 @@ mod schedule;
 mod script;
 mod simulation;
 mod slow_reads;
+mod slow_uplinks;
 mod status_reads;
 mod stored_blobs;
 mod workload;

@@ -46,7 +46,7 @@ use quorate_circuit::stage::InputId;
 use quorate_component::storage::{BlobName, StoredState};
 use quorate_evaluation::dealing::SegmentId;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{BankSet, Digest, PartySet, PlanDigest};
+use quorate_types::ids::{BankSet, Digest, JobDigest, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -94,6 +94,8 @@ pub struct Engine {
     abandoned_plans: BTreeSet<PlanDigest>,
     /// See [`Self::count_rejoining_jobs`].
     rejoining_plans: Option<BTreeSet<PlanDigest>>,
+    /// The other jobs that count there: those that the peers had not begun when this party started.
+    rejoining_jobs: BTreeSet<JobDigest>,
 }
 
 impl Engine {
@@ -115,6 +117,7 @@ impl Engine {
             stored_jobs: StoredJobs::new(stored),
             abandoned_plans: list_abandoned_plans(stored).collect(),
             rejoining_plans: None,
+            rejoining_jobs: BTreeSet::new(),
         }
     }
 

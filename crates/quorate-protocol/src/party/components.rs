@@ -295,13 +295,13 @@ impl Components {
         );
         self.apply_retention(context);
         self.runs.advance_backlog(context, &mut self.resources);
-        if self.resources.directory.is_synced() {
-            self.resources.engine.update_rejoining_jobs(context);
-        }
         self.runs.advance_preparations(context, &mut self.resources);
         self.process_events(context);
         self.advance_handovers(context);
         self.resources.engine.handle_tick(context);
+        if self.resources.directory.is_synced() {
+            self.resources.engine.update_rejoining_jobs(context);
+        }
     }
 
     /// Lets all components but the engine repeat what `peer` may have missed.

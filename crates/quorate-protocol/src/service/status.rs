@@ -193,8 +193,7 @@ pub(super) fn get_party_status(
         complete_age: (runs.find_complete_age(context, resources))
             .filter(|_| !host.has_predecessor && rejoining_job_count == Some(0)),
         missing_old_party_count: runs.missing_old_party_count,
-        recovering_job_count: resources.engine.open_jobs.count_recovering_jobs(context)
-            + rejoining_job_count.unwrap_or(0),
+        recovering_job_count: resources.engine.count_recovering_jobs(context),
         started_parties: directory.get_registers().get_started_parties(),
         has_history: directory.get_registers().has_history(),
         disk_error: host.disk_error.clone(),

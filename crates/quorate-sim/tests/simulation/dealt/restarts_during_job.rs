@@ -8,9 +8,10 @@ use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{JobScript, Simulation};
 use quorate_types::ids::{BankSet, PartyId};
+use rayon::prelude::*;
 
-use crate::common::{TestResult, select_parties, start_cluster};
-use crate::dealt::{TIMEOUT, build_config};
+use crate::common::{TestResult, assert_slowdowns, select_parties, start_cluster};
+use crate::dealt::{TIMEOUT, build_config, build_open_job, find_maximum};
 
 const MAX_RESTART_COUNT: usize = 24;
 const DOWNTIME: Duration = Duration::from_millis(500);
@@ -156,4 +157,58 @@ fn a_job_that_has_started_and_is_queued_again_does_not_delay_readiness() -> Test
         "the party became ready only at result_count={result_count}"
     );
     Ok(())
+}
+
+/// Party 6 returns at several times around the deadline, while party 0 is down. Once it is ready, party 1 stops.
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_restarts_around_the_deadline_is_ready_only_once_it_can_compute() {
+    const DEADLINE: Duration = Duration::from_secs(6);
+    let count_discards = |lead_ms: u64| -> TestResult<u64> {
+        let mut simulation = start_cluster(build_config(7), 0)?;
+        simulation.start_job(build_open_job(DEADLINE));
+        simulation.run_for(DEADLINE - Duration::from_millis(lead_ms) - DOWNTIME);
+        simulation.start_fault(FaultKind::Kill, select_parties([0]));
+        let outage = simulation.start_fault(FaultKind::Kill, select_parties([6]));
+        simulation.run_for(DOWNTIME);
+        simulation.end_fault(outage);
+        simulation.run_until("the party is ready", TIMEOUT, |simulation| {
+            is_ready(simulation, PartyId(6))
+        })?;
+        simulation.start_fault(FaultKind::Kill, select_parties([1]));
+        simulation.run_until("the result arrives", TIMEOUT, |simulation| {
+            simulation.count_results() > 0
+        })?;
+        Ok(find_maximum(&simulation, |statistics| {
+            statistics.randomness_discard_count
+        }))
+    };
+    let discard_counts: Vec<_> = ([0, 200, 400, 600, 800].into_par_iter())
+        .map(|lead_ms| count_discards(lead_ms).expect("the job finishes"))
+        .collect();
+    assert_eq!(discard_counts, [0; 5]);
+}
+
+/// Each stop follows the previous party's sync, before that party has its dealings again, so it costs an epoch.
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "late jobs")]
+fn a_job_continues_while_restarts_do_not_wait_for_readiness() {
+    let paced = RollingRestart {
+        party_count: 7,
+        algorithm: TopKAlgorithm::FilterFirst,
+        down_count: 2,
+        may_continue: is_ready,
+        delay: Duration::ZERO,
+    };
+    paced.assert_bounded_delay();
+    let unpaced = RollingRestart {
+        may_continue: |simulation, party| {
+            (simulation.get_statistics(party)).is_some_and(|statistics| statistics.is_ready)
+        },
+        ..paced
+    };
+    let [no_fault_time, job_time] = [0, MAX_RESTART_COUNT]
+        .map(|count| unpaced.measure_job_time(count).expect("the job finishes"));
+    assert_slowdowns(&[job_time.div_duration_f64(no_fault_time)], 13.0);
 }

@@ -10,7 +10,9 @@ use quorate_types::ids::BankSet;
 use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
-use crate::dealt::{PARTY_COUNT, TIMEOUT, build_config, expect_results, find_maximum};
+use crate::dealt::{
+    PARTY_COUNT, TIMEOUT, build_config, count_epoch_changes, expect_results, find_maximum,
+};
 
 const DEADLINE: Duration = Duration::from_secs(8);
 
@@ -158,4 +160,28 @@ fn slow_dealers_are_replaced_although_as_many_parties_wait_for_them() {
         is_timely(FaultKind::SlowUplink),
         "the job waits for the slow dealers"
     );
+}
+
+/// The uplinks of parties 7 to 9 are slow toward 4 to 6 from the start, and toward all shortly before the deadline.
+/// Parties 0 to 3 and the slow ones are then a quorum that holds the earlier dealings of all stages.
+#[test]
+#[ignore = "second tier"]
+fn earlier_dealings_of_slow_dealers_cost_only_one_epoch() {
+    let count_epochs = |seed| -> TestResult<u64> {
+        let mut simulation = start_cluster(build_config(10), seed)?;
+        let start_time = simulation.get_time();
+        simulation.limit_uplinks(select_parties(7..10), select_parties(4..7));
+        let mut job = build_job(TopKAlgorithm::FilterFirst);
+        job.shape.counterparty_count = 20_000;
+        simulation.start_job(job);
+        simulation.run_for(DEADLINE - Duration::from_secs(4));
+        simulation.start_fault(FaultKind::SlowUplink, select_parties(7..10));
+        measure_job_time(&mut simulation, start_time)?;
+        Ok(count_epoch_changes(&simulation))
+    };
+    let epoch_counts: Vec<_> = (0..4)
+        .into_par_iter()
+        .map(|seed| count_epochs(seed).expect("the job finishes"))
+        .collect();
+    assert_eq!(epoch_counts, [1; 4]);
 }

@@ -102,6 +102,15 @@ impl Claims {
         Some(self.get_claim(id)?.dealers)
     }
 
+    /// Returns the dealers in the claims of `attempt`, under any continuity value.
+    pub(super) fn collect_dealers(&self, attempt: Attempt) -> PartySet {
+        (self.decided.values())
+            .filter(|(claim, _)| claim.attempt == attempt)
+            .fold(PartySet::default(), |dealers, (claim, _)| {
+                dealers | claim.dealers
+            })
+    }
+
     /// Returns whether `attempt` or a later epoch can consume the segment `id`.
     pub(super) fn is_usable(&self, attempt: Attempt, id: SegmentId) -> bool {
         let is_own = |claim: Claim| claim.attempt >= attempt;
@@ -131,7 +140,7 @@ impl Claims {
         if self.decided.insert(key, (claim, continuity)).is_some() {
             return None;
         }
-        tracing::debug!(job = ?self.job, stage_index, generation, attempt = claim.attempt.0, "segment claimed");
+        tracing::debug!(job = ?self.job, stage_index, generation, attempt = claim.attempt.0, dealers = ?claim.dealers, "segment claimed");
         let id = self.build_segment_id(stage_index, generation, claim.demand)?;
         (continuity == id.continuity).then_some((id, claim.dealers))
     }

@@ -15,6 +15,7 @@ use quorate_types::time::Timestamp;
 
 use super::entry::{Entry, Part};
 use super::{PoolBody, PoolOutput, PoolState};
+use crate::engine::attempt::Attempt;
 use crate::engine::context::{Action, Context};
 use crate::engine::resources::JobContext;
 
@@ -30,6 +31,8 @@ pub(super) struct Requests {
     seen_peers: PartySet,
     /// Whether the statistics count the segment as incomplete.
     is_counted: bool,
+    /// Whether the segment was claimed when its dealers were last queried for a suspected loss.
+    was_claimed_at_query: Option<bool>,
 }
 
 impl Requests {
@@ -60,6 +63,12 @@ impl CorrectionExchange {
         context: &mut Context,
         (id, dealers): (SegmentId, PartySet),
     ) {
+        let parameters = pool.keys.parameters;
+        if let Some(count) = &mut pool.unhealthy_count
+            && id.list_dealer_counts(parameters).len() > 1
+        {
+            *count = (parameters.party_count - dealers.len()).max(*count);
+        }
         let Some(entry) = pool.entries.get_mut(&id) else {
             return;
         };
@@ -68,7 +77,7 @@ impl CorrectionExchange {
         }
         let part_count = entry.parts.len();
         if part_count > 1 {
-            let omitted = PartySet::with_all(pool.keys.parameters.party_count) - dealers;
+            let omitted = PartySet::with_all(parameters.party_count) - dealers;
             let is_late = |&dealer: &PartyId| entry.selection.is_dealer_late(dealer);
             pool.late_dealers = omitted.iter().filter(is_late).collect();
         }
@@ -215,6 +224,13 @@ impl CorrectionExchange {
             // A party that has just started finds its peers one after another.
             let new_peers = context.responsive_peers - timer.seen_peers;
             timer.seen_peers = timer.seen_peers | new_peers;
+            // A restart loses the corrections of all segments, and a party that was past the base of an epoch has
+            // dropped the first ones for it. Any other dealing postpones `is_overdue`.
+            pool.has_lost_corrections |= is_missed;
+            let is_claimed = entry.dealers.is_some();
+            let is_loss_suspected = (pool.has_lost_corrections
+                || (is_claimed && pool.consumer.attempt > Attempt::default()))
+                && timer.was_claimed_at_query.replace(is_claimed) != Some(is_claimed);
             for (id, dealers) in missing {
                 let part = &mut entry.parts[id.index];
                 let dropped_dealers = std::mem::take(&mut part.dropped_dealers) & dealers;
@@ -223,7 +239,7 @@ impl CorrectionExchange {
                 }
                 let queried_dealers = (dealers - dropped_dealers)
                     & match is_new {
-                        _ if is_overdue => dealers,
+                        _ if is_overdue || is_loss_suspected => dealers,
                         true if now - timer.received_at >= timeout => dealers,
                         true => PartySet::default(),
                         false => new_peers,
@@ -361,18 +377,30 @@ pub(super) fn answer_query(
 }
 
 /// Asks for the correction that `dealer` has sent before its answer to a query, unless it has arrived.
+/// A restart loses the later parts too, and a claim may use them before this party activates them.
 pub(super) fn request_sent_correction(
     pool: &mut PoolState,
     context: &mut JobContext,
     dealer: PartyId,
     id: PartId,
 ) {
-    let part = (pool.entries.get_mut(&id.segment)).and_then(|entry| entry.parts.get_mut(id.index));
-    if let Some(part) = part.filter(|part| part.queried_dealers.contains(dealer)) {
+    let entry = pool.entries.get(&id.segment);
+    let Some(parts @ [first, ..]) = entry.and_then(|entry| entry.parts.get(id.index..)) else {
+        return;
+    };
+    if !first.queried_dealers.contains(dealer) {
+        return;
+    }
+    let is_lost = !first.received_dealers.contains(dealer);
+    let part_count = if is_lost { parts.len() } else { 1 };
+    pool.has_lost_corrections |= is_lost;
+    for index in id.index..id.index + part_count {
+        let part = &mut pool.insert_entry(id.segment).parts[index];
         // The answers to repeated queries arrive together.
         part.queried_dealers = part.queried_dealers.without_party(dealer);
         let dealers = PartySet::from_iter([dealer]) - part.received_dealers;
-        send_request(pool, context, dealers, PoolBody::RequestCorrection(id));
+        let request = PoolBody::RequestCorrection(id.segment.get_part(index));
+        send_request(pool, context, dealers, request);
     }
 }
 
@@ -563,6 +591,57 @@ mod tests {
                 panic!("expected exactly one request");
             };
             assert_eq!(dealers, receivers);
+        });
+    }
+
+    #[test]
+    fn a_lost_correction_is_requested_with_its_later_parts() {
+        run_pool_test(|pool, context| {
+            let parts = &mut pool.insert_entry(SEGMENT).parts;
+            parts.push(Part::default());
+            parts[0].received_dealers = PartySet::default();
+            parts[0].queried_dealers = context.peers;
+            request_sent_correction(pool, context, PartyId(3), SEGMENT.get_part(0));
+            let read_index = |(_, body): (_, PoolBody)| match body {
+                PoolBody::RequestCorrection(id) => Some(id.index),
+                _ => None,
+            };
+            let indices = Vec::from_iter(take_messages(context).into_iter().map(read_index));
+            assert_eq!(indices, [Some(0), Some(1)]);
+        });
+    }
+
+    /// Returns the number of queries in two ticks, while corrections of other dealers have just arrived.
+    fn count_queries(pool: &mut PoolState, context: &mut JobContext) -> usize {
+        let entry = pool.insert_entry(SEGMENT);
+        entry.requests.received_at = context.now;
+        entry.parts[0].received_dealers = PartySet::with_all(2);
+        entry.parts[0].corrections.insert(PartyId(1), Bytes::new());
+        for _ in 0..2 {
+            CorrectionExchange::default().request_corrections(pool, context);
+        }
+        let is_query = |(_, body): &&(_, PoolBody)| matches!(body, PoolBody::QueryCorrection(_));
+        take_messages(context).iter().filter(is_query).count()
+    }
+
+    #[test]
+    fn a_known_loss_causes_a_query_without_a_timeout() {
+        run_pool_test(|pool, context| {
+            assert_eq!(count_queries(pool, context), 0);
+            pool.insert_entry(SEGMENT).parts[0].queried_dealers = context.peers;
+            request_sent_correction(pool, context, PartyId(3), SEGMENT.get_part(0));
+            assert_eq!(count_queries(pool, context), 1);
+        });
+    }
+
+    #[test]
+    fn a_claim_of_a_later_epoch_causes_a_query_without_a_timeout() {
+        run_pool_test(|pool, context| {
+            pool.insert_entry(SEGMENT)
+                .set_dealers(PartySet::with_all(3));
+            assert_eq!(count_queries(pool, context), 0);
+            pool.consumer.attempt = Attempt(1);
+            assert_eq!(count_queries(pool, context), 1);
         });
     }
 

@@ -171,7 +171,7 @@ pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) 
             None if !context.is_quorum(context.peer_view.healthy_parties) => pool.late_dealers,
             None => pool.late_dealers | (dealers - context.peer_view.healthy_parties),
         };
-    let healthy_count = context.parameters.party_count - pool.unhealthy_count;
+    let healthy_count = context.parameters.party_count - pool.unhealthy_count.unwrap_or(0);
     let max_dealer_count =
         (context.parameters.party_count - pool.late_dealers.len()).min(healthy_count);
     for entry in (pool.entries.values_mut()).filter(|entry| is_extensible(entry)) {
@@ -249,6 +249,7 @@ impl DealerSelector {
         let preferred_dealers = find_preferred_dealers(context, consumer);
         let candidates = context.get_responsive_parties();
         let members = consumer.members & context.responsive_peers;
+        let healthy_count = context.parameters.party_count - pool.unhealthy_count.unwrap_or(0);
         let mut announcements = Vec::new();
         for (&id, entry) in &mut pool.entries {
             let is_claimable = pool.window.is_claimable(id);
@@ -306,7 +307,17 @@ impl DealerSelector {
                 }
                 continue;
             };
-            if !consumer.may_claim {
+            // Earlier dealings of slow dealers can have a quorum of holders that includes those dealers.
+            let part_count = entry.count_needed_parts(healthy_count);
+            let awaits_further_parts = entry.count_needed_parts(dealers.len()) < part_count
+                && holders.len() < holdings.len()
+                && now - pool.active_at < context.engine.health.get_timeout(SPARE_HOLDER_TIMEOUT)
+                && (select_part(&holdings, part_count - 1))
+                    .choose_dealers(candidates, entry.parts[part_count - 1].dealer_count, rule)
+                    .holders
+                    .len()
+                    < quorum_size;
+            if !consumer.may_claim || awaits_further_parts {
                 continue;
             }
             let selection = &mut entry.selection;

@@ -252,10 +252,32 @@ impl SegmentPool {
 
     /// Returns whether a segment that the attempt has claimed for the current or a later stage lacks a correction.
     pub(crate) fn lacks_claimed_corrections(&self) -> bool {
+        !self.find_missing_dealers().is_empty()
+    }
+
+    /// Returns the dealers of the claimed corrections that a restarted party lacks. Until it has selected its
+    /// segments, it lacks all. An open job that is not admitted awaits none, because nothing requests or replaces them.
+    pub(crate) fn find_awaited_dealers(&self) -> PartySet {
+        let state = &self.state;
+        let is_open = state.consumer.limit_bytes.is_some();
+        let awaits_forecasts =
+            is_open && self.lane_count.is_some() && !state.window.has_forecasts();
+        if awaits_forecasts || self.get_continuity().is_none() {
+            state.claims.collect_dealers(self.get_open_attempt())
+        } else if is_open && !self.is_admitted() {
+            PartySet::default()
+        } else {
+            self.find_missing_dealers()
+        }
+    }
+
+    fn find_missing_dealers(&self) -> PartySet {
         let state = &self.state;
         (state.list_own_claims(state.consumer.stage_index..MAX_STAGE_COUNT))
             .filter_map(|id| state.entries.get(&id))
-            .any(|entry| !entry.get_missing_dealers().is_empty())
+            .fold(PartySet::default(), |dealers, entry| {
+                dealers | entry.get_missing_dealers()
+            })
     }
 
     /// Returns whether `stage_index` has an exact forecast.
@@ -299,8 +321,8 @@ impl SegmentPool {
             }
         }
         if state.consumer.limit_bytes.is_none() && consumer.attempt != state.consumer.attempt {
-            state.unhealthy_count = context.parameters.party_count
-                - context.find_timely_parties(PartySet::default()).len();
+            let timely_count = context.find_timely_parties(PartySet::default()).len();
+            state.unhealthy_count = Some(context.parameters.party_count - timely_count);
         }
         (state.window).select_segments(&consumer, &state.claims, &state.entries);
         state.consumer = consumer;

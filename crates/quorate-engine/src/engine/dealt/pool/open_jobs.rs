@@ -31,10 +31,25 @@ impl OpenJobs {
         pools.map(|(_, pool)| pool.get_sizes_bytes().0).sum()
     }
 
-    /// Returns the number of open jobs whose claimed segments this party cannot obtain.
-    pub fn count_recovering_jobs(&self, context: &Context) -> usize {
-        let pools = self.pools.values();
-        (pools.filter(|(_, pool)| pool.open_epoch.is_recovering(context.party))).count()
+    /// Returns the open jobs whose claimed segments this party cannot obtain.
+    pub(crate) fn iter_recovering_jobs(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = JobDigest> {
+        let pools = self.pools.iter();
+        pools.filter_map(|(&job, (_, pool))| {
+            pool.open_epoch.is_recovering(context.party).then_some(job)
+        })
+    }
+
+    /// Returns the jobs that have a pool, with or without a plan.
+    pub(crate) fn iter_jobs(&self) -> impl Iterator<Item = JobDigest> {
+        self.pools.keys().chain(self.plans.keys()).copied()
+    }
+
+    /// Returns the pool of `job`, unless a plan has it.
+    pub(crate) fn get_pool(&self, job: JobDigest) -> Option<&SegmentPool> {
+        Some(&self.pools.get(&job)?.1)
     }
 
     /// Replaces the empty `pool` of the new `plan` with that of its job. Returns the job's digest.
@@ -75,7 +90,7 @@ impl OpenJobs {
     /// Gives `value` to future pools. Returns the jobs that have a pool already.
     pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> Vec<JobDigest> {
         self.continuity = Some(value);
-        Vec::from_iter(self.pools.keys().chain(self.plans.keys()).copied())
+        Vec::from_iter(self.iter_jobs())
     }
 
     /// Returns the attempt that `job`, which has no plan in the engine, will start in.

@@ -28,9 +28,12 @@ pub(super) struct PoolState {
     pub entries: BTreeMap<SegmentId, Entry>,
     /// The dealers that missed the last claim of a segment with several parts.
     pub late_dealers: PartySet,
-    /// The number of parties that were absent or slow when the due job last changed its epoch. Once the job
-    /// no longer waits for slow ones, nobody suspects them, but claims must still do without them.
-    pub unhealthy_count: usize,
+    /// The number of parties that were absent or slow when the due job last changed its epoch, or that a later claim
+    /// has omitted. Once the job no longer waits for slow ones, nobody suspects them, but claims must still do without them.
+    /// It is `None` before such a change.
+    pub unhealthy_count: Option<usize>,
+    /// Whether a correction of the job is known to be lost, as after a restart.
+    pub has_lost_corrections: bool,
     pub slow_dealer_backoff: SlowDealerBackoff,
     pub is_changed: bool,
     /// When dealing last made progress, here or at a peer.
@@ -47,7 +50,8 @@ impl PoolState {
             window: Window::default(),
             entries: BTreeMap::new(),
             late_dealers: PartySet::default(),
-            unhealthy_count: 0,
+            unhealthy_count: None,
+            has_lost_corrections: false,
             slow_dealer_backoff: SlowDealerBackoff::default(),
             is_changed: false,
             active_at: Timestamp::default(),
