@@ -8,7 +8,7 @@ use quorate_client::{InputReceipt, JobState, NetworkClient};
 use quorate_node::storage::{StorageConfig, read_records};
 use quorate_protocol::has_reshared_input;
 use quorate_sim::history::EventKind;
-use quorate_types::ids::{Digest, PartyId};
+use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::roster::Roster;
 
 use super::load::{CALL_TIMEOUT, CreatedJob};
@@ -29,21 +29,34 @@ pub fn inspect_copies(
     epochs.retain(|epoch| epoch.get_version() >= first_version);
     // An epoch is erased only after its successor has the input, so the oldest one is read first.
     epochs.reverse();
+    let signing_epoch = receipt.find_epoch(&chain).get_epoch();
     let (mut counts, mut has_erased_store) = (Vec::new(), false);
     for epoch in &epochs {
-        let mut holder_count = 0;
-        for party in epoch.get_parties().iter() {
-            let directory = find_store(run, epoch, party);
-            let is_holder =
-                (directory.as_ref()).is_none_or(|path| has_input(path, &receipt.record.bundle));
-            let is_erased = epoch.get_epoch() != chain.get_epoch()
-                && directory.is_some_and(|path| !path.join("records.log").exists());
-            // A fault is recorded before it damages the disk, and can start during those reads.
-            let is_damaged = is_disk_damaged(run, job, epoch, party);
-            holder_count += usize::from(is_holder || is_damaged);
-            has_erased_store |= is_erased && !is_damaged;
-        }
-        counts.push((holder_count, epoch.get_parameters().get_quorum_size()));
+        let stores = EpochStores {
+            run,
+            job,
+            epoch,
+            bundle: &receipt.record.bundle,
+        };
+        let (parties, quorum_size) = (
+            epoch.get_parties(),
+            epoch.get_parameters().get_quorum_size(),
+        );
+        // The receipt does not say which parties of another epoch hold the input.
+        let signers = match epoch.get_epoch() == signing_epoch {
+            true => receipt
+                .signatures
+                .0
+                .iter()
+                .map(|(party, _)| *party)
+                .collect(),
+            false => parties,
+        };
+        counts.push((
+            count_copies(&stores, parties, signers, quorum_size),
+            quorum_size,
+        ));
+        has_erased_store |= epoch.get_epoch() != chain.get_epoch() && stores.has_erased_store();
     }
     let Some((durable_count, quorum_size)) = (counts.into_iter())
         .max_by_key(|&(count, quorum_size)| count as isize - quorum_size as isize)
@@ -77,26 +90,164 @@ pub fn inspect_copies(
     });
 }
 
-/// Returns whether the disk of `party` in `epoch` was damaged during `job`.
-fn is_disk_damaged(run: &Run, job: &CreatedJob, epoch: &Roster, party: PartyId) -> bool {
-    let (cluster, member) = (&run.testbed.cluster, epoch.expect_party_member(party));
-    let damaged_parties = run.injector.find_damaged_parties(job.started_at);
-    (damaged_parties.iter()).any(|party| cluster.get_member(party) == member)
+/// What the disks of one epoch have of one input.
+trait InputStores {
+    /// Returns whether `party` has the files of the bundle.
+    fn has_bundle(&self, party: PartyId) -> bool;
+    /// Returns whether `party` has reshared shares of the input. It parses the whole record log.
+    fn has_reshared_shares(&self, party: PartyId) -> bool;
+    /// Returns the parties whose disks a fault has damaged during the job.
+    fn find_damaged_parties(&self) -> PartySet;
 }
 
-/// Returns the directory of the store of `party` in `epoch`.
-fn find_store(run: &Run, epoch: &Roster, party: PartyId) -> Option<PathBuf> {
-    let (cluster, member) = (&run.testbed.cluster, epoch.expect_party_member(party));
-    let mut config = StorageConfig::default();
-    config.data_directory =
-        (cluster.get_directory().join(epoch.get_name(member)?)).join(&config.data_directory);
-    Some(config.select_epoch(epoch).data_directory)
+/// Counts the `parties` that have the input or a damaged disk. Reshared shares count only if `quorum_size` needs them.
+fn count_copies(
+    stores: &impl InputStores,
+    parties: PartySet,
+    signers: PartySet,
+    quorum_size: usize,
+) -> usize {
+    let mut holders = stores.find_damaged_parties();
+    holders = holders
+        | parties
+            .iter()
+            .filter(|&party| stores.has_bundle(party))
+            .collect();
+    for party in (parties - holders).iter() {
+        if holders.len() < quorum_size && stores.has_reshared_shares(party) {
+            holders.insert(party);
+        }
+    }
+    // A fault is recorded before it damages the disk, and can start during those reads.
+    (holders | (stores.find_damaged_parties() & signers)).len()
 }
 
-/// Returns whether the store in `directory` has `bundle`, or its reshared shares.
-fn has_input(directory: &Path, bundle: &BundleId) -> bool {
-    let is_stored = |digest: Digest| directory.join("content").join(digest.to_string()).exists();
-    bundle.iter_content().all(|blob| is_stored(blob.digest))
-        || read_records(&directory.join("records.log"))
-            .is_ok_and(|records| has_reshared_input(&records, bundle.header.digest, is_stored))
+struct EpochStores<'a> {
+    run: &'a Run,
+    job: &'a CreatedJob,
+    epoch: &'a Roster,
+    bundle: &'a BundleId,
+}
+
+impl EpochStores<'_> {
+    /// Returns the directory of the store of `party`.
+    fn find_store(&self, party: PartyId) -> Option<PathBuf> {
+        let name = self.epoch.get_name(self.epoch.expect_party_member(party))?;
+        let mut config = StorageConfig::default();
+        config.data_directory =
+            (self.run.testbed.cluster.get_directory().join(name)).join(&config.data_directory);
+        Some(config.select_epoch(self.epoch).data_directory)
+    }
+
+    /// Returns whether an undamaged disk has no store of the epoch.
+    fn has_erased_store(&self) -> bool {
+        let is_erased = |&party: &PartyId| {
+            (self.find_store(party)).is_some_and(|path| !path.join("records.log").exists())
+        };
+        let erased_parties = PartySet::from_iter(self.epoch.get_parties().iter().filter(is_erased));
+        !(erased_parties - self.find_damaged_parties()).is_empty()
+    }
+}
+
+impl InputStores for EpochStores<'_> {
+    fn has_bundle(&self, party: PartyId) -> bool {
+        self.find_store(party).is_none_or(|directory| {
+            (self.bundle.iter_content()).all(|blob| has_blob(&directory, blob.digest))
+        })
+    }
+
+    fn has_reshared_shares(&self, party: PartyId) -> bool {
+        self.find_store(party).is_some_and(|directory| {
+            let is_stored = |digest| has_blob(&directory, digest);
+            read_records(&directory.join("records.log")).is_ok_and(|records| {
+                has_reshared_input(&records, self.bundle.header.digest, is_stored)
+            })
+        })
+    }
+
+    fn find_damaged_parties(&self) -> PartySet {
+        let damaged_parties = self.run.injector.find_damaged_parties(self.job.started_at);
+        let is_damaged = |&party: &PartyId| {
+            let member = self.epoch.expect_party_member(party);
+            (damaged_parties.iter())
+                .any(|party| self.run.testbed.cluster.get_member(party) == member)
+        };
+        self.epoch.get_parties().iter().filter(is_damaged).collect()
+    }
+}
+
+fn has_blob(directory: &Path, digest: Digest) -> bool {
+    directory.join("content").join(digest.to_string()).exists()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    const PARTY_COUNT: usize = 11;
+    const QUORUM_SIZE: usize = 7;
+
+    #[derive(Default)]
+    struct FakeStores {
+        bundle_holders: PartySet,
+        share_holders: PartySet,
+        /// The party whose disk is wiped just before its files are read.
+        wiped_party: Option<PartyId>,
+        is_wiped: Cell<bool>,
+        parsed_log_count: Cell<usize>,
+    }
+
+    impl InputStores for FakeStores {
+        fn has_bundle(&self, party: PartyId) -> bool {
+            let is_wiped = self.wiped_party == Some(party);
+            self.is_wiped.set(self.is_wiped.get() || is_wiped);
+            !is_wiped && self.bundle_holders.contains(party)
+        }
+
+        fn has_reshared_shares(&self, party: PartyId) -> bool {
+            self.parsed_log_count.set(self.parsed_log_count.get() + 1);
+            self.share_holders.contains(party)
+        }
+
+        fn find_damaged_parties(&self) -> PartySet {
+            PartySet::from_iter(self.wiped_party.filter(|_| self.is_wiped.get()))
+        }
+    }
+
+    impl FakeStores {
+        /// The first `QUORUM_SIZE` parties have signed.
+        fn count_copies(&self) -> usize {
+            let [parties, signers] = [PARTY_COUNT, QUORUM_SIZE].map(PartySet::with_all);
+            count_copies(self, parties, signers, QUORUM_SIZE)
+        }
+    }
+
+    #[test]
+    fn a_wipe_during_the_count_replaces_only_the_copy_of_a_signer() {
+        for (holder_count, wiped_index, expected_count) in [(7, 6, 7), (6, 0, 6), (6, 7, 6)] {
+            let stores = FakeStores {
+                bundle_holders: PartySet::with_all(holder_count),
+                wiped_party: Some(PartyId(wiped_index)),
+                ..FakeStores::default()
+            };
+            assert_eq!(stores.count_copies(), expected_count);
+        }
+    }
+
+    #[test]
+    fn record_logs_are_parsed_only_while_the_quorum_lacks_a_copy() {
+        for (bundle_count, share_count, expected_counts) in
+            [(7, 0, (7, 0)), (6, 0, (6, 5)), (0, 11, (7, 7))]
+        {
+            let stores = FakeStores {
+                bundle_holders: PartySet::with_all(bundle_count),
+                share_holders: PartySet::with_all(share_count),
+                ..FakeStores::default()
+            };
+            let counts = (stores.count_copies(), stores.parsed_log_count.get());
+            assert_eq!(counts, expected_counts);
+        }
+    }
 }
