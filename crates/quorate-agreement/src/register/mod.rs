@@ -368,6 +368,7 @@ impl Registers {
 
     /// Runs the timers.
     pub fn handle_tick(&mut self, context: &mut Context) {
+        self.writer.record_tick();
         self.resume_verification();
         self.finish_proven_reads(context);
         self.poll_sync_timer(context);

@@ -9,7 +9,7 @@ use quorate_component::storage::{
     ACCEPTED_LOSS_KEY, RecordKey, UNSYNCED_COPY_KEY, WriteError, WriteId,
 };
 use quorate_types::ids::PartyId;
-use quorate_types::time::Timestamp;
+use quorate_types::time::{TICK_INTERVAL, Timestamp};
 
 use super::Registers;
 use super::incarnation::{Incarnation, IncarnationVector};
@@ -41,7 +41,7 @@ pub(super) struct Writer {
     pending_write: Option<PendingWrite>,
     /// Whether the last write has failed.
     pub has_failed: bool,
-    /// How long it took.
+    /// How long it took while this process was running. A freeze says nothing about the disks.
     pub last_write_duration: Duration,
     retry_at: Timestamp,
     /// Until this time, votes are only recorded, so that they are evaluated and written as a batch.
@@ -55,7 +55,7 @@ pub(super) struct Writer {
 
 struct PendingWrite {
     id: WriteId,
-    started_at: Timestamp,
+    tick_count: u32,
     names: BTreeSet<RecordName>,
     votes: Vec<(RegisterKey, Vote)>,
     vector: Option<IncarnationVector>,
@@ -77,6 +77,13 @@ impl Writer {
 
     pub(crate) fn mark_vote_dirty(&mut self, key: RegisterKey) {
         self.mark_dirty(RecordName::Subject(Subject::Register(key)));
+    }
+
+    /// Adds one tick to the duration of the write in flight.
+    pub(crate) fn record_tick(&mut self) {
+        if let Some(write) = &mut self.pending_write {
+            write.tick_count = write.tick_count.saturating_add(1);
+        }
     }
 
     pub(crate) fn is_batch_due(&self, now: Timestamp) -> bool {
@@ -132,7 +139,7 @@ impl Registers {
             return false;
         };
         self.writer.has_failed = result.is_err();
-        self.writer.last_write_duration = context.now - write.started_at;
+        self.writer.last_write_duration = TICK_INTERVAL * write.tick_count;
         if let Err(error) = result {
             tracing::warn!(%error, "this party cannot vote until a register write succeeds");
             self.writer.dirty_records.append(&mut write.names);
@@ -184,7 +191,7 @@ impl Registers {
         let is_cast = |vote: &Vote| self.is_synced() && *vote != Vote::default();
         self.writer.pending_write = Some(PendingWrite {
             id: context.outbox.write_records(records),
-            started_at: context.now,
+            tick_count: 0,
             votes: votes.filter(|(_, vote)| is_cast(vote)).collect(),
             vector: names
                 .contains(&RecordName::Incarnations)

@@ -1,5 +1,8 @@
 //! A bare quorum in which every disk is slow.
 
+use quorate_component::peers::timeouts::BALLOT_TIMEOUT;
+use quorate_types::ids::PartySet;
+
 use crate::register::testing::{Cluster, HOP_MS, INPUT, OTHER_INPUT};
 
 #[test]
@@ -23,4 +26,18 @@ fn slow_disks_do_not_preempt_the_owner_of_a_ballot() {
             );
         }
     }
+}
+
+#[test]
+fn a_freeze_during_a_write_does_not_delay_a_ballot() {
+    let mut cluster = Cluster::start_cluster(4, 1);
+    // The others wait for this endorsement until their ballot timers expire.
+    cluster.nodes[3].vote_cut_links = PartySet::with_all(4);
+    cluster.propose_value(0..2, 0, INPUT);
+    cluster.propose_value([2], 0, OTHER_INPUT);
+    // No party gets an event during this time.
+    cluster.now_ms += 7000;
+    let time_ms = cluster.wait_for_decision(0);
+    let max_time_ms = 2 * BALLOT_TIMEOUT.as_millis() as u64 + 8 * HOP_MS;
+    assert!(time_ms <= max_time_ms, "{time_ms} ms after the freeze");
 }
