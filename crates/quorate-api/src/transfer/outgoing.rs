@@ -207,6 +207,11 @@ impl Outgoing {
         copy.map_or(0, |copy| copy.sent_bytes - copy.confirmed_bytes)
     }
 
+    /// Returns when the copy for `party` started, if it has unconfirmed bytes.
+    pub(super) fn get_backlog_start(&self, party: PartyId) -> Option<Timestamp> {
+        (self.get_unconfirmed_bytes(party) > 0).then(|| self.copies[party.to_index()].started_at)
+    }
+
     /// Returns the confirmed fraction of what has to cross the sender's link.
     pub(super) fn get_progress(&self) -> f64 {
         let sizes = self.copies.iter().map(|copy| copy.confirmed_bytes);

@@ -477,11 +477,16 @@ impl RouteSelector {
             |party| iter_unfinished().any(|transfer| transfer.get_unconfirmed_bytes(party) > 0);
         match &mut self.mode {
             Mode::Direct { expires_at } => {
-                // A backlog toward a minority is due to their links.
-                let backlogged = candidates.iter().filter(|&&party| is_backlogged(party));
-                if 2 * backlogged.count() <= candidates.len() {
-                    *expires_at = (now + DIRECT_TOLERANCE).max(*expires_at);
-                }
+                // A backlog toward a minority is due to their links. It counts from its oldest copy, because
+                // small bundles that overlap keep bytes in flight on a link of any rate.
+                let find_backlog_start = |&party| {
+                    (iter_unfinished().filter_map(|transfer| transfer.get_backlog_start(party)))
+                        .fold(now, Timestamp::min)
+                };
+                let mut start_times = Vec::from_iter(candidates.iter().map(find_backlog_start));
+                start_times.sort_unstable();
+                let started_at = *start_times.get(candidates.len() / 2).unwrap_or(&now);
+                *expires_at = (started_at + DIRECT_TOLERANCE).max(*expires_at);
                 let is_expired = now > *expires_at + self.excess_delay;
                 if is_expired {
                     self.fast_copy_mbit = 2 * MIN_DIRECT_MBIT;

@@ -129,3 +129,48 @@ fn an_unmeasured_forwarder_gets_more_time_on_a_congested_link() {
     });
     assert_eq!(outcomes, [false, true]);
 }
+
+/// Starts a small bundle every 200 ms, and returns when the route ceases to be direct. All parties confirm the bundle
+/// with `index` at the time `get_confirmation_ms(index)`.
+fn find_direct_end_ms(get_confirmation_ms: impl Fn(u64) -> u64) -> Option<u64> {
+    let parties = PartySet::with_all(7);
+    let candidates = Vec::from_iter(parties.iter());
+    let (mut selector, mut transfers) = (RouteSelector::new(START), Vec::new());
+    let status = TransferStatus {
+        received_bytes: 4,
+        ..TransferStatus::default()
+    };
+    (0..10_000).step_by(20).find(|&time_ms| {
+        let now = START + Duration::from_millis(time_ms);
+        if time_ms % 200 == 0 {
+            let id = TransferId {
+                attempt: 0,
+                header: Digest::from_value("test", &time_ms),
+                bank: BankId(0),
+                job: "job".parse().unwrap(),
+            };
+            let payloads = vec![Bytes::from_static(b"data")];
+            let mut transfer = Outgoing::new(id, None, payloads, parties, parties.len(), time_ms);
+            for party in parties.iter() {
+                transfer.take_range(now, party, |_| 4).unwrap();
+            }
+            transfers.push(transfer);
+        }
+        for (index, transfer) in (0..).zip(&mut transfers) {
+            for party in parties
+                .iter()
+                .filter(|_| time_ms == get_confirmation_ms(index))
+            {
+                transfer.apply_status(now, party, &status);
+            }
+        }
+        selector.select_route(now, &transfers, &candidates, true) != Route::Direct
+    })
+}
+
+#[test]
+fn overlapping_small_bundles_end_direct_copies_only_if_their_delay_grows() {
+    assert_eq!(find_direct_end_ms(|index| 200 * index + 300), None);
+    // The fifth bundle starts at 800 ms, and is the first to take over 1,200 ms.
+    assert_eq!(find_direct_end_ms(|index| 500 * index + 300), Some(2020));
+}
