@@ -366,13 +366,11 @@ impl Party {
             .is_err()
     }
 
-    /// Returns whether the responsive parties are a quorum without `reserving_peers`, and without this
+    /// Returns whether the responsive, near parties are a quorum without `reserving_peers`, and without this
     /// party if its link is reserved. Otherwise jobs need the reserved links.
     pub fn has_unreserved_quorum(&self, now: Timestamp, reserving_peers: PartySet) -> bool {
         let own_party = PartySet::from_iter(self.is_link_reserved(now).then_some(self.party));
-        let roster = self.components.resources.directory.get_roster();
-        let parties = self.router.get_present_peers(now) | PartySet::from_iter([self.party]);
-        (parties - reserving_peers - own_party).len() >= roster.get_parameters().get_quorum_size()
+        (self.router).has_near_quorum_without(now, reserving_peers | own_party)
     }
 
     /// Returns the version of the roster under which this party acts. Only its keys may connect.

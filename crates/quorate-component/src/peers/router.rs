@@ -207,6 +207,15 @@ impl Router {
         self.responsive_peers | self.view.recent_peers.iter().filter(is_present).collect()
     }
 
+    /// Returns whether the present parties are a quorum without `excluded_parties`, and without those that are distant
+    /// when these are counted too.
+    pub fn has_near_quorum_without(&self, now: Timestamp, excluded_parties: PartySet) -> bool {
+        let parties = self.get_present_peers(now) | PartySet::from_iter([self.party]);
+        let quorum_size = self.parameters.get_quorum_size();
+        let distant_peers = find_distant_peers(&self.get_view(0), parties, self.party, quorum_size);
+        (parties - excluded_parties - distant_peers).len() >= quorum_size
+    }
+
     /// Returns the links as of the last [`Self::update_routes`].
     pub fn get_view(&self, clock_error_seconds: i64) -> PeerView<'_> {
         PeerView {

@@ -294,6 +294,18 @@ fn a_distant_party_does_not_replace_a_near_one_that_reports_itself() {
 }
 
 #[test]
+fn a_distant_party_does_not_replace_a_near_one_that_reserves_its_link() {
+    let outcomes = [[100, 100], [100, 1000], [1000, 1000]].map(|[reserving_ms, other_ms]| {
+        let (mut routers, now) = run_routers(|_, _| true);
+        let times =
+            [0, reserving_ms, 100, other_ms].map(|time_ms| Some(Duration::from_millis(time_ms)));
+        routers[0].set_round_trip_times(&times);
+        routers[0].has_near_quorum_without(now, PartySet::from_iter([PartyId(1)]))
+    });
+    assert_eq!(outcomes, [true, false, true]);
+}
+
+#[test]
 fn peer_behind_a_growing_queue_stays_responsive_until_it_stops() {
     let (mut receiver, mut sender) = (create_router(0), create_router(1));
     let mut now = START;
