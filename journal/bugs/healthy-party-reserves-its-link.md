@@ -2,7 +2,7 @@
 
 **Found by** the project's fault run, `quorate-bench chaos --seed 880217`. A model isolated the causes from its debug logs.
 
-**How it showed.** Four parties had slow links, and a job of 0.97 s took 3.3 s. One of the seven others changed its upload route ten times in 5 s, twice to a party with a narrow link.
+**How it showed.** Four parties had slow links, and a job of 0.97 s took 3.3 s. One of the seven others changed its upload route 12 times in 5 s, twice to a party with a narrow link.
 For 2 s it got no piece, so every layer waited for a party with 360 ms of latency. The logs do not record a reservation, so that step is inferred.
 
 | cause | fix | test |

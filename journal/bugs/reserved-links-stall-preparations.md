@@ -60,4 +60,18 @@ All had 12 cores, and a release build with debug logs and without LTO. No result
 | `--seed 57721` | yes | no | 5.9 | 3 of P3 at 3.1 to 3.4 times, after a total restart, with stalled event loops and up to 64 due jobs and preparations at a party |
 | `--seed 14142 --change-parties` | yes | only during the references | 12 | 15 of P3, of up to 11 s, each within a few seconds of one of 12 changes |
 
-Why a hop takes 300 ms or more in those backlogs is not isolated. CPU time is the likely cause, and no simulated test shows it.
+A profile then showed that [the harness itself](input-with-six-copies.md) took up to 3 cores while parties were down. The next miss was [a needless reservation](healthy-party-reserves-its-link.md).
+These runs had 10 cores, debug logs, and a development build of the harness. No result was wrong.
+
+| options | fixed | parties' build | violations |
+| --- | --- | --- | --- |
+| `--seed 880217`, with a release build of the harness, and a build on the same cores | nothing | release | 3 of P3, after a total restart; two had a submission that competed with the closing |
+| `--seed 880217` | the harness | release | 1 of P3, from that reservation |
+| `--seed 57721` | the harness | release | none |
+| `--seed 16180` | all | development | none |
+| `--seed 880217` | all | development | 1 of P3 at 3.3 times, 6 s after an outage of all parties |
+
+The last one remains. All 30 jobs continue together after such an outage, and 11 parties then left 0.4 of the 10 cores idle. Half of the CPU time was the jobs' evaluation,
+and the median layer took 205 ms in place of 95 ms. No timer, sync or catch-up showed.
+`a_short_job_behind_a_backlog_on_shared_cores_takes_at_most_three_times_its_no_fault_time` is an expected failure that models the cores as one queue. With idle cores the same backlog delays nothing.
+No fix was built: running the short job first would delay the older ones, which must resume within 30 s.

@@ -37,6 +37,7 @@ mod returning_parties;
 mod rollback;
 mod seal_conditions;
 mod seeds;
+mod shared_cores;
 mod slow_uplink;
 mod stage_snapshots;
 mod status;
