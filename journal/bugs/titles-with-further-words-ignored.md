@@ -14,4 +14,4 @@
 
 **Cost.** A file whose `COB date` or `Business date` title is not the job's day needs `--column as_of=`, as one with such a column does.
 
-**Follow-up.** `EOD`, `(final)` and `ET` may follow the date too. A label after another one in the same row, as in `Currency: EUR, As of: ...`, stays unread, since it may be the date of a rate.
+**Follow-up.** `EOD`, `(final)` and `ET` may follow the date too.

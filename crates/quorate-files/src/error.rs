@@ -172,6 +172,16 @@ pub enum FileErrorKind {
         /// The factor that it states.
         factor: String,
     },
+    /// The options apply a unit by which a cell format only divides the display.
+    #[error(
+        "the file states the unit {factor} for the displayed amounts, but the cell format already divides the saved value; {remedy}"
+    )]
+    DisplayedScale {
+        /// The factor that the file states.
+        factor: String,
+        /// The options that read the saved values, or the correction.
+        remedy: String,
+    },
     /// A scale would also multiply amounts that lack the unit of the others.
     #[error(
         "the file states a unit for other amounts but not for these, and --scale would multiply them all; state the unit of all amounts, or write them in units of 1"

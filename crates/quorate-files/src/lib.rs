@@ -34,6 +34,7 @@ mod report_set;
 mod scale;
 mod stated_currencies;
 mod table;
+mod time_zones;
 
 pub use amount::{
     AMOUNT_LIMIT_HUNDREDTHS, AmountError, format_amount, format_decimal, parse_amount,

@@ -5,9 +5,9 @@ use std::time::SystemTime;
 use jiff::Timestamp;
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::temporal::Pieces;
-use jiff::tz::Offset;
+use jiff::tz::TimeZone;
 
-use crate::dated_titles::split_title;
+use crate::dated_titles::{CELL_SEPARATOR, DatedTitle, split_title};
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::FormatCurrencies;
 use crate::options::InputOptions;
@@ -19,6 +19,7 @@ use crate::table::{
     Cell, Column, ColumnType, MemoryColumn, OutsideRow, RowLocation, TableSource, matches_column,
     read_table_with_headings,
 };
+use crate::time_zones::parse_zone;
 
 pub(crate) const CURRENCY_COLUMN: Column = Column {
     aliases: &[
@@ -50,9 +51,10 @@ pub(crate) const AS_OF_COLUMN: Column = Column {
 };
 
 /// `01/02/2027` has two readings. It contradicts a job only if both do.
-const DATE_FORMATS: [&str; 19] = [
+const DATE_FORMATS: [&str; 21] = [
     "%Y-%m-%d",
     "%Y/%m/%d",
+    "%Y.%m.%d",
     "%d.%m.%Y",
     "%d.%m.%y",
     "%d/%m/%Y",
@@ -65,13 +67,22 @@ const DATE_FORMATS: [&str; 19] = [
     "%d-%b-%y",
     "%d %b %Y",
     "%d%b%Y",
+    "%d%b%y",
     "%d %B %Y",
     "%B %d, %Y",
     "%b %d, %Y",
     "%B %d %Y",
     "%b %d %Y",
 ];
-const TIME_FORMATS: [&str; 5] = ["", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"];
+const TIME_FORMATS: [&str; 7] = [
+    "",
+    " %H:%M",
+    " %H:%M:%S%.f",
+    " %I:%M %p",
+    " %I:%M:%S%.f %p",
+    ":%H:%M:%S%.f",
+    " %I.%M.%S%.f %p",
+];
 
 const QUALIFIER_COLUMNS: [Column; 2] = [CURRENCY_COLUMN, AS_OF_COLUMN];
 
@@ -93,8 +104,10 @@ struct Qualifier {
     has_date_heading: bool,
     /// Whether the heading of the amounts names this currency, as `exposure_eur` does.
     is_in_amount_heading: bool,
-    /// The offset of the time zone, if the value is from a row above the header. Only its date counts.
-    title_offset: Option<Offset>,
+    /// The time zone, if the value is from a row above the header. Only its date counts.
+    title_zone: Option<TimeZone>,
+    /// See [`DatedTitle::is_partial`].
+    is_partial: bool,
     /// The first line that has a value, and its text.
     first_value: Option<(usize, String)>,
     /// Other spellings of that time, which need not be parsed again.
@@ -175,26 +188,26 @@ impl Qualifiers {
         if !matches!(row.location, RowLocation::AboveHeader) {
             return;
         }
-        let mut text = Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str())).join(" ");
-        if let Some((index, date)) = &row.date_cell
-            && !text.contains(|character: char| character.is_ascii_digit())
-            && row.cells.iter().all(|(text_index, _)| text_index < index)
+        let texts = Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str()));
+        if !self.add_title_text(row.line, &texts.join(CELL_SEPARATOR))
+            && let Some(texts) = row.list_texts_with_date()
         {
-            text = format!("{text} {date}");
+            self.add_title_text(row.line, &texts.join(CELL_SEPARATOR));
         }
-        let find_name = |label: &str| {
-            find_qualifier_name(label)
-                .filter(|name| !is_currency_name(name) && *name != "report_date")
+    }
+
+    /// Takes the date of the title `text` at `line`. Returns whether it has one.
+    pub(crate) fn add_title_text(&mut self, line: usize, text: &str) -> bool {
+        let Some(title) = parse_dated_title(text) else {
+            return false;
         };
-        if let Some((name, date, offset)) = split_title(&text, find_name, |date| {
-            !parse_dated_times(date, false).is_empty()
-        }) {
-            self.columns.push(Qualifier {
-                first_value: Some((row.line, date)),
-                title_offset: Some(offset),
-                ..Qualifier::new(name)
-            });
-        }
+        self.columns.push(Qualifier {
+            first_value: Some((line, title.date)),
+            title_zone: Some(title.zone.unwrap_or(TimeZone::UTC)),
+            is_partial: title.is_partial,
+            ..Qualifier::new(title.name)
+        });
+        true
     }
 
     /// Takes the heading of the column whose as-of times [`Self::add_row`] got.
@@ -271,7 +284,12 @@ impl Qualifiers {
         as_of: Option<SystemTime>,
     ) -> Result<(), LineError> {
         let as_of = as_of.map(|time| time.try_into().unwrap_or(Timestamp::MAX));
-        for qualifier in &self.columns {
+        let has_general_date = (self.columns.iter()).any(|column| {
+            !column.is_currency && !column.is_partial && column.first_value.is_some()
+        });
+        for qualifier in
+            (self.columns.iter()).filter(|column| !(column.is_partial && has_general_date))
+        {
             let Some((line, text)) = &qualifier.first_value else {
                 continue;
             };
@@ -280,8 +298,8 @@ impl Qualifiers {
                 (currency.filter(|currency| is_other_unit || !text.eq_ignore_ascii_case(currency)))
                     .map(str::to_owned)
             } else {
-                let times = match qualifier.title_offset {
-                    Some(offset) => parse_days(text, offset),
+                let times = match &qualifier.title_zone {
+                    Some(zone) => parse_days(text, zone),
                     None => parse_times(text, qualifier.has_date_heading),
                 };
                 (as_of.filter(|&as_of| !times.iter().any(|time| time.contains_time(as_of))))
@@ -310,7 +328,8 @@ impl Qualifier {
             is_currency: is_currency_name(name),
             has_date_heading: is_date_heading(name),
             is_in_amount_heading: false,
-            title_offset: None,
+            title_zone: None,
+            is_partial: false,
             first_value: None,
             equal_texts: Vec::new(),
         }
@@ -346,6 +365,16 @@ impl Qualifier {
             first_line: *first_line,
         })
     }
+}
+
+/// Returns the date that the title `text` states for the amounts.
+pub(crate) fn parse_dated_title(text: &str) -> Option<DatedTitle> {
+    let find_name = |label: &str| {
+        find_qualifier_name(label).filter(|name| !is_currency_name(name) && *name != "report_date")
+    };
+    split_title(text, find_name, |date| {
+        !parse_dated_times(date, false).is_empty()
+    })
 }
 
 /// Returns the name or the alias of a currency or as-of column that `heading` spells.
@@ -415,9 +444,9 @@ enum StatedTime {
 }
 
 impl StatedTime {
-    fn from_civil_time(time: DateTime, is_midnight_a_day: bool) -> Option<Self> {
+    fn from_civil_time(time: DateTime, zone: &TimeZone, is_midnight_a_day: bool) -> Option<Self> {
         Some(Self::new(
-            Offset::UTC.to_timestamp(time).ok()?,
+            zone.to_timestamp(time).ok()?,
             time.time(),
             is_midnight_a_day,
         ))
@@ -449,8 +478,8 @@ pub(crate) fn is_timestamp(text: &str) -> bool {
         )
 }
 
-/// Returns each day that `text` may be in: in UTC, and as it is written, also at `offset`.
-fn parse_days(text: &str, offset: Offset) -> Vec<StatedTime> {
+/// Returns each day that `text` may be in: in UTC, and as it is written, also in `zone`.
+fn parse_days(text: &str, zone: &TimeZone) -> Vec<StatedTime> {
     let date = text.split([' ', 'T']).next().unwrap_or_default();
     let times = [(text, false), (text, true), (date, false)]
         .into_iter()
@@ -461,7 +490,10 @@ fn parse_days(text: &str, offset: Offset) -> Vec<StatedTime> {
         }
         StatedTime::Day(start) => start,
     });
-    let starts = starts.flat_map(|start| [start, start - i64::from(offset.seconds())]);
+    let starts = starts.flat_map(|start| {
+        let offset = zone.to_offset(Timestamp::from_second(start).unwrap_or_default());
+        [start, start - i64::from(offset.seconds())]
+    });
     Vec::from_iter(starts.map(StatedTime::Day))
 }
 
@@ -473,7 +505,11 @@ fn parse_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
     if !times.is_empty() {
         return times;
     }
-    // The date can be in a column of its own.
+    // The date can be in a column of its own. Without it, the offset of `ET` is unknown.
+    let zone = text.rsplit(' ').next().and_then(parse_zone);
+    if zone.is_some_and(|zone| zone.to_fixed_offset().is_err()) {
+        return Vec::new();
+    }
     let times = parse_dated_times(&format!("1970-01-01 {text}"), false).into_iter();
     Vec::from_iter(times.filter_map(|time| match time {
         StatedTime::Second(second) => {
@@ -492,11 +528,14 @@ fn parse_dated_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
         let local_time = pieces.time().unwrap_or_default();
         return vec![StatedTime::new(time, local_time, is_midnight_a_day)];
     }
-    let text = text.strip_suffix(" UTC").unwrap_or(text);
+    let (text, zone) = (text.rsplit_once(' '))
+        .and_then(|(text, word)| Some((text, parse_zone(word)?)))
+        .unwrap_or((text, TimeZone::UTC));
     if let Ok(time) = text.parse::<DateTime>() {
         let has_time = text.contains([' ', 'T', 't']);
         return Vec::from_iter(StatedTime::from_civil_time(
             time,
+            &zone,
             is_midnight_a_day || !has_time,
         ));
     }
@@ -505,7 +544,7 @@ fn parse_dated_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
         let time = DateTime::strptime([date_format, time_format].concat(), text).ok();
         // `%Y` also matches a year of two digits.
         let time = time.filter(|time| time.year() >= 1000)?;
-        StatedTime::from_civil_time(time, is_midnight_a_day || time_format.is_empty())
+        StatedTime::from_civil_time(time, &zone, is_midnight_a_day || time_format.is_empty())
     }));
     times.dedup();
     times

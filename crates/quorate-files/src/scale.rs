@@ -57,6 +57,19 @@ pub(crate) const AMOUNT_WORDS: &str = "amount amounts amt exposure exposures val
 
 const ORGANIZATION_WORDS: &str = "business org booking branch entity desk";
 
+/// The labels whose value is a unit, as in `Unit: EUR 1 million`.
+const UNIT_LABELS: &str = "unit units scale scaling einheit unité";
+
+/// The words that make such a label that of something else, besides [`ORGANIZATION_WORDS`].
+const OTHER_UNIT_WORDS: &str = "per trading rounding";
+
+/// The words after which a capital in brackets is a code, as in `NACE section (K)`.
+const CODE_LABELS: &str = "section code grade annex appendix";
+
+/// The verbs between the amounts and their unit or currency.
+pub(crate) const LINKING_VERBS: &str =
+    "are is sind sont stated expressed shown reported presented given denominated";
+
 const CURRENCIES: &str = "€ $ £ ¥ ₹ eur euro euros usd us dollar dollars gbp pounds chf francs jpy \
     yen cny rmb cad aud nzd sek nok dkk pln czk huf ron hkd sgd inr krw brl mxn zar \
     aed sar qar ils try thb myr idr twd rub uah bgn isk kr kč zł sterling ccy currency";
@@ -226,6 +239,13 @@ impl Scale {
     /// Returns the scales other than 1 that a title, a heading or a note states. A quantity, as in
     /// `above EUR 5 million`, states none.
     pub(crate) fn list_statements(text: &str) -> Vec<Self> {
+        let mut scales = Self::list_mentions(text);
+        scales.retain(|&scale| scale != Self::ONE);
+        scales
+    }
+
+    /// Like [`Self::list_statements`], with the scale 1 for each that is negated, as in `not in thousands`.
+    pub(crate) fn list_mentions(text: &str) -> Vec<Self> {
         if text.len() > MAX_EXAMINED_BYTES {
             return Vec::new();
         }
@@ -245,7 +265,14 @@ impl Scale {
             let is_introduced = contains_word(INTRODUCTIONS, neighbors[0]);
             let find_in =
                 |words, is_allowed: bool| find_word(words, token.text).filter(|_| is_allowed);
-            let is_whole_phrase = (is_introduced || token.is_in_brackets) && token.ends_phrase;
+            let multiple = find_multiple(&tokens, index);
+            let is_whole_phrase = token.ends_phrase
+                && (is_introduced
+                    || token.is_in_brackets && !is_defined_code(text, &tokens, index))
+                || multiple.is_some()
+                    && has_unit_label(&tokens[..index - 1])
+                    // Without a currency, `1M` is also a tenor or the code of a unit.
+                    && (is_currency(get_text(index - 2)) || index == 2 && text.contains(':'));
             // `Branch in Thousand Oaks` differs from `Figures In Thousand Swiss Francs` only in its subject.
             let is_common_noun = is_introduced
                 && (index == 1
@@ -255,7 +282,7 @@ impl Scale {
                 .or_else(|| {
                     find_in(
                         &NAME_WORDS,
-                        has_currency || token.ends_phrase || is_common_noun,
+                        has_currency || token.ends_phrase || is_common_noun || multiple.is_some(),
                     )
                 })
                 .or_else(|| find_in(&ABBREVIATIONS, has_currency || is_whole_phrase))
@@ -265,23 +292,27 @@ impl Scale {
                     let is_after_currency = is_currency(neighbors[0])
                         && contains_word("in en x ×", get_text(index.wrapping_sub(2)));
                     parse_factor(token.text).filter(|scale| {
-                        scale.0 >= 3 && (is_introduced || is_unit || is_after_currency)
+                        let has_label = has_unit_label(&tokens[..index]);
+                        // The `1000` of `in 1000 million` is a part of the next scale.
+                        let is_multiple = (find_word(&UNIT_WORDS, neighbors[1])
+                            .or(find_word(&NAME_WORDS, neighbors[1]))
+                            .or_else(|| Some(split_compound(neighbors[1])?.1)))
+                        .is_some_and(|unit| (3..=9 - scale.0).contains(&unit.0))
+                            && find_multiple(&tokens, index + 1).is_some();
+                        scale.0 >= 3
+                            && !is_multiple
+                            && (is_introduced || is_unit || is_after_currency || has_label)
                     })
                 })
+                .filter(|_| !token.is_in_acronym)
                 .filter(|scale| !is_code && (scale.0 >= 0 || !is_precision(&tokens, index)))
-                .and_then(|scale| {
-                    let is_introduced = (tokens[..index.saturating_sub(1)].iter())
-                        .rfind(|token| !is_currency(token.text))
-                        .is_some_and(|token| token.text == "in");
-                    let multiple = (parse_factor(neighbors[0])
-                        .or_else(|| find_word(&MULTIPLES, neighbors[0])))
-                    .filter(|_| is_introduced && (token.ends_phrase || is_currency(neighbors[1])));
-                    match multiple {
-                        Some(multiple) => {
-                            Some(Self(scale.0 + multiple.0)).filter(|scale| scale.0 <= 9)
-                        }
-                        None => (!token.follows_quantity).then_some(scale),
-                    }
+                .and_then(|scale| match multiple {
+                    Some(multiple) => Some(Self(scale.0 + multiple.0)).filter(|scale| scale.0 <= 9),
+                    None => (!token.follows_quantity).then_some(scale),
+                })
+                .map(|scale| match is_negated(&tokens, index) {
+                    true => Self::ONE,
+                    false => scale,
                 })
         });
         let minor_unit = iter_words(text).any(is_minor_unit).then_some(Self(-2));
@@ -294,6 +325,84 @@ impl fmt::Display for Scale {
         let factor = format_amount(10i128.pow(self.get_place_count().into()));
         formatter.write_str(factor.trim_end_matches(".00"))
     }
+}
+
+/// Returns the factor before the scale at `index`, if both form a unit, as in `in 100 millions` and
+/// `Unit: EUR 1 million`.
+fn find_multiple(tokens: &[Token], index: usize) -> Option<Scale> {
+    let (token, (previous, before)) = (tokens.get(index)?, tokens[..index].split_last()?);
+    let multiple = (parse_factor(previous.text).filter(|_| token.follows_quantity))
+        .or_else(|| find_word(&MULTIPLES, previous.text))?;
+    let is_introduced = has_unit_label(before)
+        || (before.iter().rfind(|token| !is_currency(token.text)))
+            .is_some_and(|token| token.text == "in");
+    let is_complete = token.ends_phrase
+        || (tokens.get(index + 1)).is_some_and(|next| {
+            is_currency(next.text) || contains_word("unless except", next.text)
+        });
+    (is_introduced && is_complete).then_some(multiple)
+}
+
+/// Returns whether the tokens `before` a number end like `Unit: EUR`, `Unit of measure` or `Amounts in EUR`.
+fn has_unit_label(before: &[Token]) -> bool {
+    let mut tokens = (before.iter().rev())
+        .skip_while(|token| is_currency(token.text) || token.text == "measure");
+    let (label, subject) = (tokens.next(), tokens.next());
+    match label.map_or("", |label| label.text) {
+        "in" => subject.is_some_and(|subject| contains_word(AMOUNT_WORDS, subject.text)),
+        label => {
+            contains_word(UNIT_LABELS, label)
+                && subject.is_none_or(|subject| {
+                    subject.ends_phrase
+                        || !contains_word(ORGANIZATION_WORDS, subject.text)
+                            && !contains_word(OTHER_UNIT_WORDS, subject.text)
+                })
+        }
+    }
+}
+
+/// Returns whether the token at `index` is in brackets and in capitals in `text`, and is explained by
+/// the preceding words, as in `Money market (MM)` and `NACE section (K)`.
+fn is_defined_code(text: &str, tokens: &[Token], index: usize) -> bool {
+    let (code, before) = (tokens[index].text, &tokens[..index]);
+    let has_label = (before.last()).is_some_and(|label| contains_word(CODE_LABELS, label.text))
+        && !iter_words(&text.to_lowercase()).any(|word| contains_word("by per", word));
+    let has_initials = (2..=before.len()).contains(&code.len())
+        && (before.iter().rev().zip(code.chars().rev()))
+            .all(|(word, initial)| word.text.len() > 2 && word.text.starts_with(initial));
+    text.contains(&format!("({})", code.to_uppercase())) && (has_label || has_initials)
+}
+
+/// Returns whether the scale or the currency at `index` ends a phrase like `not in thousands`.
+pub(crate) fn is_negated(tokens: &[Token], index: usize) -> bool {
+    let is_term = |word: &str| {
+        is_currency(word) || parse_word(word).is_some() || split_compound(word).is_some()
+    };
+    // The negation in `not in USD in thousands` ends at the second `in`.
+    if let [.., term, preposition] = &tokens[..index]
+        && preposition.text == "in"
+        && is_term(term.text)
+    {
+        return false;
+    }
+    let mut words = (tokens[..index].iter().rev())
+        .take_while(|token| !token.ends_phrase)
+        .map(|token| token.text)
+        .skip_while(|word| {
+            is_term(word) || contains_word("in or nor", word) || contains_word(LINKING_VERBS, word)
+        });
+    let has_negation = match (words.next(), words.next().unwrap_or_default()) {
+        (Some("not" | "nicht"), previous) => !contains_word("if where when wenn", previous),
+        (Some("than"), previous) => previous == "rather",
+        (word, _) => word == Some("instead"),
+    };
+    // `Amounts not in thousands are marked` implies that the others are in thousands.
+    has_negation
+        && (tokens[index..].iter())
+            .find(|token| token.ends_phrase || !is_term(token.text))
+            .is_none_or(|token| {
+                is_term(token.text) || contains_word("or nor but sondern", token.text)
+            })
 }
 
 /// Returns whether the word for hundredths at `index` is a precision, as in `rounded to cents` and `euros and cents`.
@@ -379,6 +488,10 @@ fn follows_other_word(text: &str) -> bool {
 /// A word, a number, a date or a currency symbol.
 pub(crate) struct Token<'a> {
     pub(crate) text: &'a str,
+    /// The offset in bytes of `text`.
+    pub(crate) offset: usize,
+    /// Whether it is a letter of an acronym like `M&A`.
+    is_in_acronym: bool,
     /// Whether only spaces separate it from a preceding number that is no year or date.
     follows_quantity: bool,
     pub(crate) is_in_brackets: bool,
@@ -412,8 +525,16 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token<'_>> {
             && (first.is_alphanumeric() || first == '×' || is_currency(word))
             && !contains_word("of by de d di s", word)
         {
+            let is_letter = |word: Option<&str>| word.is_some_and(|word| word.len() == 1);
+            let is_boundary = |character: char| !character.is_alphabetic();
+            let partners = [
+                (prefix.strip_suffix('&')).and_then(|text| text.rsplit(is_boundary).next()),
+                (rest.strip_prefix('&')).and_then(|text| text.split(is_boundary).next()),
+            ];
             tokens.push(Token {
                 text: word,
+                offset: prefix.len(),
+                is_in_acronym: word.len() == 1 && partners.into_iter().any(is_letter),
                 follows_quantity,
                 is_in_brackets,
                 ends_phrase: !rest

@@ -2,7 +2,10 @@
 
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::{find_currency_code, matches_label};
-use crate::scale::{AMOUNT_WORDS, Scale, Token, split_compound, split_tokens};
+use crate::qualifiers::parse_dated_title;
+use crate::scale::{
+    AMOUNT_WORDS, LINKING_VERBS, Scale, Token, is_negated, split_compound, split_tokens,
+};
 use crate::table::cell::{MAX_EXAMINED_BYTES, contains_word, iter_words, normalize_heading};
 use crate::table::matches_column;
 
@@ -22,6 +25,10 @@ const CURRENCY_HEADINGS: &str = "currency ccy währung devise";
 
 /// Further words after which `in USD` or `currency USD` is about the amounts.
 const SUBJECTS: &str = "report base counterparty beträge werte angaben montants";
+
+/// The labels whose value may be the currency of the amounts, as in `Unit: USD`.
+const LABELS: &str =
+    "unit units einheit amount amounts exposure exposures values figures balances beträge montants";
 
 /// The words between a subject and `in USD`.
 const PREDICATES: &str = "are stated expressed shown denominated";
@@ -171,6 +178,24 @@ pub(crate) fn list_stated_currencies(text: &str) -> (Vec<String>, bool) {
             return Some(false);
         }
         if !is_introduced(before) {
+            // The currency and its scale end the text.
+            let is_term =
+                |token: &&Token| is_scale(token.text) || has_scale && is_unit_factor(token.text);
+            let is_last = (after.iter().find(|token| !is_term(token)))
+                .is_none_or(|next| contains_word("unless except", next.text));
+            let term_count = (before.iter().rev())
+                .take_while(|token| {
+                    is_term(token) || token.text == "in" || contains_word(NAME_PREFIXES, token.text)
+                })
+                .count();
+            let (label, term) = tokens.split_at(index - term_count);
+            let follows_date = || {
+                parse_dated_title(&lower_case[..term[0].offset])
+                    .is_some_and(|title| title.ends_with_date)
+            };
+            if is_last && (is_amount_label(label, term[0].text == "in") || follows_date()) {
+                return Some(true);
+            }
             let is_alone =
                 token.is_in_brackets && after.first().is_none_or(|next| !next.is_in_brackets);
             return (is_alone && is_table_name(before)).then_some(true);
@@ -193,7 +218,11 @@ pub(crate) fn list_stated_currencies(text: &str) -> (Vec<String>, bool) {
     });
     match statements.min() {
         Some(is_partial) => (
-            tokens.iter().filter_map(find_token_label).collect(),
+            (tokens.iter().enumerate())
+                .filter_map(|(index, token)| {
+                    find_token_label(token).filter(|_| !is_negated(&tokens, index))
+                })
+                .collect(),
             is_partial,
         ),
         None => (Vec::new(), false),
@@ -245,6 +274,26 @@ fn is_table_name(before: &[Token]) -> bool {
             && (contains_word("exposure exposures report", last.text)
                 || before.iter().all(|token| is_subject(token.text)))
     })
+}
+
+/// Returns whether `tokens` are like `Unit:`, or with `has_preposition` like `All balances are`.
+fn is_amount_label(tokens: &[Token], has_preposition: bool) -> bool {
+    let is_label = |token: &Token| contains_word(LABELS, token.text);
+    (has_preposition || tokens.last().is_some_and(|last| last.ends_phrase))
+        && tokens.iter().any(is_label)
+        && (tokens.iter()).all(|token| {
+            is_label(token) || is_subject(token.text) || contains_word(LINKING_VERBS, token.text)
+        })
+}
+
+/// Returns whether `word` is a power of ten, as in `1 million`.
+fn is_unit_factor(word: &str) -> bool {
+    word.starts_with('1') && Scale::parse_text(word).is_some()
+}
+
+/// Returns whether the lower-case `word` is a currency or a scale.
+pub(crate) fn is_term_word(word: &str) -> bool {
+    find_label(word).is_some() || is_scale(word)
 }
 
 pub(crate) fn is_subject(word: &str) -> bool {

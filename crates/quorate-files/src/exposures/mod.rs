@@ -2,6 +2,7 @@
 
 mod arrays;
 mod clauses;
+mod general_notes;
 mod marks;
 mod other_columns;
 mod reader;

@@ -63,6 +63,13 @@ const FLAG_HEADINGS: &str = "negative isnegative";
 /// Words of the headings under which `+`, `C` or `short` is no sign.
 const OTHER_HEADINGS: &str = "rating grade notch modifier outlook trend watch term tenor maturity duration horizon card product";
 
+/// Words of the headings under which `short` and `long` are terms, unless another word names a side.
+const PERIOD_HEADINGS: &str = "period fixing fixation laufzeit";
+
+/// Products that nobody holds short, so that `short` is a term under a heading like `loan_type`.
+const TERM_PRODUCTS: &str = "loan loans deposit deposits mortgage facility lease funding";
+const CLASS_HEADINGS: &str = "type class category kind";
+
 /// Refuses a `column` that states signs which the amounts of `subject` do not have. The columns of a
 /// list describe its counterparties, so with `is_list` the values show signs only under no heading or one like `side`.
 pub(super) fn check_sign_column(
@@ -86,6 +93,9 @@ pub(super) fn check_sign_column(
     let has_indicator_heading = has_word(INDICATOR_HEADINGS);
     let has_type_heading =
         !name.is_empty() && iter_words(&heading).all(|word| contains_word(TYPE_HEADINGS, word));
+    let has_term_heading = !has_indicator_heading
+        && (has_word(PERIOD_HEADINGS) || has_word(TERM_PRODUCTS) && has_word(CLASS_HEADINGS));
+    let has_product_heading = has_word("position") && has_word(CLASS_HEADINGS);
     let values = column.values.iter();
     let has_both_signs =
         |value: &ColumnValue| value.has_positive_amount && value.has_negative_amount;
@@ -129,12 +139,17 @@ pub(super) fn check_sign_column(
             other_count == 0 || tolerates_others && has_majority && values.clone().any(is_positive);
         let is_stated = match values.clone().any(is_positive) {
             _ if *positive == PLUS_INITIAL => false,
+            _ if *positive == LONG_POSITIONS && has_term_heading => false,
             // The value of a trade has its own sign, whether the trade is long or short.
             _ if *positive == LONG_POSITIONS && values.clone().all(has_both_signs) => false,
             true => {
                 has_indicator_heading
                     || !is_ambiguous
                     || has_type_heading && is_spelling("c", &value.text)
+            }
+            // Without any debit, the `position_type` `Credit` is a product.
+            false if has_product_heading && is_spelling("credit crédit kredit", &value.text) => {
+                false
             }
             // A lone dash is also a placeholder.
             false => has_indicator_heading && !is_ambiguous && value.text.chars().count() > 1,

@@ -3,15 +3,17 @@
 use foldhash::HashSet;
 
 use super::clauses::{Clause, split_clauses};
+use super::general_notes::list_general_notes;
 use super::other_columns::OtherColumn;
 use super::subjects::Subject;
 use super::units::is_scale_heading;
+use crate::qualifiers::parse_dated_title;
 use crate::scale::{AMOUNT_WORDS, Scale};
 use crate::stated_currencies::{
     StatedCurrency, is_currency_heading, list_heading_currencies, list_stated_currencies,
 };
 use crate::table::cell::{contains_word, iter_words};
-use crate::table::{OutsideRow, RowLocation, TableSummary, matches_column};
+use crate::table::{AnnotationKind, OutsideRow, RowLocation, TableSummary, matches_column};
 
 /// The words by which a text refers to all amounts of its table.
 const GENERAL_WORDS: &str = "amount amounts exposure exposures values figures";
@@ -45,7 +47,11 @@ impl Scope {
     fn classify_text(text: &str) -> Self {
         let has_general_word =
             iter_words(&text.to_lowercase()).any(|word| contains_word(GENERAL_WORDS, word));
-        match has_general_word || Scale::parse_text(text).is_some() {
+        match has_general_word
+            || Scale::parse_text(text)
+                .or_else(|| Scale::parse_multiple(text))
+                .is_some()
+        {
             true => Self::Table,
             false => Self::AnySubject,
         }
@@ -238,7 +244,23 @@ pub(super) fn list_statements<const N: usize>(
     columns: &[OtherColumn],
     mut notes: Notes,
 ) -> Vec<Statement> {
+    let general_notes = &list_general_notes(summary, subject, columns);
     let list_titles = |is_of_other_table| {
+        let notes = (general_notes.iter())
+            .filter(move |note| {
+                (note.is_of_other_table && subject.has_other_inputs()) == is_of_other_table
+            })
+            .map(|note| {
+                let mut statement = Statement::from_table_title(note.line, &note.text, subject);
+                if note.is_about_column && !statement.scales.is_empty() {
+                    statement.scope = Scope::Column;
+                }
+                // The heading of an empty column, like `Amounts (USD)`, may be about only that column.
+                if note.is_in_table || note.line.is_none() && statement.is_partial {
+                    statement.currencies.clear();
+                }
+                statement
+            });
         let rows = summary.outside_rows.iter().filter(move |row| {
             let has_table = matches!(
                 row.location,
@@ -250,7 +272,11 @@ pub(super) fn list_statements<const N: usize>(
             (has_table && subject.has_other_inputs()) == is_of_other_table
         });
         rows.flat_map(|row| list_row_statements(row, subject, summary.column_indices[1]))
+            .chain(notes)
     };
+    let page_titles = (summary.annotations.iter())
+        .filter(|annotation| annotation.kind == AnnotationKind::PageMargin)
+        .map(|annotation| Statement::from_table_title(None, &annotation.text, subject));
     let margin_notes = columns.iter().flat_map(|column| {
         let is_note = column.values.is_empty()
             && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {
@@ -276,6 +302,7 @@ pub(super) fn list_statements<const N: usize>(
         std::iter::once(Statement::new(None, heading, Scope::Heading))
             .chain(sheet_name.map(|name| Statement::from_table_title(None, name, subject)))
             .chain(list_titles(false))
+            .chain(page_titles)
             .chain(margin_notes)
             .chain(notes.statements)
             .chain(formats),
@@ -367,7 +394,7 @@ fn list_row_statements(
         (_, [text]) if !has_only_units => {
             return vec![Statement::from_table_title(line, text, subject)];
         }
-        // A longer row of another sheet belongs to another table.
+        // A longer row of another sheet belongs to another table, apart from its general notes.
         (RowLocation::OtherSheet { .. }, _) => return Vec::new(),
         _ => {}
     }
@@ -396,7 +423,9 @@ fn list_row_statements(
         }
         statement
     }));
-    let text = texts.join(",");
+    let dated_text = (row.list_texts_with_date().map(|texts| texts.join(",")))
+        .filter(|text| parse_dated_title(text).is_some());
+    let text = dated_text.unwrap_or_else(|| texts.join(","));
     // Without a currency in each, the cells may be one title such as `EUR,m`.
     let has_currencies = texts
         .iter()

@@ -70,6 +70,10 @@ impl<'a> TermChecks<'a> {
         } else {
             &[]
         };
+        (self.units).convert_displayed_scales(&mut statements, &summary.formats, || {
+            (unit_columns.iter())
+                .any(|column| check_scale_column(column, subject, Scale::ONE, parser).is_err())
+        })?;
         let own_column = self.units.read_own_columns(unit_columns, subject, parser);
         let unit_source =
             (self.units).check_statements(&statements, &summary.formats, own_column)?;
@@ -87,6 +91,13 @@ impl<'a> TermChecks<'a> {
         }
         if self.options.find_heading("as_of").is_none() {
             (summary.outside_rows.iter()).for_each(|row| qualifiers.add_title(row));
+            for annotation in summary
+                .annotations
+                .iter()
+                .filter(|annotation| annotation.is_title())
+            {
+                qualifiers.add_title_text(annotation.line, &annotation.text);
+            }
         }
         if !self.options.is_dismissed("currency") {
             qualifiers.set_format_currencies(std::mem::take(&mut summary.formats.currencies))?;

@@ -182,6 +182,56 @@ impl UnitReader {
         }
     }
 
+    /// Converts the scales of `statements` from those of the displayed amounts to those of the saved values, if
+    /// `formats` divide them, and refuses options that apply the former. `has_unit_column` holds if an
+    /// unassigned column states the option `scale`.
+    pub(super) fn convert_displayed_scales(
+        &self,
+        statements: &mut [Statement],
+        formats: &AmountFormats,
+        has_unit_column: impl Fn() -> bool,
+    ) -> Result<(), LineError> {
+        let is_displayed = |statement: &Statement| statement.scope != Scope::Format;
+        for &scale in self.scale.iter().chain(&self.row_scales) {
+            let Some(line) = formats.find_divided_line(scale) else {
+                continue;
+            };
+            let mut stated_scales = (statements
+                .iter()
+                .filter(|statement| is_displayed(statement)))
+            .flat_map(|statement| &statement.scales);
+            if self.reads_column()
+                || stated_scales.any(|&stated| stated == scale)
+                || has_unit_column()
+            {
+                let remedy = match formats.find_saved_scale(scale) {
+                    Some(saved) => format!("pass --scale {saved} to read the saved values, and --column scale= if a column states that unit"),
+                    None => "give all amounts one format, or pass --scale 1 if all saved values are in units of 1".to_owned(),
+                };
+                let factor = scale.to_string();
+                return Err(FileErrorKind::DisplayedScale { factor, remedy }.attach_line(line));
+            }
+        }
+        // A text about something else is ignored once another states the displayed unit.
+        let is_confirmed = statements.iter().any(|statement| {
+            is_displayed(statement)
+                && (statement.scales.iter())
+                    .any(|&scale| formats.find_saved_scale(scale) == Some(Scale::ONE))
+        });
+        for statement in statements
+            .iter_mut()
+            .filter(|statement| is_displayed(statement))
+        {
+            let scales = (statement.scales.iter())
+                .map(|&scale| formats.find_saved_scale(scale).unwrap_or(scale));
+            let is_ignored = is_confirmed && statement.scope == Scope::AnySubject;
+            statement.scales = scales
+                .filter(|&scale| scale != Scale::ONE && !is_ignored)
+                .collect();
+        }
+        Ok(())
+    }
+
     /// Refuses the first of `statements` whose scale the options neither apply nor dismiss.
     /// `own_column` is what a column such as `loan_unit` states for these amounts.
     pub(super) fn check_statements(

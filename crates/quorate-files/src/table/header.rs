@@ -1,5 +1,6 @@
 //! Matches the headings of a row with the columns of a kind of file.
 
+use super::annotation::{Annotation, AnnotationKind};
 use super::cell::{MAX_EXAMINED_BYTES, iter_words};
 use super::{TableLayout, TableSummary};
 use crate::amount::is_numeric;
@@ -97,6 +98,17 @@ impl OutsideRow {
         }
     }
 
+    /// Returns the texts of `cells` with that of `date_cell` among them, if there is one.
+    pub(crate) fn list_texts_with_date(&self) -> Option<Vec<&str>> {
+        let (date_index, date) = self.date_cell.as_ref()?;
+        let mut texts = Vec::from_iter(self.cells.iter().map(|(_, text)| text.as_str()));
+        texts.insert(
+            self.cells.partition_point(|(index, _)| index < date_index),
+            date,
+        );
+        Some(texts)
+    }
+
     /// Returns the cells that may be the ID of an amount in another cell.
     pub(crate) fn iter_possible_ids(&self) -> impl Iterator<Item = &String> {
         // Without its line break, an amount in the first column is part of the last heading.
@@ -153,6 +165,8 @@ pub(super) struct Header<const N: usize> {
     pub(super) named_count: usize,
     /// The index and the heading of each other column.
     pub(super) ignored_columns: Vec<(usize, String)>,
+    /// The headings that `ignored_columns` truncates.
+    long_headings: Vec<Annotation>,
 }
 
 impl<'a, const N: usize> Schema<'a, N> {
@@ -233,6 +247,14 @@ impl<'a, const N: usize> Schema<'a, N> {
                 cell.map_or_else(String::new, |(_, text)| truncate_cell(text))
             }),
             named_count: cells.last().map_or(0, |(index, _)| index + 1),
+            long_headings: (ignored_cells.clone())
+                .filter(|(_, text)| {
+                    text.len() <= MAX_EXAMINED_BYTES && truncate_cell(text) != *text
+                })
+                .flat_map(|(_, text)| {
+                    Annotation::split_text(AnnotationKind::LongHeading, line, text)
+                })
+                .collect(),
             ignored_columns: ignored_cells
                 .map(|&(index, text)| (index, truncate_cell(text)))
                 .collect(),
@@ -305,6 +327,7 @@ impl<const N: usize> Header<N> {
             ignored_indices,
             headings: self.headings,
             outside_rows,
+            annotations: self.long_headings,
             formats: Default::default(),
         }
     }

@@ -1,6 +1,7 @@
 //! Finds the header of a CSV file or a workbook, and yields the named columns of each row.
 
 mod alignment;
+mod annotation;
 pub(crate) mod cell;
 mod delimited;
 mod header;
@@ -18,6 +19,7 @@ use std::path::Path;
 use serde::Serialize;
 use zeroize::Zeroizing;
 
+pub(crate) use self::annotation::{Annotation, AnnotationKind};
 pub(crate) use self::cell::Cell;
 use self::header::Schema;
 pub use self::header::matches_column;
@@ -92,6 +94,7 @@ pub(crate) struct TableSummary<const N: usize> {
     pub(crate) headings: [String; N],
     /// The rows above the header and the first rows of other sheets, which must not be data.
     pub(crate) outside_rows: Vec<OutsideRow>,
+    pub(crate) annotations: Vec<Annotation>,
     pub(crate) formats: AmountFormats,
 }
 
@@ -121,7 +124,7 @@ impl<const N: usize> Row<'_, N> {
         }
         let mut note = None;
         let mut examine_text = |text: &str| {
-            if note.is_none() && Scale::find_statement(text).is_some() {
+            if note.is_none() && !Scale::list_mentions(text).is_empty() {
                 note = Some(text.to_owned());
             }
         };

@@ -27,10 +27,12 @@ mod repeated_rows;
 mod signs;
 mod stated_terms;
 mod sum_rows;
+mod title_phrases;
 mod titles_and_notes;
 mod totals;
 mod units;
 mod workbook_cells;
+mod workbook_notes;
 mod workbooks;
 
 use std::io::{Cursor, Read, Write};

@@ -13,6 +13,27 @@ pub(super) struct FormatLabels {
     unit: Option<(String, Scale)>,
     /// The text that displays a positive value as a negative one.
     negation: Option<String>,
+    division: DisplayDivision,
+}
+
+/// How a format such as `#,##0,` divides the saved value for its display.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct DisplayDivision {
+    /// The divisor is 1000 to this power.
+    comma_count: usize,
+    /// The unit in the text of the format, which is that of the displayed amount.
+    label: Option<Scale>,
+    /// Whether the divisor depends on the value.
+    has_condition: bool,
+}
+
+impl DisplayDivision {
+    /// Returns the scale of the saved value, if the format divides it and may display it in `stated_scale`.
+    fn find_saved_scale(&self, stated_scale: Scale) -> Option<Scale> {
+        (stated_scale.divide_by_thousands(self.comma_count)).filter(|_| {
+            self.comma_count > 0 && self.label.is_none_or(|label| label == stated_scale)
+        })
+    }
 }
 
 /// The part of a format for positive or for negative numbers.
@@ -24,6 +45,8 @@ struct Section {
     has_digits: bool,
     /// The display is the value divided by 1000 to this power.
     comma_count: usize,
+    /// The further commas before the decimal mark, as in `0,.0`.
+    inner_comma_count: usize,
     /// Whether `%`, an exponent or a quoted decimal mark shifts the digits.
     is_shifted: bool,
     has_condition: bool,
@@ -38,6 +61,17 @@ impl FormatLabels {
         Self {
             currency: find_format_currency(code),
             unit: first.find_unit(),
+            division: match first.has_condition {
+                false => first.get_division(),
+                true => (sections.iter().map(Section::get_division))
+                    .filter(|division| division.comma_count > 0)
+                    .min_by_key(|division| division.comma_count)
+                    .map(|division| DisplayDivision {
+                        has_condition: true,
+                        ..division
+                    })
+                    .unwrap_or_default(),
+            },
             negation: (first.is_negative() && !is_signed && !first.has_condition)
                 .then(|| truncate_cell(code)),
         }
@@ -58,18 +92,32 @@ impl Section {
         (self.has_digits, self.comma_count) = (true, 0);
     }
 
-    fn find_unit(&self) -> Option<(String, Scale)> {
+    fn get_division(&self) -> DisplayDivision {
+        DisplayDivision {
+            comma_count: self.comma_count + self.inner_comma_count,
+            label: (self.find_label().map(|(_, scale)| scale)).filter(|&scale| scale != Scale::ONE),
+            has_condition: false,
+        }
+    }
+
+    /// Returns the text of a unit, and the scale of the displayed amount.
+    fn find_label(&self) -> Option<(String, Scale)> {
         let text = format!("{} {}", self.prefix.trim(), self.suffix.trim());
         let text = text.trim();
         // `M` is also the Roman numeral for the thousands that one comma leaves.
-        if self.is_shifted || self.comma_count == 1 && text.eq_ignore_ascii_case("m") {
+        if self.comma_count == 1 && text.eq_ignore_ascii_case("m") {
             return None;
         }
         let stated = Scale::find_statement(text).or_else(|| {
             Scale::parse_text(text).filter(|_| !text.contains(|digit: char| digit.is_ascii_digit()))
         })?;
+        Some((text.to_owned(), stated))
+    }
+
+    fn find_unit(&self) -> Option<(String, Scale)> {
+        let (text, stated) = self.find_label().filter(|_| !self.is_shifted)?;
         let scale = stated.divide_by_thousands(self.comma_count)?;
-        (scale != Scale::ONE).then(|| (text.to_owned(), scale))
+        (scale != Scale::ONE).then_some((text, scale))
     }
 
     fn is_negative(&self) -> bool {
@@ -106,6 +154,7 @@ fn split_sections(code: &str) -> Vec<Section> {
             '.' if matches!(characters.peek(), Some('0' | '#' | '?')) => {
                 // `0,.0` scales too.
                 section.is_shifted |= section.comma_count > 0;
+                section.inner_comma_count = section.comma_count;
             }
             ',' if section.has_digits && section.suffix.is_empty() => section.comma_count += 1,
             '%' => section.is_shifted = true,
@@ -133,10 +182,31 @@ pub(crate) struct AmountFormats {
     pub(crate) plain_line: Option<usize>,
     /// The first line whose format displays a positive value as a negative one, and that format.
     pub(crate) negation: Option<(usize, String)>,
+    /// Each distinct division, including none, with its first line.
+    divisions: Vec<(usize, DisplayDivision)>,
 }
 
 impl AmountFormats {
+    /// Returns the scale of the saved values, if all formats divide them alike and display them in `stated_scale`.
+    pub(crate) fn find_saved_scale(&self, stated_scale: Scale) -> Option<Scale> {
+        let mut scales = (self.divisions.iter()).map(|(_, division)| {
+            (division.find_saved_scale(stated_scale)).filter(|_| !division.has_condition)
+        });
+        let first = scales.next()??;
+        scales.all(|scale| scale == Some(first)).then_some(first)
+    }
+
+    /// Returns the first line whose format divides its value and may display it in `stated_scale`.
+    pub(crate) fn find_divided_line(&self, stated_scale: Scale) -> Option<usize> {
+        (self.divisions.iter())
+            .find_map(|(line, division)| division.find_saved_scale(stated_scale).map(|_| *line))
+    }
+
     pub(super) fn add_amount(&mut self, line: usize, amount: f64, labels: Option<&FormatLabels>) {
+        let division = labels.map(|labels| labels.division).unwrap_or_default();
+        if self.divisions.iter().all(|(_, other)| *other != division) {
+            self.divisions.push((line, division));
+        }
         match labels.and_then(|labels| labels.unit.as_ref()) {
             None => _ = self.plain_line.get_or_insert(line),
             Some((_, scale)) if self.units.iter().any(|unit| unit.scale == *scale) => {}

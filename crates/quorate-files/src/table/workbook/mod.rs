@@ -3,6 +3,7 @@
 //! A cell has its saved value, and no formula is evaluated in its place. `journal/workbook-reader.md` says why no
 //! library reads the format.
 
+mod annotations;
 mod arrays;
 mod evaluator;
 mod format_labels;
@@ -20,6 +21,7 @@ mod surplus;
 mod tokens;
 mod xml;
 
+use self::annotations::read_annotations;
 pub(crate) use self::format_labels::AmountFormats;
 use self::package::{Package, SheetEntry, Workbook};
 use self::rows::SheetTable;
@@ -51,6 +53,8 @@ pub(super) fn read_sheets<const N: usize>(
     let is_readable = |sheet: &SheetEntry| !sheet.is_hidden || sheet_name.is_some();
     let mut search = HeaderSearch::default();
     let mut formats = AmountFormats::default();
+    // Annotations have a budget of their own, so that they cannot exhaust that of the cells.
+    let (mut annotation_package, mut annotations) = (package.clone(), Vec::new());
     for sheet in select_sheets(workbook, sheet_name)? {
         let sheet_text = &package.read_part(&sheet.path)?;
         let mut reader = SheetReader::new(sheet_text, workbook)?;
@@ -63,6 +67,14 @@ pub(super) fn read_sheets<const N: usize>(
                     has_table: header_index.is_some(),
                 };
                 outside_rows.push(row);
+            }
+            if header_index.is_none() && !sheet.is_hidden {
+                for mut annotation in
+                    read_annotations(&mut annotation_package, sheet, sheet_text, None)
+                {
+                    annotation.other_sheet = Some(sheet.name.clone());
+                    annotations.push(annotation);
+                }
             }
             continue;
         };
@@ -92,6 +104,12 @@ pub(super) fn read_sheets<const N: usize>(
             }
         }
         outside_rows.extend(search.take_rows());
+        annotations.extend(read_annotations(
+            &mut annotation_package,
+            sheet,
+            sheet_text,
+            Some(header.line),
+        ));
         found = Some((sheet, header));
     }
     let (sheet, header) = found.ok_or_else(|| schema.build_missing_header_error())?;
@@ -104,6 +122,7 @@ pub(super) fn read_sheets<const N: usize>(
     summary.layout.sheet = Some(sheet.name.clone());
     summary.layout.skipped_total_count = skipped_total_count;
     summary.formats = formats;
+    summary.annotations.extend(annotations);
     Ok(summary)
 }
 

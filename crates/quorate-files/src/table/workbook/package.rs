@@ -274,6 +274,14 @@ impl<'a> Package<'a> {
         Ok(())
     }
 
+    /// Returns the readable parts of `sheet` whose relationship has the type `kind`.
+    pub(super) fn read_sheet_parts(&mut self, sheet: &SheetEntry, kind: &str) -> Vec<String> {
+        let parts = self.read_relationships(&sheet.path).unwrap_or_default();
+        (parts.iter().filter(|part| part.kind == kind))
+            .filter_map(|part| self.read_part(&part.path).ok())
+            .collect()
+    }
+
     /// Some writers declare a part that they omit when it is empty.
     fn read_optional_part(&mut self, path: &str) -> Result<String, FileErrorKind> {
         if self.part_indices.contains_key(path) {
