@@ -61,6 +61,9 @@ pub(super) fn read_amendment_register(
     if directory.has_series_ended(id) {
         return Err(Refusal::SeriesEnded(id.clone()));
     }
+    if context.wall_clock.is_unconfirmed {
+        return Ok(Some(ResponseBody::Busy));
+    }
     Ok((directory.find_amendment_register(id))
         .filter(|register| is_register_open(context, directory, register))
         .filter(|register| !directory.await_earlier_banks(&register.job))
@@ -103,6 +106,9 @@ pub(super) fn amend_series(
     let order = (next.job.occurrence, next.position).cmp(&(Some(occurrence), position));
     if order.is_gt() {
         return Ok(Some(ResponseBody::Superseded));
+    }
+    if context.wall_clock.is_unconfirmed {
+        return Ok(Some(ResponseBody::Busy));
     }
     if order.is_lt()
         || !is_register_open(context, directory, &next)

@@ -114,7 +114,7 @@ fn read_creation(
     })
 }
 
-/// Checks a new `definition`. Returns false while the occurrence that it restates is running.
+/// Checks a new `definition`. Returns false while the clock is unconfirmed or the occurrence that it restates is running.
 fn check_creation(
     context: &Context,
     directory: &Directory,
@@ -126,6 +126,9 @@ fn check_creation(
         return Err(Refusal::NotCreator(specification.id.clone()));
     }
     definition.value.validate_fields(roster)?;
+    if context.wall_clock.is_unconfirmed {
+        return Ok(false);
+    }
     let (created_at, now) = (definition.value.created_at, context.get_wall_time());
     if (created_at - now).max(now - created_at) > MAX_CLOCK_SKEW {
         return Err(Refusal::ClockSkew);
@@ -198,6 +201,8 @@ pub(super) fn cancel_job(
             resources.directory.request_final_definition(&id);
             Ok(None)
         }
+        // One proposal suffices, so a slow clock would cancel a job that is due.
+        None if context.wall_clock.is_unconfirmed => Ok(Some(ResponseBody::Busy)),
         None => {
             // This party may have endorsed running the job because of a partial upload.
             if job.is_collecting() && !job.should_close(context.get_wall_time()) {

@@ -122,6 +122,13 @@ pub(super) fn read_slot(
     let bank = get_bank(directory.get_roster(), member)?;
     let job = match is_late {
         true => directory.find_final_job(id)?,
+        // A fast clock would end the chain of amendments of an occurrence that has not opened.
+        false
+            if context.wall_clock.is_unconfirmed
+                && directory.get_job(id).is_some_and(Job::is_amendable) =>
+        {
+            return Ok(Some(ResponseBody::Busy));
+        }
         false => directory.find_opened_job(context.get_wall_time(), id)?,
     };
     let job = job.filter(|_| !directory.get_registers().is_sealed());
