@@ -10,9 +10,7 @@ use parking_lot::Mutex;
 
 use quorate_api::request::{Request, RequestBody, Response, ResponseBody};
 use quorate_transport::membership::{ConfigError, Membership, read_toml_file};
-use quorate_transport::{
-    ClientEndpoint, ClientEvent, Dialing, KEY_REFUSAL_REASON, WRONG_PARTY_REASON,
-};
+use quorate_transport::{ClientEndpoint, ClientEvent, Dialing, WRONG_PARTY_REASON};
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, PartySet};
@@ -153,7 +151,7 @@ async fn route_events(
             }
             ClientEvent::Refused { party, reason } => {
                 let channels = channels.clone();
-                fetcher.start_fetch(party, reason == KEY_REFUSAL_REASON, move || {
+                fetcher.start_fetch(party, Some(reason.clone()), move || {
                     channels.deliver_event(None, ChannelEvent::Refused(party, reason))
                 })
             }
@@ -165,7 +163,7 @@ async fn route_events(
                 match Response::from_frame(frame.into_bytes()) {
                     Ok(Response { id, body }) => {
                         if matches!(body, ResponseBody::Moved) {
-                            fetcher.start_fetch(party, false, || {});
+                            fetcher.start_fetch(party, None, || {});
                         }
                         channels.deliver_event(Some(id), ChannelEvent::Response(party, body))
                     }

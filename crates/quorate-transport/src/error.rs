@@ -28,6 +28,10 @@ pub enum TransportError {
     Links(#[from] LinksError),
 }
 
+/// The reason of a refusal by an end that has no endpoint for the dialer's fingerprint and wire version.
+pub const HELLO_REFUSAL_REASON: &str =
+    "the two ends have different roster fingerprints or wire versions";
+
 /// The reason of a refusal by an end whose roster lacks the dialer's key.
 pub const KEY_REFUSAL_REASON: &str = "the remote end does not accept this identity key";
 /// The reason of a refusal by a dialer that has reached another party than the expected one.
@@ -88,9 +92,7 @@ impl ConnectionError {
         };
         let reason = match error.get_ref()?.downcast_ref()? {
             rustls::Error::AlertReceived(NoApplicationProtocol)
-            | rustls::Error::NoApplicationProtocol => {
-                "the two ends have different roster fingerprints or wire versions"
-            }
+            | rustls::Error::NoApplicationProtocol => HELLO_REFUSAL_REASON,
             rustls::Error::AlertReceived(AccessDenied) => KEY_REFUSAL_REASON,
             rustls::Error::InvalidCertificate(_) => WRONG_PARTY_REASON,
             _ => return None,

@@ -35,7 +35,7 @@ pub use client::{ClientEndpoint, ClientEvent, Dialing};
 pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};
 pub use descriptors::compute_descriptor_share;
 pub use emulation::{LinkChange, LinkSelection, Links, LinksError, PathConditions};
-pub use error::{KEY_REFUSAL_REASON, TransportError, WRONG_PARTY_REASON};
+pub use error::{HELLO_REFUSAL_REASON, KEY_REFUSAL_REASON, TransportError, WRONG_PARTY_REASON};
 pub use inbound::InboundFrame;
 pub use listener::Listener;
 pub use party::{FENCE_REASON, PartyEndpoint, PartyEvent, PeerStatus};

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_transport::membership::Membership;
 use quorate_transport::{
-    ChainReader, DownloadLimiter, FetchError, TransportConfig, fetch_chain, upload_chain,
+    ChainReader, DownloadLimiter, FetchError, HELLO_REFUSAL_REASON, KEY_REFUSAL_REASON,
+    TransportConfig, fetch_chain, upload_chain,
 };
 use quorate_types::identity::{Identity, PublicKeys};
 use quorate_types::ids::{PartyId, PartySet};
@@ -96,7 +97,7 @@ impl ChainFetcher {
     pub(crate) fn start_fetch(
         self: &Arc<Self>,
         party: PartyId,
-        is_key_refused: bool,
+        refusal_reason: Option<String>,
         report_refusal: impl FnOnce() + Send + 'static,
     ) {
         let mut pending_parties = self.pending_parties.lock();
@@ -106,12 +107,43 @@ impl ChainFetcher {
         pending_parties.insert(party);
         let fetcher = self.clone();
         tokio::spawn(async move {
-            if fetcher.confirm_refusal(party, is_key_refused).await {
+            if fetcher
+                .is_refusal_final(party, refusal_reason.as_deref())
+                .await
+            {
                 report_refusal();
             }
             let mut parties = fetcher.pending_parties.lock();
             *parties = parties.without_party(party);
         });
+    }
+
+    /// Returns whether neither the versions nor the start of an epoch explain a refusal by `party` for `reason`.
+    async fn is_refusal_final(&self, party: PartyId, reason: Option<&str>) -> bool {
+        (self.confirm_refusal(party, reason == Some(KEY_REFUSAL_REASON))).await
+            && (reason != Some(HELLO_REFUSAL_REASON) || self.lacks_epoch(party).await)
+    }
+
+    /// Returns whether `party` refuses to serve its chain, or has another change in place of the one that began
+    /// the epoch of `roster`. A party serves a change before it has opened the store and the endpoint of its epoch.
+    async fn lacks_epoch(&self, party: PartyId) -> bool {
+        let parent = (self.roster.get_ancestor(self.roster.get_epoch_version()))
+            .and_then(|first| first.get_parent());
+        let known = parent.as_ref().unwrap_or(&self.roster);
+        match fetch_answer(self.transport.clone(), party, known, &self.limiter).await {
+            Ok(answer) => parent.is_some_and(|parent| {
+                let link =
+                    decode_links(&parent, &answer).and_then(|links| links.into_iter().next());
+                link.is_some_and(|link| {
+                    (parent
+                        .apply_change(link.change)
+                        .ok()
+                        .map(|next| next.get_fingerprint()))
+                        != Some(self.roster.get_epoch())
+                })
+            }),
+            Err(error) => error == FetchError::Refused,
+        }
     }
 
     /// Fetches the chain of `party`, and returns whether its refusal is independent of the versions.
@@ -192,6 +224,7 @@ mod tests {
     use quorate_transport::{ChainServer, Listener};
     use quorate_types::identity::Identity;
     use quorate_types::ids::MemberId;
+    use quorate_types::roster::RosterChange;
 
     use super::*;
 
@@ -251,5 +284,37 @@ mod tests {
         // The listener's task closes the socket.
         tokio::task::yield_now().await;
         assert!(!member.confirm_refusal(PARTY, true).await);
+    }
+
+    #[tokio::test]
+    async fn a_refused_hello_is_final_only_if_the_chain_of_the_party_lacks_the_epoch() {
+        let parameters = quorate_math::SharingParameters::new(4, 1).unwrap();
+        let (first, identities) = Roster::generate_local(parameters, &mut rand::rng());
+        let identities = Vec::from_iter(identities.into_iter().map(Arc::new));
+        let [roster, other_roster] = [2, 3].map(|index| {
+            let change = RosterChange {
+                removed_parties: [first.list_members()[index].name.clone()].into(),
+                ..RosterChange::default()
+            };
+            first.apply_change(change).unwrap()
+        });
+        for (known, served, expected) in [
+            (&first, &first, false),
+            (&roster, &roster, false),
+            (&roster, &other_roster, true),
+        ] {
+            let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+            let fetcher = create_fetcher(known, identities[1].clone(), &socket);
+            let listener = Listener::start_accepting(socket, MemberId(0), None).unwrap();
+            let (key, chain) = (identities[0].get_signing_key().clone(), served.clone());
+            let build_answer = move |_: &PublicKeys, _, version| {
+                postcard::to_stdvec(&(version, Vec::from_iter(chain.iter_links(version)))).unwrap()
+            };
+            let _server =
+                ChainServer::start_serving(&listener, key, (served, &[]), build_answer).unwrap();
+            let reason = Some(HELLO_REFUSAL_REASON);
+            assert!(!fetcher.is_refusal_final(PARTY, reason).await);
+            assert_eq!(fetcher.is_refusal_final(PARTY, reason).await, expected);
+        }
     }
 }
