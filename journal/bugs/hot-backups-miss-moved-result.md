@@ -19,7 +19,10 @@ from 0.3.0 that hit 136 of 200 archived results, with 15 s between the directori
 | --- | --- |
 | The result's file replaces `checkpoints/PLAN`. | A snapshot that is copied early still needs its keys, which a late log lacks. Backups would have each result twice, and a start would have to tell 270,000 such files from snapshots. Not built. |
 | `results/PLAN` is a link to the snapshot until the shares replace it. | It needs the keys too, so no key epoch could be deleted during the retention, and no code derives shares for an archived job of the current compiler. Not built. |
-| A party releases its share only once it has its file. | Built, and it keeps the result. But a result that only t+1 parties can store is then not served, which `a_job_keeps_its_snapshot_and_inputs_until_a_quorum_has_stored_its_shares` requires. It cannot help results that 0.3.0 has released. |
+| A party releases its share only once it has its file. | Built, and it keeps the result. But a result that only t+1 parties can store is then not served, which `a_job_keeps_its_snapshot_and_inputs_until_a_quorum_has_stored_its_shares` requires. |
+| A party releases its share once it has its file, or knows of t+1 peers that have theirs. | Built, and the most promising. Every release then waits for the derivation of all views, which runs behind all running jobs, for the check of the tags and for a disk sync. In the simulator three expected failures of the time limit passed only because the jobs without faults became slower: one slowdown fell from 8.2 to 2.3. No other simulation failed, but 18 of 316 had no time to finish, and no test with real processes ran. |
+
+Neither of the last two helps results that 0.3.0 has released.
 
 **Tests.** `a_result_with_a_late_file_survives_backups_that_are_shorter_than_the_archive_delay`, `scenarios/upgrade/hot_backups.rs` and `storage/tests/converted_snapshots.rs`.
 `a_result_with_a_late_file_survives_backups_of_any_duration` is an expected failure.
