@@ -575,6 +575,7 @@ impl Client {
                 let options = SubmitOptions {
                     is_replacement,
                     needs_proof: has_proof,
+                    amendment_reader: Some(reader.clone()),
                     late_reader: carries_if_late.then_some(reader),
                 };
                 let source = has_proof.then(|| values.require_source()).transpose()?;

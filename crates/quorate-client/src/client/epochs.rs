@@ -4,7 +4,6 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use quorate_api::mac::MacKeys;
 use quorate_api::refusal::Refusal;
@@ -14,10 +13,7 @@ use quorate_types::roster::{LiveRoster, Roster};
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
-use crate::roster::chain::follow_chain;
-
-/// How often a running client asks for changes of the members. Only those of the parties end its connections.
-const ROSTER_POLL_INTERVAL: Duration = Duration::from_secs(10);
+use crate::roster::chain::poll_roster;
 
 /// Returns why the caller of an operation may no longer change anything, if so.
 pub type ProposalGuard = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
@@ -226,16 +222,5 @@ impl<E: Environment> Client<E> {
             identity,
             successor: Successor::default(),
         })
-    }
-}
-
-/// Adopts the changes of the roster until it is dropped.
-async fn poll_roster<E: Environment>(client: Client<E>) {
-    loop {
-        (client.sleep_until(client.compute_deadline(ROSTER_POLL_INTERVAL))).await;
-        let deadline = client.compute_deadline(ROSTER_POLL_INTERVAL);
-        if let Err(error) = follow_chain(&client, |_| false, deadline).await {
-            tracing::debug!(%error, "the roster could not be read");
-        }
     }
 }

@@ -123,6 +123,12 @@ impl<E: Environment> Client<E> {
         self
     }
 
+    /// Returns the number of parties with an open connection, for tests of the dialing.
+    #[doc(hidden)]
+    pub fn count_connected_parties(&self) -> usize {
+        self.clone().environment.get_connected_parties().len()
+    }
+
     /// Replaces the check and the encoding of submitted values, for tests of the parties' verification.
     #[doc(hidden)]
     pub fn with_upload_builder(

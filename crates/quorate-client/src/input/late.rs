@@ -52,6 +52,8 @@ pub struct SubmitOptions {
     pub needs_proof: bool,
     /// If present and the occurrence has closed, the input is saved for the following occurrences.
     pub late_reader: Option<ValueReader>,
+    /// If present and an amendment has changed the occurrence since it was read, the input is saved for the new definition.
+    pub amendment_reader: Option<ValueReader>,
 }
 
 impl From<bool> for SubmitOptions {
@@ -65,7 +67,7 @@ impl From<bool> for SubmitOptions {
 
 /// Saves `values` for `job`, or if `options` allow it, as a late input. `tag_identity` has the key of the amounts tag.
 ///
-/// An amendment can change the occurrence after the caller has read it. The reader then supplies the values again.
+/// An amendment can change the occurrence after the caller has read it. `amendment_reader` then supplies the values again.
 pub(crate) async fn submit_with_options<E: Environment>(
     client: &Client<E>,
     tag_identity: &Arc<Identity>,
@@ -80,7 +82,7 @@ pub(crate) async fn submit_with_options<E: Environment>(
             submit_for_definition(client, tag_identity, &job, values, options, deadline).await;
         let (Err(ClientError::Refused(_)), Some(reader), Some(_)) = (
             &outcome,
-            options.late_reader.clone(),
+            options.amendment_reader.clone(),
             job.instance.get_amendment_deadline(),
         ) else {
             return outcome;
@@ -218,6 +220,13 @@ async fn submit_for_definition<E: Environment>(
             Ok(job) => job,
             Err(ClientError::Refused(Refusal::UnknownJob(_))) => {
                 let refusal = Refusal::SeriesEnded(id.with_occurrence(None));
+                // No report uses a late input of the occurrence whose cancellation has ended the series.
+                if let Some(receipt) = &closed_receipt
+                    && receipt.record.missed_occurrence.is_some()
+                    && (client.get_status(&receipt.job.get_id(), deadline).await?).is_end_of_series
+                {
+                    closed_receipt = None;
+                }
                 return recover_outcome(refusal.into(), closed_receipt, closed_refusal);
             }
             Err(error) => return recover_outcome(error, closed_receipt, closed_refusal),

@@ -99,6 +99,19 @@ impl<'a, E: Environment> Exchange<'a, E> {
         exchange
     }
 
+    /// Sends the request to the connected parties, and neither dials another nor relays it.
+    pub(crate) fn start_without_dialing(
+        client: &'a Client<E>,
+        activity: &'static str,
+        body: RequestBody,
+        deadline: Timestamp,
+    ) -> Self {
+        let mut exchange = Self::new(client, activity, body, deadline);
+        (exchange.dial_at, exchange.relay.next_attempt_at) = (None, Timestamp(u64::MAX));
+        exchange.send_request(client.environment.get_connected_parties());
+        exchange
+    }
+
     /// Sends a request whose answers wait for an upload, and relays it once to the unconnected parties.
     /// [`Self::start_timeouts`] must follow that upload.
     pub(crate) fn start_without_timeouts(

@@ -1,4 +1,4 @@
-//! Learns the later versions of the roster. A client asks for them only when an answer needs one.
+//! Learns the later versions of the roster. A client asks for them when an answer needs one, and periodically.
 
 use std::time::Duration;
 
@@ -14,6 +14,27 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::requests::exchange::{BUSY_RETRY_DELAY, Exchange};
+
+/// How often a running client asks for changes of the members. Only those of the parties end its connections.
+const ROSTER_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Adopts the changes that the connected parties know, until it is dropped.
+pub(crate) async fn poll_roster<E: Environment>(client: Client<E>) {
+    let mut poll_at = client.compute_deadline(ROSTER_POLL_INTERVAL);
+    loop {
+        client.sleep_until(poll_at).await;
+        poll_at = client.compute_deadline(ROSTER_POLL_INTERVAL);
+        let known_version = client.get_chain().get_version();
+        let request = RequestBody::Roster(Box::new(RosterRequest::Read { known_version }));
+        let mut exchange =
+            Exchange::start_without_dialing(&client, "reading the roster", request, poll_at);
+        while let Ok((_, answer)) = exchange.receive_answer().await {
+            if let ResponseBody::Roster(view) = answer {
+                client.adopt_links(known_version, &view.links);
+            }
+        }
+    }
+}
 
 /// Returns the views of a quorum, and adopts their links. It returns fewer once the client's roster
 /// `is_sufficient`, or `grace_period` after the first.

@@ -52,6 +52,7 @@ impl SubmitQuery {
         SubmitOptions {
             is_replacement: self.replace,
             needs_proof: self.with_proof,
+            amendment_reader: Some(reader.clone()),
             late_reader: self.carry_if_late.then_some(reader),
         }
     }

@@ -136,6 +136,7 @@ impl SubmitCommand {
                 let options = SubmitOptions {
                     is_replacement: self.replace,
                     needs_proof: proof_file.is_some(),
+                    amendment_reader: Some(reader.clone()),
                     late_reader: self.carry_if_late.then_some(reader),
                 };
                 let (source, started_at) = (values.source.clone(), Instant::now());

@@ -88,6 +88,24 @@ fn an_idle_client_lists_a_bank_that_has_joined_without_a_party() {
 }
 
 #[test]
+#[ignore = "second tier"]
+fn a_submitting_client_follows_the_members_without_dialing_further_parties() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let path = cluster.get_directory().join("bank-01/client.toml");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { NetworkClient::connect_for_submission(&path).unwrap() });
+    // The second change is learned by a later request than the first.
+    for bank_count in [5, 6] {
+        let command = format!("cluster change cluster --add-bank bank-0{bank_count}");
+        cluster.run_quorate(&command).expect_success();
+        wait_until("the client follows the change", || {
+            client.get_bank_names().len() == bank_count
+        });
+    }
+    assert_eq!(client.count_connected_parties(), 1);
+}
+
+#[test]
 fn only_a_fixed_timeout_ends_the_parsing_of_a_file() {
     let cluster = TestCluster::start_cluster("--parties 4");
     let path = cluster.get_directory().join("bank-01/client.toml");

@@ -94,6 +94,7 @@ async fn submit_losses(
     let options = SubmitOptions {
         is_replacement: false,
         needs_proof: false,
+        amendment_reader: None,
         late_reader: Some(reader),
     };
     let submission =

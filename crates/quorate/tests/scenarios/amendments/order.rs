@@ -128,7 +128,7 @@ async fn a_submission_that_an_amendment_overtakes_uses_the_new_list() {
     let reader = ValueReader::new(move |job| Ok(job.compute_values(&exposures)?.into()));
     let values = reader.read_values(&outdated).unwrap();
     let options = SubmitOptions {
-        late_reader: Some(reader),
+        amendment_reader: Some(reader),
         ..SubmitOptions::default()
     };
     let submission = bank.submit_input(&outdated, values, options, cluster.get_deadline());

@@ -341,6 +341,7 @@ async fn a_late_input_is_checked_against_the_groups_of_its_unopened_occurrence()
         let options = SubmitOptions {
             is_replacement: true,
             needs_proof: false,
+            amendment_reader: None,
             late_reader: Some(ValueReader::new(
                 move |_| Ok(vec![amount; ROW_COUNT].into()),
             )),

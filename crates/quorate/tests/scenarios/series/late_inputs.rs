@@ -41,6 +41,7 @@ async fn submit_late(
     let options = SubmitOptions {
         is_replacement,
         needs_proof: false,
+        amendment_reader: None,
         late_reader: Some(ValueReader::new(move |_| Ok(build_values(amount).into()))),
     };
     let bank = &cluster.banks[LATE_BANK];
@@ -220,6 +221,21 @@ async fn a_late_input_passes_cancelled_occurrences() {
     assert_eq!(refusal, Refusal::SeriesEnded("hourly".parse().unwrap()));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_late_input_that_the_end_of_its_series_has_discarded_cannot_be_repeated() {
+    let cluster = &Cluster::start_default().await;
+    let mut parameters = build_parameters("hourly");
+    parameters.deadline = PERIOD;
+    parameters.series = Some(Series::new(24 * PERIOD, 72 * PERIOD).with_start_at_creation());
+    let series = cluster.create_job(&parameters).await.unwrap();
+    cluster.submit_inputs(&series, 0..4, 100).await;
+    cluster.wait_for_result(&series).await.unwrap();
+    submit_late(cluster, &series, 200, true).await.unwrap();
+    cancel_job(cluster, "hourly").await;
+    let refusal = get_refusal(submit_late(cluster, &series, 200, true).await);
+    assert_eq!(refusal, Refusal::SeriesEnded("hourly".parse().unwrap()));
+}
+
 async fn cancel_job(cluster: &Cluster, id: &str) {
     let id = id.parse().unwrap();
     (cluster.desk.cancel_job(&id, cluster.get_deadline()).await).unwrap();
@@ -364,6 +380,7 @@ async fn a_late_input_is_read_for_the_list_of_the_occurrence_that_takes_it() {
     let options = SubmitOptions {
         is_replacement: false,
         needs_proof: false,
+        amendment_reader: None,
         late_reader: Some(ValueReader::new(move |job| {
             Ok(job.compute_values(&exposures)?.into())
         })),
