@@ -144,6 +144,20 @@ impl MarkCollector {
         // Either may mark the totals while ordinary rows have the other.
         let empty_cells = iter_column_marks(rows, columns, |row| !row.filled_columns);
         let placeholders = iter_column_marks(rows, columns, |row| row.placeholder_columns);
+        // Beside another key, one may be optional, as that of a collateral is.
+        let has_one_key = columns
+            .iter()
+            .filter(|column| is_key_column(column))
+            .count()
+            == 1;
+        let placeholders = placeholders.map(move |mark| Mark {
+            kind: if has_one_key {
+                mark.kind
+            } else {
+                MarkKind::Hint
+            },
+            ..mark
+        });
         labels.chain(empty_cells).chain(placeholders)
     }
 }
@@ -160,20 +174,19 @@ fn iter_column_marks(
     (columns.iter())
         .zip((0..=LAST_COLUMN_INDEX).map(get_column_bit))
         .filter(move |(_, bit)| filled_columns & missing_columns & bit != 0)
-        .map(move |(column, bit)| {
-            let heading = column.heading.to_lowercase();
-            let is_key = iter_words(&heading)
-                .last()
-                .is_some_and(|word| contains_word(KEY_HEADINGS, word));
-            Mark {
-                kind: if is_key {
-                    MarkKind::EmptyKey
-                } else {
-                    MarkKind::Hint
-                },
-                flags: row_bits.clone().map(|row| row & bit != 0).collect(),
-            }
+        .map(move |(column, bit)| Mark {
+            kind: if is_key_column(column) {
+                MarkKind::EmptyKey
+            } else {
+                MarkKind::Hint
+            },
+            flags: row_bits.clone().map(|row| row & bit != 0).collect(),
         })
+}
+
+fn is_key_column(column: &OtherColumn) -> bool {
+    (iter_words(&column.heading.to_lowercase()).last())
+        .is_some_and(|word| contains_word(KEY_HEADINGS, word))
 }
 
 /// `subjects` are the texts that a label in this row can name.

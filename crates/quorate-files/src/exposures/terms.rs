@@ -108,9 +108,10 @@ impl<'a> TermChecks<'a> {
                 .filter_map(Statement::into_currency);
             qualifiers.add_stated_currencies(currencies.chain(self.units.currencies));
             if !has_heading && self.options.find_heading("currency").is_none() {
+                let has_currency = qualifiers.has_general_currency();
                 let currencies = columns
                     .iter()
-                    .flat_map(|column| list_own_currencies(column, columns, subject));
+                    .flat_map(|column| list_own_currencies(column, columns, subject, has_currency));
                 qualifiers.add_stated_currencies(currencies);
             }
             let has_currency = qualifiers.has_general_currency();

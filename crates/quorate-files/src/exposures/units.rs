@@ -473,6 +473,7 @@ pub(super) fn list_own_currencies(
     column: &OtherColumn,
     columns: &[OtherColumn],
     subject: &Subject<'_>,
+    has_currency: bool,
 ) -> Vec<StatedCurrency> {
     let is_general = |column: &OtherColumn| {
         (["amount", "amt"].iter()).any(|name| is_own_currency_heading(&column.heading, name))
@@ -482,9 +483,9 @@ pub(super) fn list_own_currencies(
             && iter_words(&normalize_heading(&column.heading))
                 .any(|word| contains_word("amount amt", word))
     };
-    // `amount_currency` describes the only amounts of the table, whatever their heading.
+    // `amount_currency` describes the only amounts of the table, whatever their heading, unless the table has their currency.
     let is_own = is_subject_currency_heading(&column.heading, subject)
-        || is_general(column) && !columns.iter().any(has_other_amounts);
+        || is_general(column) && !has_currency && !columns.iter().any(has_other_amounts);
     (column.values.iter())
         .filter(|value| is_own && value.is_significant())
         .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))

@@ -60,6 +60,9 @@ impl<'a> Record<'a> {
 }
 
 pub(super) struct RecordReader<'a> {
+    whole_text: &'a str,
+    /// Whether the text is known to quote its cells, so that no quote is a stray one.
+    has_quoting: bool,
     remaining_text: &'a str,
     line: usize,
     separator: u8,
@@ -71,6 +74,8 @@ pub(super) struct RecordReader<'a> {
 impl<'a> RecordReader<'a> {
     pub(super) fn new(text: &'a str, separator: u8) -> Self {
         Self {
+            whole_text: text,
+            has_quoting: false,
             remaining_text: text,
             line: 1,
             separator,
@@ -188,8 +193,13 @@ impl<'a> RecordReader<'a> {
             text,
             cell_ranges: &self.cell_ranges,
         };
-        if has_separate_rows(&record, &source[..read_bytes], self.separator.into()) {
-            return Err(FileErrorKind::StrayQuotes);
+        let separator = self.separator.into();
+        if !self.has_quoting && has_separate_rows(&record, &source[..read_bytes], separator) {
+            let mut lines = self.whole_text.split(['\r', '\n']);
+            self.has_quoting = lines.any(|line| has_quoted_separator(line, separator));
+            if !self.has_quoting {
+                return Err(FileErrorKind::StrayQuotes);
+            }
         }
         Ok(record)
     }
@@ -256,6 +266,18 @@ fn has_separate_rows(record: &Record<'_>, source: &str, separator: char) -> bool
         && record.get_cell_count() > 1
         && matches!(Vec::from_iter(source.split('"'))[..], [_, content, _] if is_unspaced(content))
         && lines.all(is_row)
+}
+
+/// Returns whether `line` has a quoted cell with a separator and other text.
+fn has_quoted_separator(line: &str, separator: char) -> bool {
+    Vec::from_iter(line.split('"'))
+        .windows(3)
+        .step_by(2)
+        .any(|parts| {
+            (parts[0].is_empty() || parts[0].ends_with(separator))
+                && parts[1].trim_matches(separator).contains(separator)
+                && (parts[2].is_empty() || parts[2].starts_with(separator))
+        })
 }
 
 /// Returns the offset of the first quote of `content` that is not doubled.

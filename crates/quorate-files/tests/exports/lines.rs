@@ -103,6 +103,10 @@ fn stray_quotes_do_not_join_rows() {
         ("name,exposure\nA,\"Acme,Inc\nLondon,UK\",4\n", "[A 4.00]"),
         ("name,exposure\nA,\"Lot, 5\nLondon, UK\",4\n", "[A 4.00]"),
         ("name,exposure\nA,\"Lot,5\nLondon\",4\n", "[A 4.00]"),
+        (
+            "name,exposure\nA,\"Lot 1,\nLondon,UK\",4\nB,\"Po, 4\",2\n",
+            "[A 4.00, B 2.00]",
+        ),
         ("name,exposure\n\"A\",\"Acme,1\nB,Bolt\",4\n", "[A 4.00]"),
     ]);
     let cases = [

@@ -162,3 +162,13 @@ fn a_lookup_in_a_named_table_is_computed() {
         assert!(read_saved_value(result + 1).contains(REFUSAL), "{formula}");
     }
 }
+
+#[test]
+fn a_lookup_in_the_own_table_is_no_total() {
+    let mut workbook = Workbook::new();
+    let rows = "counterparty_id|exposure|rate\nA|=2*VLOOKUP(A3,Loans[],3,FALSE)->6|1\nB|5|3";
+    let table = rust_xlsxwriter::Table::new().set_name("Loans");
+    (add_sheet(&mut workbook, rows).add_table(0, 0, 2, 2, &table)).unwrap();
+    let amounts = read_amounts(workbook.save_to_buffer().unwrap(), json!({}));
+    assert_eq!(amounts, "[A 6.00, B 5.00]");
+}

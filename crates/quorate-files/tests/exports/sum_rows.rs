@@ -383,5 +383,9 @@ fn a_placeholder_marks_a_subtotal_as_an_empty_cell_does() {
             ("A,F1,100\nA,,307\nA,?,200\nA,?,3\nA,?,4\n", REFUSAL),
         ];
         assert_cases(&cases, read_rows);
+        let text = format!(
+            "facility_id,collateral_id,exposure\nA,F1,K1,1\nA,F2,K2,2\nA,F3,{placeholder},3\n"
+        );
+        assert_csv_cases(&[(&text, "[A 6.00]")]);
     }
 }

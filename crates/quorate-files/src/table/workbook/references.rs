@@ -111,7 +111,8 @@ impl NamedTable {
     }
 
     /// Returns the cells that `selector`, such as `[ead]` or `[[#This Row],[drawn]:[undrawn]]`, names at `line`.
-    fn format_range(&self, selector: &str, line: usize) -> Option<String> {
+    /// A selector without columns needs `has_whole_tables`.
+    fn format_range(&self, selector: &str, line: usize, has_whole_tables: bool) -> Option<String> {
         let inner = strip_brackets(selector)?;
         let (specifier, inner) = match inner.split_once("],") {
             Some((specifier, columns)) if specifier.starts_with("[#") => {
@@ -129,7 +130,7 @@ impl NamedTable {
         if inner.is_empty() {
             let [first, last] =
                 [0, 1].map(|corner| format_position((self.corners[corner].0, lines[corner])));
-            return Some(format!("{first}:{last}"));
+            return has_whole_tables.then(|| format!("{first}:{last}"));
         }
         let names = match Vec::from_iter(iter_tokens(inner))[..] {
             _ if !inner.starts_with('[') => [inner; 2],
@@ -159,6 +160,8 @@ fn strip_brackets(text: &str) -> Option<&str> {
 pub(super) struct FormulaResolver<'a> {
     workbook: &'a Workbook,
     resolved_bytes: usize,
+    /// Whether whole tables are resolved. A lookup in the amounts' own table would then seem to total them.
+    pub(super) has_whole_tables: bool,
 }
 
 impl<'a> FormulaResolver<'a> {
@@ -166,6 +169,7 @@ impl<'a> FormulaResolver<'a> {
         Self {
             workbook,
             resolved_bytes: 0,
+            has_whole_tables: false,
         }
     }
 
@@ -219,7 +223,8 @@ impl<'a> FormulaResolver<'a> {
                     || !matches!(next_token, "(" | "!" | ":") && !text.ends_with(':'))
                 && let Some(table) = workbook.tables.get(&token.to_lowercase())
                 && let selector = Some(next_token).filter(|token| token.starts_with('['))
-                && let Some(range) = table.format_range(selector.unwrap_or("[]"), position.1)
+                && let Some(range) =
+                    table.format_range(selector.unwrap_or("[]"), position.1, self.has_whole_tables)
             {
                 tokens.next_if(|_| selector.is_some());
                 if table.sheet_name != sheet.name {

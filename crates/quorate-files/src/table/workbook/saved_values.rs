@@ -26,8 +26,10 @@ pub(super) struct SavedValueCheck<'a> {
 
 impl<'a> SavedValueCheck<'a> {
     pub(super) fn new(sheets: OperandSheets<'a>) -> Self {
+        let mut resolver = FormulaResolver::new(sheets.workbook);
+        resolver.has_whole_tables = true;
         Self {
-            resolver: FormulaResolver::new(sheets.workbook),
+            resolver,
             sheets,
             checked_cells: HashSet::default(),
             remaining_step_count: INITIAL_STEP_COUNT,
