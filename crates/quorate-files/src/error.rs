@@ -182,6 +182,18 @@ pub enum FileErrorKind {
         /// The options that read the saved values, or the correction.
         remedy: String,
     },
+    /// A cell format divides the saved values, and a stated unit may be theirs or that of the display.
+    #[error(
+        "{text:?} states a unit, and the cell format divides the saved values for display; pass --scale {divided_factor} if the unit describes the displayed amounts, or --scale {factor} if it describes the saved values"
+    )]
+    DisplayedOrSavedScale {
+        /// The statement.
+        text: String,
+        /// The factor that it states.
+        factor: String,
+        /// `factor` divided by the divisor of the format.
+        divided_factor: String,
+    },
     /// A scale would also multiply amounts that lack the unit of the others.
     #[error(
         "the file states a unit for other amounts but not for these, and --scale would multiply them all; state the unit of all amounts, or write them in units of 1"

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::amount::{DecimalParser, ExactNumber, Rounding, format_amount, is_numeric};
-use crate::stated_currencies::is_minor_unit;
+use crate::stated_currencies::{is_minor_unit, is_statement_word};
 use crate::table::Cell;
 use crate::table::cell::{MAX_EXAMINED_BYTES, contains_word, iter_words, restore_accented_words};
 
@@ -63,8 +63,8 @@ const UNIT_LABELS: &str = "unit units scale scaling einheit unité";
 /// The words that make such a label that of something else, besides [`ORGANIZATION_WORDS`].
 const OTHER_UNIT_WORDS: &str = "per trading rounding";
 
-/// The words after which a capital in brackets is a code, as in `NACE section (K)`.
-const CODE_LABELS: &str = "section code grade annex appendix";
+/// The terms whose code in brackets is no unit, if they start a text.
+const CODED_TERMS: [&str; 3] = ["money market (mm)", "nace section (k)", "nace section (m)"];
 
 /// The verbs between the amounts and their unit or currency.
 pub(crate) const LINKING_VERBS: &str =
@@ -268,7 +268,7 @@ impl Scale {
             let multiple = find_multiple(&tokens, index);
             let is_whole_phrase = token.ends_phrase
                 && (is_introduced
-                    || token.is_in_brackets && !is_defined_code(text, &tokens, index))
+                    || token.is_in_brackets && !is_defined_code(&normalized_text, index))
                 || multiple.is_some()
                     && has_unit_label(&tokens[..index - 1])
                     // Without a currency, `1M` is also a tenor or the code of a unit.
@@ -361,16 +361,9 @@ fn has_unit_label(before: &[Token]) -> bool {
     }
 }
 
-/// Returns whether the token at `index` is in brackets and in capitals in `text`, and is explained by
-/// the preceding words, as in `Money market (MM)` and `NACE section (K)`.
-fn is_defined_code(text: &str, tokens: &[Token], index: usize) -> bool {
-    let (code, before) = (tokens[index].text, &tokens[..index]);
-    let has_label = (before.last()).is_some_and(|label| contains_word(CODE_LABELS, label.text))
-        && !iter_words(&text.to_lowercase()).any(|word| contains_word("by per", word));
-    let has_initials = (2..=before.len()).contains(&code.len())
-        && (before.iter().rev().zip(code.chars().rev()))
-            .all(|(word, initial)| word.text.len() > 2 && word.text.starts_with(initial));
-    text.contains(&format!("({})", code.to_uppercase())) && (has_label || has_initials)
+/// Returns whether the token at `index` of the lower-case `text` is the code of one of [`CODED_TERMS`].
+fn is_defined_code(text: &str, index: usize) -> bool {
+    index == 2 && CODED_TERMS.iter().any(|term| text.starts_with(term))
 }
 
 /// Returns whether the scale or the currency at `index` ends a phrase like `not in thousands`.
@@ -387,15 +380,21 @@ pub(crate) fn is_negated(tokens: &[Token], index: usize) -> bool {
     }
     let mut words = (tokens[..index].iter().rev())
         .take_while(|token| !token.ends_phrase)
-        .map(|token| token.text)
-        .skip_while(|word| {
-            is_term(word) || contains_word("in or nor", word) || contains_word(LINKING_VERBS, word)
+        .skip_while(|token| {
+            is_term(token.text)
+                || contains_word("in or nor", token.text)
+                || contains_word(LINKING_VERBS, token.text)
         });
-    let has_negation = match (words.next(), words.next().unwrap_or_default()) {
-        (Some("not" | "nicht"), previous) => !contains_word("if where when wenn", previous),
-        (Some("than"), previous) => previous == "rather",
-        (word, _) => word == Some("instead"),
-    };
+    let has_negation = words.next().is_some_and(|token| match token.text {
+        "not" | "nicht" => true,
+        "than" => words.next().is_some_and(|token| token.text == "rather"),
+        word => word == "instead" && token.precedes_of,
+    });
+    // After another word, as in `whether drawn or not in thousands`, it may negate that word.
+    let has_negation = has_negation
+        && (words.map(|token| token.text))
+            .find(|word| !contains_word("and but", word) && !contains_word(LINKING_VERBS, word))
+            .is_none_or(is_statement_word);
     // `Amounts not in thousands are marked` implies that the others are in thousands.
     has_negation
         && (tokens[index..].iter())
@@ -492,6 +491,8 @@ pub(crate) struct Token<'a> {
     pub(crate) offset: usize,
     /// Whether it is a letter of an acronym like `M&A`.
     is_in_acronym: bool,
+    /// Whether the word `of`, which is no token, follows.
+    precedes_of: bool,
     /// Whether only spaces separate it from a preceding number that is no year or date.
     follows_quantity: bool,
     pub(crate) is_in_brackets: bool,
@@ -535,6 +536,7 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token<'_>> {
                 text: word,
                 offset: prefix.len(),
                 is_in_acronym: word.len() == 1 && partners.into_iter().any(is_letter),
+                precedes_of: rest.starts_with(" of "),
                 follows_quantity,
                 is_in_brackets,
                 ends_phrase: !rest

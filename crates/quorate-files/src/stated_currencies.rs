@@ -296,6 +296,15 @@ pub(crate) fn is_term_word(word: &str) -> bool {
     find_label(word).is_some() || is_scale(word)
 }
 
+/// Returns whether the lower-case `word` is one of a plain statement such as `All amounts are in EUR thousands`.
+pub(crate) fn is_statement_word(word: &str) -> bool {
+    is_term_word(word)
+        || is_unit_factor(word)
+        || is_subject(word)
+        || contains_word(LABELS, word)
+        || contains_word(LINKING_VERBS, word)
+}
+
 pub(crate) fn is_subject(word: &str) -> bool {
     contains_word(AMOUNT_WORDS, word) || contains_word(SUBJECTS, word)
 }

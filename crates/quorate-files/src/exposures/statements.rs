@@ -8,9 +8,10 @@ use super::other_columns::OtherColumn;
 use super::subjects::Subject;
 use super::units::is_scale_heading;
 use crate::qualifiers::parse_dated_title;
-use crate::scale::{AMOUNT_WORDS, Scale};
+use crate::scale::{AMOUNT_WORDS, Scale, split_tokens};
 use crate::stated_currencies::{
-    StatedCurrency, is_currency_heading, list_heading_currencies, list_stated_currencies,
+    StatedCurrency, is_currency_heading, is_statement_word, list_heading_currencies,
+    list_stated_currencies,
 };
 use crate::table::cell::{contains_word, iter_words};
 use crate::table::{AnnotationKind, OutsideRow, RowLocation, TableSummary, matches_column};
@@ -113,6 +114,11 @@ impl Statement {
 
     pub(super) fn has_currency(&self) -> bool {
         !self.currencies.is_empty()
+    }
+
+    /// Returns whether it has no other words than those of a statement like `All amounts are in EUR thousands`.
+    pub(super) fn is_plain(&self) -> bool {
+        (split_tokens(&self.text.to_lowercase()).iter()).all(|token| is_statement_word(token.text))
     }
 
     fn from_title(line: Option<usize>, text: &str) -> Self {

@@ -195,8 +195,14 @@ pub(crate) fn check_value_column(
     let outcome = checks.check_terms(&mut summary, &other_columns, &parser, &mut qualifiers);
     if let Err(mut error) = outcome {
         let (text, term, option) = match &error.kind {
-            FileErrorKind::StatedScale { text, .. } if is_list => (text, "unit", "--column scale="),
-            FileErrorKind::StatedScale { text, .. } => (text, "unit", "--scale 1"),
+            FileErrorKind::StatedScale { text, .. }
+            | FileErrorKind::DisplayedOrSavedScale { text, .. }
+                if is_list =>
+            {
+                (text, "unit", "--column scale=")
+            }
+            FileErrorKind::StatedScale { text, .. }
+            | FileErrorKind::DisplayedOrSavedScale { text, .. } => (text, "unit", "--scale 1"),
             FileErrorKind::ScaleColumn { text, .. } => (text, "unit", "--column scale="),
             FileErrorKind::SignColumn { heading, .. } => (heading, "sign", "--column sign="),
             FileErrorKind::FormatCurrency { .. } => return Ok(Err(error)),

@@ -183,51 +183,71 @@ impl UnitReader {
     }
 
     /// Converts the scales of `statements` from those of the displayed amounts to those of the saved values, if
-    /// `formats` divide them, and refuses options that apply the former. `has_unit_column` holds if an
-    /// unassigned column states the option `scale`.
+    /// `formats` divide them, and refuses options that apply the former. If the statements may describe either,
+    /// the option `scale` must select a reading. `has_unit_column` holds if an unassigned column states that option.
     pub(super) fn convert_displayed_scales(
         &self,
         statements: &mut [Statement],
         formats: &AmountFormats,
         has_unit_column: impl Fn() -> bool,
     ) -> Result<(), LineError> {
-        let is_displayed = |statement: &Statement| statement.scope != Scope::Format;
+        let mut statements =
+            Vec::from_iter((statements.iter_mut()).filter(|statement| {
+                statement.scope != Scope::Format && !statement.scales.is_empty()
+            }));
+        let stated_scales = Vec::from_iter(
+            statements
+                .iter()
+                .flat_map(|statement| statement.scales.clone()),
+        );
+        // Any further word, as in `Values stored in thousands`, or a second unit may refer to the saved values.
+        let is_displayed = !formats.has_unknown_label()
+            && stated_scales.iter().all(|&scale| scale == stated_scales[0])
+            && statements.iter().all(|statement| statement.is_plain());
         for &scale in self.scale.iter().chain(&self.row_scales) {
-            let Some(line) = formats.find_divided_line(scale) else {
+            let Some((line, _)) = formats.find_divided_line(scale) else {
                 continue;
             };
-            let mut stated_scales = (statements
-                .iter()
-                .filter(|statement| is_displayed(statement)))
-            .flat_map(|statement| &statement.scales);
             if self.reads_column()
-                || stated_scales.any(|&stated| stated == scale)
+                || is_displayed && stated_scales.contains(&scale)
                 || has_unit_column()
             {
-                let remedy = match formats.find_saved_scale(scale) {
+                let mut remedy = match formats.find_saved_scale(scale) {
                     Some(saved) => format!("pass --scale {saved} to read the saved values, and --column scale= if a column states that unit"),
-                    None => "give all amounts one format, or pass --scale 1 if all saved values are in units of 1".to_owned(),
+                    None => "save all amounts as numbers in one format, or pass --scale 1 if all saved values are in units of 1".to_owned(),
+                };
+                remedy += &match is_displayed && stated_scales.contains(&scale) {
+                    true => "; if the saved values have that unit, use a format that does not divide them".to_owned(),
+                    false => format!("; if all saved values have that unit, pass --scale {scale} --column scale="),
                 };
                 let factor = scale.to_string();
                 return Err(FileErrorKind::DisplayedScale { factor, remedy }.attach_line(line));
             }
         }
-        // A text about something else is ignored once another states the displayed unit.
-        let is_confirmed = statements.iter().any(|statement| {
-            is_displayed(statement)
-                && (statement.scales.iter())
-                    .any(|&scale| formats.find_saved_scale(scale) == Some(Scale::ONE))
-        });
-        for statement in statements
-            .iter_mut()
-            .filter(|statement| is_displayed(statement))
-        {
-            let scales = (statement.scales.iter())
-                .map(|&scale| formats.find_saved_scale(scale).unwrap_or(scale));
-            let is_ignored = is_confirmed && statement.scope == Scope::AnySubject;
-            statement.scales = scales
-                .filter(|&scale| scale != Scale::ONE && !is_ignored)
-                .collect();
+        for statement in &mut statements {
+            for scale in std::mem::take(&mut statement.scales) {
+                if is_displayed {
+                    (statement.scales).push(formats.find_saved_scale(scale).unwrap_or(scale));
+                    continue;
+                }
+                statement.scales.push(scale);
+                let Some((_, saved_scale)) = formats.find_divided_line(scale) else {
+                    continue;
+                };
+                if self.scale.is_none() && !self.reads_column() {
+                    let kind = FileErrorKind::DisplayedOrSavedScale {
+                        text: truncate_cell(&statement.text),
+                        factor: scale.to_string(),
+                        divided_factor: saved_scale.to_string(),
+                    };
+                    return Err(LineError {
+                        line: statement.line,
+                        kind,
+                    });
+                }
+                statement.scales.extend(formats.find_saved_scale(scale));
+            }
+            statement.scales.retain(|&scale| scale != Scale::ONE);
         }
         Ok(())
     }

@@ -52,7 +52,8 @@ fn a_factor_after_the_label_of_a_unit_is_a_unit() {
 #[test]
 fn an_acronym_a_code_or_a_negation_is_no_unit() {
     assert_titles(
-        "EUR M&A loans|Loans (M&A)|Money market (MM) exposures|NACE section (K)|Annex (M)|\
+        "EUR M&A loans|Loans (M&A)|Money market (MM) exposures|NACE section (K)|Amounts in EUR instead of thousands|\
+         Amounts in EUR and not in thousands|\
          Amounts in EUR, not in thousands|Amounts in EUR (not thousands)|Beträge nicht in TEUR|\
          Amounts are not stated in thousands or millions|In units rather than EUR thousands",
         AMOUNTS,
@@ -64,6 +65,13 @@ fn an_acronym_a_code_or_a_negation_is_no_unit() {
          Amounts if not stated in millions|Amounts not in millions are marked|Loans in EUR m & swaps|Amounts not in USD in millions",
         "pass --scale 1000000 ",
     );
+    assert_titles(
+        "Counterparty exposures - investment grade (MM)|Large exposures annex (MM)|Annex (M)|Monthly MtM (MM)|\
+         Exposures by NACE section (M)|Commitments whether drawn or not in EUR millions|\
+         Drawn and not in millions|Amounts are instead in millions|Amounts are instead EUR millions",
+        "pass --scale 1000000 ",
+    );
+    assert_titles("Investment grade (K)", "pass --scale 1000 ");
     assert_csv_cases(&[("exposure\nA,5\nAmounts are not in thousands,\n", AMOUNTS)]);
 }
 

@@ -138,7 +138,9 @@ fn a_unit_that_the_cell_format_displays_is_not_applied_again() {
         ("Amounts in EUR thousands;#,##0,;1", saved),
         ("Amounts in EUR thousands;#,##0,;1000", displayed),
         ("Balances in TEUR;#,##0,.0;1000", displayed),
-        ("Amounts in TEUR\nLimits in EUR m;#,##0.0,\" k\";", saved),
+        ("Amounts in TEUR;#,##0.0,\" k\";", saved),
+        ("Unit: EUR 1000;#,##0,\" EUR\";", saved),
+        ("Amounts in TEUR\nLimits in EUR m;#,##0.0,\" k\";1", saved),
         ("In millions;0.0,,\"M\";", saved),
         ("In millions;0.0,,;1000000", displayed),
         ("In millions;#,##0,;", REFUSAL),
@@ -171,4 +173,72 @@ fn a_unit_that_the_cell_format_displays_is_not_applied_again() {
         assert!(read_amounts(&bytes, options).contains(displayed));
     }
     assert_eq!(read_amounts(&bytes, json!({"column": "scale="})), saved);
+}
+
+#[test]
+fn a_unit_that_may_describe_the_saved_values_requires_a_scale() {
+    let read_file = |title: &str, code: &str, options| {
+        let text = format!("{title}\ncounterparty_id|exposure\nA|2500~{code}");
+        read_amounts(build_workbook(&[&text]), options)
+    };
+    for (title, code) in [
+        ("Amounts in EUR thousands", "#,##0.0,\"m\""),
+        ("Amounts in EUR thousands", "#,##0.0,\" milj.\""),
+        (
+            "Source data in EUR thousands, displayed in millions",
+            "#,##0.0,",
+        ),
+        (
+            "Amounts in EUR thousands\nDisplayed in millions",
+            "#,##0.0,",
+        ),
+        ("Amounts in EUR thousands\nShown in millions", "#,##0.0,"),
+        ("Values stored in EUR thousands", "#,##0.0,"),
+    ] {
+        let cases = [
+            (
+                "{}",
+                "--scale 1 if the unit describes the displayed amounts, or --scale 1000 if",
+            ),
+            (r#"{"scale": "1"}"#, "[A 2500.00]"),
+            (r#"{"scale": "1000"}"#, "[A 2500000.00]"),
+            (r#"{"scale": "100"}"#, "states the unit 1000"),
+        ];
+        assert_cases(&cases, |options| {
+            read_file(title, code, serde_json::from_str(options).unwrap())
+        });
+    }
+    assert!(
+        read_file("Limits in TEUR\nLoan book (EUR m)", "0,", json!({})).contains("states a unit")
+    );
+    let bytes = build_workbook(&["counterparty_id|exposure|unit\nA|2500~0.0,\"m\"|thousands"]);
+    assert!(
+        read_amounts(&bytes, json!({"column": "scale=unit"}))
+            .contains("pass --scale 1000 --column scale=")
+    );
+    assert_eq!(
+        read_amounts(&bytes, json!({"scale": "1000", "column": "scale="})),
+        "[A 2500000.00]"
+    );
+    for (scale, expected) in [("1000", "[A 2500000.00]"), ("1000000", "[A 2500000000.00]")] {
+        assert_eq!(
+            read_file("Loans in millions", "0.0,", json!({"scale": scale})),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_cell_format_does_not_divide_an_amount_saved_as_text() {
+    let cases = [("41", REFUSAL), ("41.5", REFUSAL), ("0", "A 2500000.00")];
+    assert_cases(&cases, |text| {
+        let mut workbook = Workbook::new();
+        let sheet = add_sheet(
+            &mut workbook,
+            "TEUR\ncounterparty_id|exposure\nA|2500000~#,##0,\nB",
+        );
+        let format = Format::new().set_num_format("#,##0,");
+        sheet.write_with_format(3, 1, text, &format).unwrap();
+        read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
+    });
 }

@@ -23,6 +23,8 @@ struct DisplayDivision {
     comma_count: usize,
     /// The unit in the text of the format, which is that of the displayed amount.
     label: Option<Scale>,
+    /// Whether the format has other letters, which may be a unit, as the `m` of `0.0,"m"` may.
+    has_unknown_label: bool,
     /// Whether the divisor depends on the value.
     has_condition: bool,
 }
@@ -96,6 +98,10 @@ impl Section {
         DisplayDivision {
             comma_count: self.comma_count + self.inner_comma_count,
             label: (self.find_label().map(|(_, scale)| scale)).filter(|&scale| scale != Scale::ONE),
+            has_unknown_label: self.find_label().is_none()
+                && [&self.prefix, &self.suffix]
+                    .iter()
+                    .any(|text| text.contains(char::is_alphabetic)),
             has_condition: false,
         }
     }
@@ -196,17 +202,35 @@ impl AmountFormats {
         scales.all(|scale| scale == Some(first)).then_some(first)
     }
 
-    /// Returns the first line whose format divides its value and may display it in `stated_scale`.
-    pub(crate) fn find_divided_line(&self, stated_scale: Scale) -> Option<usize> {
+    /// Returns the first line whose format divides its value and may display it in `stated_scale`, and the
+    /// scale of that value.
+    pub(crate) fn find_divided_line(&self, stated_scale: Scale) -> Option<(usize, Scale)> {
         (self.divisions.iter())
-            .find_map(|(line, division)| division.find_saved_scale(stated_scale).map(|_| *line))
+            .find_map(|(line, division)| Some((*line, division.find_saved_scale(stated_scale)?)))
     }
 
-    pub(super) fn add_amount(&mut self, line: usize, amount: f64, labels: Option<&FormatLabels>) {
-        let division = labels.map(|labels| labels.division).unwrap_or_default();
+    /// Returns whether a format divides its value and has letters that may be any unit.
+    pub(crate) fn has_unknown_label(&self) -> bool {
+        (self.divisions.iter())
+            .any(|(_, division)| division.comma_count > 0 && division.has_unknown_label)
+    }
+
+    /// Records a nonzero amount that is saved as text, which no format divides.
+    pub(super) fn add_text_amount(&mut self, line: usize) {
+        self.add_division(line, DisplayDivision::default());
+    }
+
+    fn add_division(&mut self, line: usize, division: DisplayDivision) {
         if self.divisions.iter().all(|(_, other)| *other != division) {
             self.divisions.push((line, division));
         }
+    }
+
+    pub(super) fn add_amount(&mut self, line: usize, amount: f64, labels: Option<&FormatLabels>) {
+        self.add_division(
+            line,
+            labels.map(|labels| labels.division).unwrap_or_default(),
+        );
         match labels.and_then(|labels| labels.unit.as_ref()) {
             None => _ = self.plain_line.get_or_insert(line),
             Some((_, scale)) if self.units.iter().any(|unit| unit.scale == *scale) => {}

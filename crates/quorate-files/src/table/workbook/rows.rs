@@ -205,6 +205,10 @@ impl<const N: usize> SheetTable<'_, N> {
                 && let Some(amount) = cell.text.parse().ok().filter(|&amount: &f64| amount != 0.0)
             {
                 formats.add_amount(line, amount, self.workbook.styles.get_labels(style_index));
+            } else if (number_position.and_then(|position| selected[position]))
+                .is_some_and(|cell| cell.text.contains(|digit| matches!(digit, '1'..='9')))
+            {
+                formats.add_text_amount(line);
             }
             if outdated_cell.is_none() && !self.workbook.has_displayed_precision {
                 let row = CurrentRow {

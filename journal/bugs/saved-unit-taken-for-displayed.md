@@ -1,0 +1,15 @@
+# The unit of the saved values was taken for that of the display
+
+**Found by** a model testing the fix of [a unit that was applied again](displayed-unit-applied-again.md). No release has the bug.
+
+**How it showed.** Saved thousands in the format `#,##0.0,` under `Values stored in EUR thousands` counted as units of 1, and `--scale 1000` was refused. So did those under a second title
+`Displayed in millions`, and those in the format `#,##0.0,"m"`. Among divided numbers, the text `41` under `in thousands` counted as 41.
+
+**Cause.** Every stated unit was assumed to describe the display, and a second unit or an unknown text of the format was discarded. A text cell did not count as undivided.
+
+**Fix.** That holds only if all statements have one unit and only known words, and the format has no unknown letters. Any other file is refused with both readings, and `--scale` selects either.
+Known words are required, since a list of words such as `stored` would misread each one that it lacks. A text amount makes the formats mixed.
+
+**Tests.** `a_unit_that_may_describe_the_saved_values_requires_a_scale`, `a_cell_format_does_not_divide_an_amount_saved_as_text`.
+
+**Cost.** A dividing format under a title such as `Acme loans in EUR thousands` needs `--scale 1`, and a wrong `--scale 1000` is accepted for it.
