@@ -24,6 +24,8 @@ The repeated epoch has started with 2t+1 others, so one of those is among them. 
 **Tests.** The model `retirement.rs` has a counterexample to each earlier rule. `host/tests.rs` has one test per case, and `restored_parties_keep_their_epoch_although_a_rekeyed_one_has_an_abandoned_change` runs the first on processes.
 
 **Cost.** A party that has missed a change keeps its old store while at most n-(2t+1) parties can confirm, and earlier changes have added or rekeyed them all. It still joins the new epoch. A rekeyed process fetches its confirmation at every start.
+`a_removed_party_erases_its_store_if_an_earlier_change_has_added_the_only_remaining_signer` is the expected failure for this. The one answer that such a party gets is also that of the second case, where it is false,
+and the parties that could have confirmed it have exited.
 
 **Limit.** A client still follows such a process to the abandoned roster, which is a [known issue](../../docs/known-issues.md). A chain file of release 0.4.0 confirmed by the member until [a later fix](old-chain-file-confirms-by-member.md).
 

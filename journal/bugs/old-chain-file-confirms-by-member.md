@@ -12,3 +12,6 @@
 
 **Cost.** The files of 0.4.0 do not tell a rotation from a `--rekey`, so a party that has rotated its key under that release confirms no earlier retirement. If all have, a party that has missed
 one of those changes keeps its old store, later retirements need the answers of n-2t parties, and each party asks one peer every 12 s.
+
+**What stays.** `a_party_that_missed_a_change_erases_its_store_after_all_peers_have_rotated_under_0_4_0` is the expected failure for that cost. Counting n-2t such files as one confirmation is unsafe,
+because one abandoned change can rekey that many parties, and the restored ones would erase the only shares. The party therefore has to complete its changes before the upgrade.

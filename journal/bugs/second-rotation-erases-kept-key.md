@@ -21,3 +21,4 @@ and a removed party also deletes its claim.
 **Cost.** One more file beside the key. A replaced key stays on disk for as long as its store.
 
 **Limit.** A party that cannot write to the key's directory claims nothing, and a secrets store keeps only what its operator leaves in it.
+A party that loses that access after its claim cannot delete the copies, and its operator has to. A client must not, since it cannot tell whether the store still exists.

@@ -14,5 +14,5 @@ The signatures on the change still follow the retirement, so at most two epochs 
 
 **Tests.** `a_withdrawn_change_erases_no_unapproved_input` and `a_change_that_drops_an_unapproved_input_ends_the_wait_of_the_previous_one`.
 
-**Cost.** If the old quorum stops between that decision and the retirement, no further version of the roster is decided until it returns.
+**Cost.** If the old quorum stops between that decision and the retirement, no further version of the roster was decided until it returned. [A later fix](early-decision-freezes-roster.md) stores the certificate first.
 One altered party can have an approved and prepared change that drops inputs decided as early.

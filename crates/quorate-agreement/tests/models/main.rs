@@ -6,6 +6,7 @@ mod acknowledgements;
 mod activation;
 mod cluster;
 mod copies;
+mod dropping_change;
 mod evidence;
 mod job;
 mod job_checks;

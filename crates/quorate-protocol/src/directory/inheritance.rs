@@ -19,6 +19,8 @@ use crate::context::Context;
 /// Followed by the digest of a header, it names the group of an input that is sealed to earlier parties.
 /// The first register of that group has the [`BundleId`].
 const INPUT_PREFIX: &[u8] = b"i";
+/// The stored [`RegisterIndex::kind`] of [`build_drop_key`]. Kind 1 is that of the replacements.
+const DROP: u8 = 2;
 
 /// A party's statement that a job which has a plan in its epoch has no result.
 #[derive(Serialize)]
@@ -39,10 +41,11 @@ pub(crate) enum InheritedOutcome {
     OwnResult,
 }
 
-/// Returns whether the next epoch continues the register `key`: an approval, an end time, or one that a
-/// plan depends on.
+/// Returns whether the next epoch continues the register `key`: an approval, an end time, a dropped input, or
+/// one that a plan depends on.
 pub(crate) fn is_handed_over(key: &RegisterKey) -> bool {
     is_approval_key(key)
+        || is_drop_key(key)
         || super::retention_period::is_retention_key(key)
         || (key.group.starts_with(GROUP_PREFIX)
             && (JobRegister::is_plan_index(key.index)
@@ -52,6 +55,15 @@ pub(crate) fn is_handed_over(key: &RegisterKey) -> bool {
 /// Returns a register of the inherited input with `header`.
 pub(crate) fn build_input_key(header: Digest, index: RegisterIndex) -> RegisterKey {
     RegisterKey::new(&[INPUT_PREFIX, &header.0].concat(), index)
+}
+
+/// Returns the register whose decision tells later epochs that a retirement has erased the input with `header` on purpose.
+pub(crate) fn build_drop_key(header: Digest) -> RegisterKey {
+    build_input_key(header, RegisterIndex::from_kind(DROP))
+}
+
+pub(crate) fn is_drop_key(key: &RegisterKey) -> bool {
+    key.group.starts_with(INPUT_PREFIX) && key.index == RegisterIndex::from_kind(DROP)
 }
 
 /// Returns the decisions that mark the inputs in `log` as those of earlier parties.

@@ -76,7 +76,8 @@ use self::failure_times::{FAILURE_PREFIX, LocalEndTimes, SUCCESS_PREFIX};
 use self::history::History;
 pub use self::history::SeriesOutcomes;
 pub(crate) use self::inheritance::{
-    InheritedFailure, InheritedOutcome, build_input_key, is_handed_over, list_input_markers,
+    InheritedFailure, InheritedOutcome, build_drop_key, build_input_key, is_drop_key,
+    is_handed_over, list_input_markers,
 };
 pub use self::input_refusals::InputRefusal;
 pub(crate) use self::job::Job;

@@ -18,6 +18,7 @@ const SEAL: u8 = 0;
 const NONCE: u8 = 1;
 const RETIREMENT: u8 = 2;
 const READINESS: u8 = 3;
+const CERTIFICATE: u8 = 4;
 
 pub(crate) fn build_seal_rules() -> SealRules {
     SealRules {
@@ -28,7 +29,7 @@ pub(crate) fn build_seal_rules() -> SealRules {
 
 /// Returns whether `value` needs a proof in the register `key`. Every reader verifies a retirement itself.
 pub(crate) fn select_proof_requirement(key: &RegisterKey, value: &[u8]) -> ProofRequirement {
-    match key.group == GROUP && *key != build_retirement_key() {
+    match key.group == GROUP && *key != build_retirement_key() && *key != build_certificate_key() {
         true => ProofRequirement::Always,
         false => select_directory_requirement(key, value),
     }
@@ -119,6 +120,12 @@ pub(super) fn has_ready_quorum(
 pub(crate) fn build_nonce_key(party: PartyId) -> RegisterKey {
     let (kind, fields) = (NONCE, [party.0.into(), 0, 0]);
     RegisterKey::new(GROUP, RegisterIndex { kind, fields })
+}
+
+/// Returns the register that stores the certificate for [`build_retirement_key`] until a further change is decided.
+/// Its decision retires nothing.
+pub(super) fn build_certificate_key() -> RegisterKey {
+    RegisterKey::new(GROUP, RegisterIndex::from_kind(CERTIFICATE))
 }
 
 /// Returns the register that decides the certificate of the predecessor's retirement.

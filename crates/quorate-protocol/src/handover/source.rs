@@ -196,12 +196,13 @@ impl HandoverSource {
     }
 
     /// Takes every step that the new parties permit. The directory must have handled all decisions.
-    /// `is_decidable` tells whether the retirement of the previous epoch lets this party decide a successor.
+    /// `is_decidable` tells whether the retirement of the previous epoch lets this party decide a successor. It is
+    /// called only for successors that wait for nothing else.
     pub(crate) fn handle_tick(
         &mut self,
         now: Timestamp,
         directory: &mut Directory,
-        is_decidable: impl Fn(&Roster) -> bool,
+        mut is_decidable: impl FnMut(&Roster) -> bool,
     ) {
         self.new_parties
             .retain(|_, party| now - party.heard_at <= ANNOUNCEMENT_LIFETIME);
@@ -233,9 +234,9 @@ impl HandoverSource {
             None => {
                 let ready_successor = successors.iter().find(|roster| {
                     is_log_copied
-                        && is_decidable(roster)
                         && self.find_connected_quorum(roster, |_| true).is_some()
                         && directory.list_awaited_approvers(roster).is_empty()
+                        && is_decidable(roster)
                 });
                 directory.permit_successor(ready_successor.map(|roster| {
                     let signatures = (self.iter_progress(roster))

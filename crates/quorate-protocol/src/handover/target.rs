@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorate_agreement::register::RegisterKey;
 use quorate_api::statement::{Signatures, verify_statement};
 use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, REPAIR_DELAY};
 use quorate_types::identity::Identity;
@@ -11,7 +12,7 @@ use quorate_types::time::Timestamp;
 
 use super::blobs::BlobDownloads;
 use super::inputs::ApprovalSender;
-use super::keys::{build_retirement_key, propose_value};
+use super::keys::{build_certificate_key, build_retirement_key, propose_value};
 use super::layers;
 use super::message::{Answer, EpochRetired, Progress, Query};
 use super::outcomes::OutcomeQueries;
@@ -32,6 +33,7 @@ pub(crate) struct HandoverTarget {
     synced_at: Option<Timestamp>,
     /// Whether the retirement waited for nothing but approvals of banks at the last announcement.
     lacks_only_approvals: bool,
+    has_decided_certificate: bool,
 }
 
 impl HandoverTarget {
@@ -47,12 +49,18 @@ impl HandoverTarget {
             outcomes: OutcomeQueries::default(),
             synced_at: None,
             lacks_only_approvals: false,
+            has_decided_certificate: false,
         })
     }
 
     /// Returns whether the retirement waits only for `inputs` that the change to `successor` erases.
     pub(crate) fn is_unblocked_by(&self, inputs: &ResharedInputs, successor: &Roster) -> bool {
         self.lacks_only_approvals && inputs.drops_awaited_inputs(successor)
+    }
+
+    /// Returns whether this epoch can decide the retirement without any further signature of an old party.
+    pub(crate) fn has_decided_certificate(&self) -> bool {
+        self.has_decided_certificate
     }
 
     /// Returns how much later deadlines pass, so that the uploads which the seal has interrupted can be repeated.
@@ -112,12 +120,13 @@ impl HandoverTarget {
         }
     }
 
-    /// Returns the certificate of the predecessor's retirement, once this epoch has decided it.
+    /// Returns the certificate of the predecessor's retirement, once this epoch has decided it. `is_unblocked` tells
+    /// whether [`Self::is_unblocked_by`] holds for a change that is otherwise ready for its decision.
     pub(crate) fn handle_tick(
         &mut self,
         context: &mut Context,
-        resources: &mut Resources,
-        runs: &mut Runs,
+        (resources, runs): (&mut Resources, &mut Runs),
+        is_unblocked: bool,
     ) -> Option<Signatures> {
         let now = context.now;
         let is_synced = resources.directory.is_synced();
@@ -147,19 +156,24 @@ impl HandoverTarget {
         let has_data = have_jobs_ended && runs.check_inherited_data(context, resources);
         let awaits_approval =
             (resources.inputs.get_reshared()).is_some_and(ResharedInputs::awaits_approval);
-        self.lacks_only_approvals = has_data
-            && awaits_approval
-            && self.predecessor.list_responsive_parties(now).len() >= quorum_size;
+        self.lacks_only_approvals = has_data && awaits_approval;
+        // The old parties also sign ahead of a change that can still be withdrawn. So a certificate alone does not
+        // prove that no input is awaited, and only a complete party proposes the retirement.
+        let certificate_key = match (has_data, awaits_approval) {
+            (true, false) => Some(build_retirement_key()),
+            (true, true) if is_unblocked => Some(build_certificate_key()),
+            _ => None,
+        };
         let progress = Progress {
             is_ready: true,
             linked_peers: context.responsive_peers,
             nonce: None,
             preparation: Some(self.predecessor.preparation),
             readiness: Some(self.predecessor.readiness),
-            is_complete: has_data && !awaits_approval,
+            is_complete: certificate_key.is_some(),
         };
         self.predecessor.announce_progress(now, progress);
-        self.advance_retirement(&mut resources.directory)
+        self.advance_retirement(&mut resources.directory, certificate_key)
     }
 
     /// Connects the resharing with the owners of its items.
@@ -215,7 +229,12 @@ impl HandoverTarget {
     }
 
     /// Old stores are erased only after a register has the certificate, which they could not sign again.
-    fn advance_retirement(&self, directory: &mut Directory) -> Option<Signatures> {
+    /// Proposes the certificate for the register `key`.
+    fn advance_retirement(
+        &mut self,
+        directory: &mut Directory,
+        key: Option<RegisterKey>,
+    ) -> Option<Signatures> {
         let (roster, statement) = (
             &self.predecessor.roster,
             EpochRetired(directory.get_roster().get_epoch()),
@@ -228,14 +247,20 @@ impl HandoverTarget {
                 verify_statement(roster, *party, &statement, signature).is_ok()
             });
         let own_certificate = Some(Signatures(signatures.collect())).filter(is_valid);
-        let (registers, key) = (directory.get_registers_mut(), build_retirement_key());
-        if let Some(value) = registers.get_decision(&key) {
-            return postcard::from_bytes(value)
-                .ok()
-                .filter(is_valid)
-                .or(own_certificate);
+        let registers = directory.get_registers_mut();
+        let read_certificate = |key| {
+            let value = registers.get_decision(&key)?;
+            Some(postcard::from_bytes(value).ok().filter(is_valid))
+        };
+        let stored_certificate = read_certificate(build_certificate_key());
+        let is_stored = stored_certificate.is_some();
+        let certificate = stored_certificate.flatten().or(own_certificate);
+        self.has_decided_certificate = is_stored && certificate.is_some();
+        if let Some(decided_certificate) = read_certificate(build_retirement_key()) {
+            return decided_certificate.or(certificate);
         }
-        propose_value(registers, key, &own_certificate?);
+        let key = key.filter(|key| registers.get_decision(key).is_none())?;
+        propose_value(registers, key, &certificate?);
         None
     }
 }

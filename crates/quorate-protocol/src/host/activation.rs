@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Role;
 use crate::action::Action;
-use crate::directory::{JobRegister, JobRegisters, REMOVAL_RULES, list_input_markers};
+use crate::directory::{JobRegister, JobRegisters, REMOVAL_RULES, is_drop_key, list_input_markers};
 use crate::handover::keys::{build_retirement_key, build_seal_rules};
 use crate::handover::message::{Answer, Progress, Query, Report};
 use crate::handover::predecessor::Predecessor;
@@ -370,9 +370,14 @@ impl Activation {
         let dropped_keys = BTreeSet::from_iter(
             (report.reopened_jobs.iter()).map(|id| id.to_register_key(JobRegister::Closing)),
         );
+        let markers = list_input_markers(&self.reader.log);
+        let input_groups = BTreeSet::from_iter(markers.iter().map(|(key, _)| key.group.clone()));
         let mut records = self.reader.log.encode_records(
-            list_input_markers(&self.reader.log),
-            |key| !dropped_keys.contains(key),
+            markers,
+            |key| {
+                !dropped_keys.contains(key)
+                    && (!is_drop_key(key) || input_groups.contains(&key.group))
+            },
             (
                 Digest::from_value("quorate v4 handover", report),
                 self.peers,

@@ -13,6 +13,7 @@ mod recovery;
 mod routes;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -41,6 +42,7 @@ use self::mesh::Mesh;
 pub use self::mesh::{LinkFrame, LinkId};
 use self::recovery::Recovery;
 pub use self::routes::Side;
+use self::witness::RetirementWitness;
 use crate::action::Action;
 use crate::directory::DirectoryConfig;
 use crate::party::{Party, PartyConfig, PartyEvent, PartyStatistics};
@@ -75,6 +77,7 @@ struct HostedEpoch {
     activation: Option<Activation>,
     party: Option<Party>,
     recovery: Recovery,
+    witness: RetirementWitness,
 }
 
 /// The state machine of one process.
@@ -96,8 +99,6 @@ pub struct Host {
     has_run_party: bool,
     /// The first version of an epoch whose store has proven that no later epoch had a store on another disk.
     unsealed_version: Option<u32>,
-    /// The last epoch in which a party was in contact with its quorum before the retirement of the predecessor.
-    witnessed_epoch: Option<Digest>,
     /// When the party of each epoch was last in contact with its quorum, if that was recently.
     contact_times: BTreeMap<Digest, Timestamp>,
     /// Since when this process has had no intact party, and has heard no peer.
@@ -127,7 +128,6 @@ impl Host {
             actions: VecDeque::new(),
             has_run_party: false,
             unsealed_version: None,
-            witnessed_epoch: None,
             contact_times: BTreeMap::new(),
             isolated_since: None,
             evidence: RetirementEvidence::default(),
@@ -164,7 +164,7 @@ impl Host {
     /// cannot tell whether its epoch has lost data since.
     pub fn has_witnessed_retirement(&self) -> bool {
         self.epochs.iter().any(|hosted| {
-            self.witnessed_epoch == Some(hosted.epoch)
+            hosted.witness.has_witnessed()
                 && self.is_predecessor_retired(&hosted.role)
                 && (hosted.party.as_ref())
                     .is_some_and(|party| party.is_in_contact() && party.has_decided_retirement())
@@ -312,8 +312,9 @@ impl Host {
             }
             let (retirement, members) = (party.take_retirement(), party.get_members());
             self.has_run_party |= party.is_in_contact();
-            if party.is_in_contact() && !party.has_decided_retirement() {
-                self.witnessed_epoch = Some(hosted.epoch);
+            if party.is_in_contact() {
+                let is_retired = party.has_decided_retirement();
+                (hosted.witness).record_contact(now, is_retired, || party.get_caught_up_time());
             }
             if party.is_unsealed() {
                 (self.unsealed_version).get_or_insert(hosted.role.roster.get_epoch_version());
@@ -413,6 +414,8 @@ impl Host {
         let mut previous_epochs = std::mem::take(&mut self.epochs);
         for role in roles {
             let epoch = role.roster.get_epoch();
+            let witness = (previous_epochs.iter().find(|hosted| hosted.epoch == epoch))
+                .map_or_else(RetirementWitness::default, |hosted| hosted.witness);
             let (activation, mut party, recovery) = match previous_epochs
                 .iter_mut()
                 .find(|hosted| hosted.epoch == epoch)
@@ -442,6 +445,7 @@ impl Host {
                 activation,
                 party,
                 recovery,
+                witness,
             });
         }
         let stopped = (previous_epochs.iter()).filter_map(|hosted| hosted.party.as_ref());

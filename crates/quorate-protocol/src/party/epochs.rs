@@ -17,10 +17,13 @@ impl Components {
     pub(super) fn advance_handovers(&mut self, context: &mut Context) {
         let resources = &mut self.resources;
         // A change that ends the wait for an approval is decided first, so that no input is erased for a withdrawn one.
+        let mut is_unblocked = false;
         let is_decidable = |successor: &Roster| {
             self.target.as_ref().is_none_or(|target| {
-                (resources.inputs.get_reshared())
-                    .is_some_and(|inputs| target.is_unblocked_by(inputs, successor))
+                let ends_wait = (resources.inputs.get_reshared())
+                    .is_some_and(|inputs| target.is_unblocked_by(inputs, successor));
+                is_unblocked |= ends_wait;
+                ends_wait && target.has_decided_certificate()
             })
         };
         self.source
@@ -28,7 +31,8 @@ impl Components {
         self.source
             .deal_shares(context, (resources, &mut self.runs));
         if let Some(target) = &mut self.target
-            && let Some(certificate) = target.handle_tick(context, resources, &mut self.runs)
+            && let Some(certificate) =
+                target.handle_tick(context, (resources, &mut self.runs), is_unblocked)
         {
             self.retirement = Some(certificate);
         }
@@ -162,6 +166,12 @@ impl Party {
     pub(crate) fn has_decided_retirement(&self) -> bool {
         let registers = self.components.resources.directory.get_registers();
         registers.get_decision(&build_retirement_key()).is_some()
+    }
+
+    /// Returns the latest time at which 2t peers had no decision that the party lacks.
+    pub(crate) fn get_caught_up_time(&self) -> Option<Timestamp> {
+        let registers = self.components.resources.directory.get_registers();
+        registers.get_caught_up_time()
     }
 
     /// Returns whether the nonce of a party of `successor` is undecided. No party signs the retirement until all are decided.

@@ -327,6 +327,30 @@ fn a_dropped_input_keeps_no_party_that_missed_the_change_from_erasing_its_store(
 }
 
 #[test]
+fn a_dropped_input_does_not_count_as_lost_in_later_epochs() -> TestResult {
+    let simulation = &mut start_parties(4, 8)?;
+    simulation.start_job(build_open_job("open", 4, 4 * TIMEOUT));
+    wait_for_inputs(simulation, 3)?;
+    simulation.start_party_changes(&[PartyChange {
+        silent_banks: BankSet::from_iter([SILENT_BANK]),
+        drops_unapproved_inputs: true,
+        ..rekey_parties([0])
+    }]);
+    wait_for_retirement(simulation, 1, PartySet::default())?;
+    simulation.run_for(10 * SECOND);
+    for version in 2..=3 {
+        simulation.start_party_changes(&[rekey_parties([1])]);
+        wait_for_retirement(simulation, version, PartySet::default())?;
+        simulation.run_for(10 * SECOND);
+        assert!(
+            simulation.check_recovered_shares(PartyId(2)),
+            "version={version}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn a_change_that_drops_unapproved_inputs_erases_them_without_waiting() -> TestResult {
     let simulation = &mut start_parties(4, 8)?;
     simulation.start_job(build_open_job("open", 4, 30 * SECOND));

@@ -25,6 +25,7 @@ const APPROVERS: [&str; 3] = ["alder", "birch", "deodar"];
 /// Returns a running consortium with the finished jobs `report` and `later`.
 fn start_with_two_results() -> Consortium {
     let consortium = start_with_report();
+    wait_for_result_files(&consortium, "alder/data", 1);
     run_script(&consortium, ".", "ls alder/data/results > report.names");
     create_job(&consortium, "later");
     finish_job(&consortium, "later", 2);
@@ -42,8 +43,13 @@ fn delete_moved_result(consortium: &mut Consortium, state_directories: &[&str]) 
 }
 
 fn wait_for_moved_results(consortium: &Consortium, state_directory: &str, result_count: usize) {
-    let path = (consortium.get_path(state_directory)).join("data/epochs/1/results");
-    wait_until("the second store has the results", || {
+    let store_directory = format!("{state_directory}/data/epochs/1");
+    wait_for_result_files(consortium, &store_directory, result_count);
+}
+
+pub fn wait_for_result_files(consortium: &Consortium, store_directory: &str, result_count: usize) {
+    let path = consortium.get_path(store_directory).join("results");
+    wait_until("the store has the results", || {
         let entries = fs::read_dir(&path).into_iter().flatten().flatten();
         (entries.filter(|entry| entry.path().extension().is_none())).count() == result_count
     });
@@ -148,6 +154,25 @@ fn a_party_that_missed_only_the_retirement_keeps_its_store_while_a_result_is_mis
 
 #[test]
 #[ignore = "second tier"]
+fn running_parties_complete_the_first_change_although_a_result_is_lost() {
+    let consortium = &mut start_with_two_results();
+    for directory in STATE_DIRECTORIES {
+        wait_for_result_files(consortium, &format!("{directory}/data"), 2);
+    }
+    let script = "rm data/checkpoints/*; cd data/results; rm $(cat ../../../report.names)";
+    restart_after(consortium, script, &BANKS);
+    (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
+    approve_proposal(consortium, ("alder", "key rotate"), &BANKS);
+    // The retirement waits for 2t+1 parties only, and the remaining one may not have synced before it.
+    wait_until("a quorum has erased its first stores", || {
+        let has_log = |name: &&&str| consortium.get_path(name).join("data/records.log").exists();
+        STATE_DIRECTORIES.iter().filter(has_log).count() <= 1
+    });
+    verify_result(consortium, "later", 2);
+}
+
+#[test]
+#[ignore = "second tier"]
 fn a_start_without_a_quorum_completes_an_interrupted_erasure() {
     let consortium = &mut start_with_report();
     // The erasure cannot delete a directory that has the name of a blob.
@@ -220,6 +245,40 @@ fn a_change_that_drops_an_unapproved_input_ends_the_wait_of_the_previous_one() {
     consortium.wait_for_exit("deodar");
     wait_for_erasure(consortium, &STATE_DIRECTORIES);
     verify_result(consortium, "report", 1);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_change_that_drops_inputs_stays_undecided_if_the_old_quorum_has_just_stopped() {
+    let consortium = &mut start_with_report();
+    let rekeyed_fingerprint = rekey_bank_with_open_input(consortium);
+    for directory in ["alder", "birch", "state", "next"] {
+        wait_for_moved_results(consortium, directory, 1);
+    }
+    let command = "roster propose --remove-party deodar --drop-unapproved-inputs";
+    let output = consortium.run_as(DESK, command).expect_success().stdout;
+    let approval = format!(
+        "roster approve {}",
+        output.split_whitespace().last().unwrap()
+    );
+    for bank in &APPROVERS[..2] {
+        consortium.run_as(bank, &approval).expect_success();
+    }
+    consortium.kill_party("cedar");
+    consortium.kill_party("deodar");
+    consortium.run_as("deodar", &approval).expect_success();
+    std::thread::sleep(OBSERVATION_TIME);
+    consortium.run_as(DESK, "roster withdraw").expect_success();
+
+    // Two old parties may have signed the retirement by now.
+    consortium.start_party("deodar");
+    std::thread::sleep(OBSERVATION_TIME);
+    (consortium.run_as("next", &format!("roster approve {rekeyed_fingerprint}"))).expect_success();
+    for bank in APPROVERS {
+        (consortium.run_as(bank, "input submit open input.csv")).expect_success();
+    }
+    verify_result(consortium, "open", 1);
+    wait_for_erasure(consortium, &["alder", "birch", "state"]);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use crate::consortium::{BANKS, Consortium, DESK};
 use crate::disaster_recovery::{
     STATE_DIRECTORIES, create_job, finish_job, run_script, verify_result,
 };
+use crate::kept_stores::wait_for_result_files;
 use crate::restored_epochs::{
     accept_data_loss, apply_change, approve_proposal, change_without_last_party, restart_after,
     start_with_report, wait_for_erasure, wait_for_erasure_attempt,
@@ -60,8 +61,9 @@ fn has_equal_confirmation(consortium: &Consortium, directories: [&str; 2]) -> bo
 }
 
 /// Rewrites the chain files in `state_directory` in the format of release 0.4.0.
-fn convert_chain_files(consortium: &Consortium, state_directory: &str) {
-    for name in ["party.state.chain", "data/epochs/1/roster.chain"] {
+fn convert_chain_files(consortium: &Consortium, state_directory: &str, epoch_version: u32) {
+    let store_path = format!("data/epochs/{epoch_version}/roster.chain");
+    for name in ["party.state.chain", &store_path] {
         let path = consortium.get_path(state_directory).join(name);
         let data = std::fs::read(&path).unwrap();
         let (_, update): (u8, ChainUpdate) = postcard::from_bytes(&data).unwrap();
@@ -291,9 +293,39 @@ fn a_chain_file_of_0_4_0_confirms_its_retirement() {
     apply_change(consortium, "--remove-party deodar", &BANKS);
     wait_for_erasure(consortium, &BANKS[..3]);
     restart_after(consortium, "", &[]);
-    convert_chain_files(consortium, "alder");
+    convert_chain_files(consortium, "alder", 1);
     consortium.start_party("alder");
     assert_removed_party_erases(consortium);
+}
+
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "the store is kept")]
+fn a_party_that_missed_a_change_erases_its_store_after_all_peers_have_rotated_under_0_4_0() {
+    let consortium = &mut start_with_report();
+    let peers = &BANKS[..3];
+    consortium.kill_party("deodar");
+    apply_change(consortium, "--remove-party deodar", &BANKS);
+    for bank in peers {
+        approve_proposal(consortium, (bank, "key rotate"), peers);
+    }
+    wait_until("the peers have erased their replaced keys", || {
+        peers.iter().all(|bank| {
+            let names = ["identity.key.next", "data/epochs/3/records.log"];
+            !(names.iter()).any(|name| consortium.get_path(bank).join(name).exists())
+        })
+    });
+    export_roster(consortium, "deodar/roster.toml");
+    restart_after(consortium, "", &[]);
+    for bank in peers {
+        run_script(consortium, bank, "rm -f identity.key.retired.*");
+        convert_chain_files(consortium, bank, 4);
+        consortium.start_party(bank);
+    }
+    verify_result(consortium, "report", 1);
+    consortium.start_party("deodar");
+    let is_kept = wait_for_erasure_attempt(consortium, "deodar", "state");
+    assert!(!is_kept, "the store is kept");
 }
 
 #[test]
@@ -403,7 +435,7 @@ fn restored_parties_keep_their_epoch_although_a_rekeyed_one_has_an_abandoned_cha
 fn restored_parties_keep_their_epoch_although_a_rekeyed_one_has_a_chain_file_of_0_4_0() {
     let consortium = &mut abandon_key_replacement();
     consortium.kill_party("next");
-    convert_chain_files(consortium, "next");
+    convert_chain_files(consortium, "next", 1);
     consortium.start_party("next");
     assert_restored_parties_stay(consortium);
 }
@@ -443,6 +475,7 @@ fn a_client_stays_with_the_restored_parties_although_a_rekeyed_one_has_an_abando
 #[ignore = "second tier"]
 fn a_late_confirmation_erases_no_store_while_a_result_is_missing() {
     let consortium = &mut start_with_report();
+    wait_for_result_files(consortium, "alder/data", 1);
     run_script(consortium, ".", "ls alder/data/results > report.names");
     create_job(consortium, "later");
     finish_job(consortium, "later", 2);

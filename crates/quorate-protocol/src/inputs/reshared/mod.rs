@@ -21,7 +21,7 @@ use quorate_circuit::stage::InputId;
 use quorate_component::peers::timeouts::{BLOB_WRITE_RETRY_DELAY, PULL_INTERVAL};
 use quorate_component::storage::{StoredState, WriteId};
 use quorate_transfer::content::{Content, Urgency};
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, encode_value};
 use quorate_types::roster::LiveRoster;
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
@@ -35,7 +35,7 @@ pub(super) use self::replacement::Replacement;
 use self::replacement::{encode_decision, iter_replacements, read_replacement};
 use super::{Consumer, DealtInputs, InputOutput, InputRequest, InputStore, PartId, SavedInput};
 use crate::context::Context;
-use crate::directory::{Directory, build_input_key};
+use crate::directory::{Directory, build_drop_key, build_input_key};
 use crate::resharing::{ResharedVector, compute_twice};
 
 type Loads = BTreeMap<(Consumer, InputId), (SavedInput, InputRequest)>;
@@ -97,7 +97,7 @@ impl ResharedInputs {
         self.queue.lacks_approval(header)
     }
 
-    /// Returns whether the retirement of the previous epoch erases the input with `header` on purpose.
+    /// Returns whether the retirement of an earlier epoch erases the input with `header` on purpose.
     pub(crate) fn is_dropped(&self, header: Digest) -> bool {
         self.queue.is_dropped(header)
     }
@@ -178,6 +178,20 @@ impl ResharedInputs {
         }
         if is_synced {
             self.end_unused_registers(directory.get_registers_mut());
+            self.record_drops(directory.get_registers_mut());
+        }
+    }
+
+    /// Proposes the registers with which later epochs tell a dropped input from a lost one.
+    fn record_drops(&self, registers: &mut Registers) {
+        for key in self.queue.iter_unrecorded_drops().map(build_drop_key) {
+            if !registers.is_sealed()
+                && !registers.has_own_value(&key)
+                && let Err(error) = registers.propose_value(key, encode_value(&true).into())
+            {
+                tracing::debug!(%error, "the record of a dropped input was refused");
+                return;
+            }
         }
     }
 

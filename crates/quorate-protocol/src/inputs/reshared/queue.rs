@@ -12,7 +12,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use crate::context::Context;
-use crate::directory::{Directory, NeededInput};
+use crate::directory::{Directory, NeededInput, build_drop_key};
 
 /// No further input starts to move while those in progress have this size.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -42,6 +42,8 @@ struct QueuedInput {
     is_requested: bool,
     /// See [`NeededInput::awaits_approval`].
     awaits_approval: bool,
+    /// Whether the register of [`build_drop_key`] is decided.
+    is_drop_decided: bool,
 }
 
 impl QueuedInput {
@@ -107,6 +109,7 @@ impl MoveQueue {
                     .as_ref()
                     .is_none_or(|roster| need.awaits_approval(roster))
                     && !is_dropped_next(&need),
+                is_drop_decided: registers.get_decision(&build_drop_key(header)).is_some(),
             };
             self.inputs.insert(header, input);
         }
@@ -181,10 +184,18 @@ impl MoveQueue {
         self.inputs.contains_key(&header) && self.get_approval(header).is_none()
     }
 
-    /// Returns whether the retirement need not have waited for the input with `header`, which has not moved.
+    /// Returns whether this or an earlier retirement need not have waited for the input with `header`, which has not moved.
     pub(super) fn is_dropped(&self, header: Digest) -> bool {
         self.lacks_approval(header)
-            || (self.inputs.get(&header)).is_some_and(|input| !input.awaits_approval)
+            || (self.inputs.get(&header))
+                .is_some_and(|input| !input.awaits_approval || input.is_drop_decided)
+    }
+
+    /// Yields the headers of the inputs that the retirement has erased on purpose, unless a register has that already.
+    pub(super) fn iter_unrecorded_drops(&self) -> impl Iterator<Item = Digest> {
+        (self.inputs.iter())
+            .filter(|(_, input)| self.is_final && !input.awaits_approval && !input.is_drop_decided)
+            .map(|(&header, _)| header)
     }
 
     /// Returns the approval that lets the input with `header` move.
@@ -256,6 +267,7 @@ mod tests {
                     is_denied: false,
                     is_requested: false,
                     awaits_approval: true,
+                    is_drop_decided: false,
                 },
             );
             queue.order.insert((urgency, header));
