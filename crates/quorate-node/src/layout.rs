@@ -420,6 +420,14 @@ impl Layout {
             erasure,
             confirmation_count,
         };
+        let share_files = (host.iter_parties())
+            .filter(|_| erasure == Some(Erasure::AllStores) && witnessed_version.is_none())
+            .map(|party| {
+                (
+                    party.get_roster().get_epoch_version(),
+                    party.list_share_files(),
+                )
+            });
         let task = StoreTask {
             stores: self.stores.clone(),
             files: self.files.clone(),
@@ -431,6 +439,7 @@ impl Layout {
             erasure: erasure.filter(|_| self.is_erasure_pending(chain)),
             intact_versions: self.intact_versions.clone(),
             witnessed_version,
+            share_files: share_files.collect(),
             opened_roles,
         };
         if !task.is_empty() {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::mpsc::{self, Receiver};
 
-use quorate_component::storage::StoredState;
+use quorate_component::storage::{BlobName, StoredState};
 use quorate_protocol::host::{Chain, Role};
 use quorate_transport::membership::{MemberFiles, claim_identity};
 use quorate_types::ids::PartyId;
@@ -31,6 +31,8 @@ pub(crate) struct StoreTask {
     pub intact_versions: BTreeSet<u32>,
     /// The first version of the epoch whose retirement the process has seen while it ran the successor.
     pub witnessed_version: Option<u32>,
+    /// By the first version of a live epoch, the files on which [`Erasure::AllStores`] relies.
+    pub share_files: Vec<(u32, Vec<BlobName>)>,
     pub opened_roles: Vec<Role>,
 }
 
@@ -160,6 +162,10 @@ impl StoreTask {
         erasure: Erasure,
         intact_versions: &mut Vec<u32>,
     ) -> Result<bool, StorageError> {
+        // A running party notices a deleted file only when it reads that. The error repeats the erasure later.
+        for (version, names) in &self.share_files {
+            self.stores.verify_files(*version, names)?;
+        }
         let erase_store = |(roster, party): (Roster, PartyId)| {
             let (version, owner) = (roster.get_epoch_version(), StoreOwner::new(&roster, party));
             let is_restored = erasure != Erasure::AllStores

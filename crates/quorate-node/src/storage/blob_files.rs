@@ -520,7 +520,7 @@ impl BlobFiles {
 }
 
 /// Returns the directory and the file name of a blob.
-fn split_name(name: BlobName) -> (&'static str, Digest) {
+pub(super) fn split_name(name: BlobName) -> (&'static str, Digest) {
     match name {
         BlobName::Content(digest) => ("content", digest),
         BlobName::Checkpoint(digest) => ("checkpoints", digest.0),

@@ -7,9 +7,10 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
+use quorate_component::storage::BlobName;
 use quorate_protocol::host::{has_stored_retirement, is_store_active};
 
-use super::blob_files::{get_result_directory, is_blob_file, list_directory_names};
+use super::blob_files::{get_result_directory, is_blob_file, list_directory_names, split_name};
 use super::epochs::CHAIN_FILE_NAME;
 use super::record_store::LOG_FILE_NAME;
 use super::state_slots::{self, SLOT_SIZE_BYTES};
@@ -78,6 +79,20 @@ impl PartyStores {
                 .map(|files| !files.is_empty())
         };
         Ok(has_results(later_version)? || !has_results(owner.store.epoch_version)?)
+    }
+
+    /// Fails unless the store of the epoch that starts at `epoch_version` has a file for each of `names`.
+    pub(crate) fn verify_files(
+        &self,
+        epoch_version: u32,
+        names: &[BlobName],
+    ) -> Result<(), StorageError> {
+        let directory = self.config.select_version(epoch_version).data_directory;
+        names.iter().try_for_each(|&name| {
+            let (directory_name, digest) = split_name(name);
+            let path = directory.join(directory_name).join(digest.to_string());
+            fs::metadata(&path).map(drop).with_path(&path)
+        })
     }
 
     /// Returns whether the store of `owner` has blobs, and no erasure of it has begun.

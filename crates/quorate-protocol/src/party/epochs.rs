@@ -1,6 +1,7 @@
 //! What a party exchanges with the previous and the next roster epoch.
 
 use quorate_api::statement::Signatures;
+use quorate_component::storage::BlobName;
 use quorate_types::ids::{Digest, PartyId};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -212,6 +213,16 @@ impl Party {
                 runs.count_missing_blobs(context, resources) == 0 && !resources.has_lost_shares();
         });
         has_all_shares
+    }
+
+    /// Returns the results and the reshared inputs whose files the party believes to have.
+    pub fn list_share_files(&self) -> Vec<BlobName> {
+        let resources = &self.components.resources;
+        let inputs = (resources.inputs.get_reshared().into_iter())
+            .flat_map(|inputs| inputs.iter_moved_blobs())
+            .filter(|&digest| resources.content.is_held(digest));
+        let results = resources.results.iter_stored_plans().map(BlobName::Result);
+        results.chain(inputs.map(BlobName::Content)).collect()
     }
 
     /// Returns this party's own part of the memory budget.

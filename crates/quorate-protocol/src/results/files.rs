@@ -98,6 +98,10 @@ impl ResultFiles {
         self.records.contains_key(&plan)
     }
 
+    pub(super) fn iter_stored_plans(&self) -> impl Iterator<Item = PlanDigest> {
+        self.records.keys().copied()
+    }
+
     /// Returns whether `plan` has a file that is not provisional.
     pub(super) fn is_confirmed(&self, plan: PlanDigest) -> bool {
         self.is_stored(plan) && !self.provisional_plans.contains(&plan)

@@ -125,6 +125,11 @@ impl Results {
         self.files.get_record(plan)
     }
 
+    /// Yields the plans for which [`Self::get_record`] has a record.
+    pub(crate) fn iter_stored_plans(&self) -> impl Iterator<Item = PlanDigest> {
+        self.files.iter_stored_plans()
+    }
+
     /// Returns the version of the compiler that has made the result in the file of `plan`.
     pub(crate) fn get_compiler_version(&self, plan: PlanDigest) -> Option<u32> {
         self.files.get_compiler_version(plan)

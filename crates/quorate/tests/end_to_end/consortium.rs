@@ -119,6 +119,10 @@ impl Consortium {
         assert!(child.wait().unwrap().success());
     }
 
+    pub fn signal_party(&self, bank: &str, signal: Signal) {
+        kill_process(Pid::from_child(&self.parties[bank]), signal).unwrap();
+    }
+
     pub fn kill_party(&mut self, bank: &str) {
         let mut child = self.parties.remove(bank).unwrap();
         child.kill().and_then(|()| child.wait()).unwrap();

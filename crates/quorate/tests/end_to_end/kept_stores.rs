@@ -7,6 +7,7 @@ use quorate::cluster::allocate_addresses;
 use quorate_node::storage::read_records;
 use quorate_protocol::host::{has_stored_retirement, is_store_active};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::process::Signal;
 
 use crate::abandoned_changes::OBSERVATION_TIME;
 use crate::command::wait_until;
@@ -150,6 +151,39 @@ fn a_party_that_missed_only_the_retirement_keeps_its_store_while_a_result_is_mis
     (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
     let is_kept = restart_with_first_store(consortium, "alder", "alder");
     assert!(is_kept, "the store is erased");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_was_paused_at_the_retirement_keeps_its_store_while_a_result_is_missing() {
+    let consortium = &mut start_with_two_results();
+    rekey_bank_with_open_input(consortium);
+    let state_directories = ["alder", "birch", "state", "next"];
+    for directory in state_directories {
+        wait_for_moved_results(consortium, directory, 2);
+    }
+    (consortium.run_as("alder", "cluster status --safe-to-stop --wait")).expect_success();
+    consortium.signal_party("alder", Signal::STOP);
+    std::thread::sleep(OBSERVATION_TIME);
+    (consortium.run_as(DESK, "job cancel open")).expect_success();
+    wait_for_erasure(consortium, &["birch", "state"]);
+    let peers = ["birch", "deodar", "next"];
+    peers.iter().for_each(|bank| consortium.kill_party(bank));
+    for directory in state_directories {
+        let script = "cd data/epochs/1/results; rm $(cat ../../../../../report.names)";
+        run_script(consortium, directory, script);
+    }
+    peers.iter().for_each(|bank| consortium.start_party(bank));
+    consortium.signal_party("alder", Signal::CONT);
+    let has_first_store = || consortium.get_path("alder/data/records.log").exists();
+    wait_until("alder has the retirement", || {
+        (consortium.read_file("alder/party.log")).contains("its store is closed")
+    });
+    let started_at = Instant::now();
+    wait_until("the store is erased, or the observation ends", || {
+        !has_first_store() || started_at.elapsed() > OBSERVATION_TIME
+    });
+    assert!(has_first_store(), "the store is erased");
 }
 
 #[test]
