@@ -190,10 +190,19 @@ fn a_party_that_was_paused_at_the_retirement_keeps_its_store_while_a_result_is_m
 #[ignore = "second tier"]
 fn running_parties_complete_the_first_change_although_a_result_is_lost() {
     let consortium = &mut start_with_two_results();
-    for directory in STATE_DIRECTORIES {
-        wait_for_result_files(consortium, &format!("{directory}/data"), 2);
+    // Until the job is archived, the parties can compute its result again.
+    for bank in BANKS {
+        let path = format!("{bank}/party.toml");
+        consortium.edit_file(&path, "archive_delay = \"1m\"", "archive_delay = \"2s\"");
     }
-    let script = "rm data/checkpoints/*; cd data/results; rm $(cat ../../../report.names)";
+    restart_after(consortium, "", &BANKS);
+    for directory in STATE_DIRECTORIES {
+        let path = consortium.get_path(directory).join("data/checkpoints");
+        wait_until("the snapshots are deleted", || {
+            fs::read_dir(&path).unwrap().count() == 0
+        });
+    }
+    let script = "cd data/results; rm $(cat ../../../report.names)";
     restart_after(consortium, script, &BANKS);
     (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
     approve_proposal(consortium, ("alder", "key rotate"), &BANKS);
