@@ -162,7 +162,8 @@ fn a_party_that_was_paused_at_the_retirement_keeps_its_store_while_a_result_is_m
     for directory in state_directories {
         wait_for_moved_results(consortium, directory, 2);
     }
-    (consortium.run_as("alder", "cluster status --safe-to-stop --wait")).expect_success();
+    // A provisional file would count as missing, and keep the store for that reason.
+    std::thread::sleep(OBSERVATION_TIME);
     consortium.signal_party("alder", Signal::STOP);
     std::thread::sleep(OBSERVATION_TIME);
     (consortium.run_as(DESK, "job cancel open")).expect_success();
