@@ -6,7 +6,7 @@
 
 **Cause.** Any unknown word before the label or after the date discarded the date, and a currency had to adjoin its subject.
 
-**Fix.** The label is found anywhere in the title. A currency or a unit around it is neutral, and any words may precede `exposures`, unless they name rates, ratings, limits or a comparison.
+**Fix.** The label is found anywhere in the title. A currency or a unit around it is neutral, and any words may precede `exposures`, unless they name rates, ratings, limits, a comparison or [something related](notes-about-other-numbers-refused.md).
 A title with such further words yields to one about all amounts. A currency counts after a dated title and after a label such as `Unit:`.
 
 A date after only unknown words, as in `Acme Bank, as of`, stays unread, since they may name reference data. So does one on another sheet.

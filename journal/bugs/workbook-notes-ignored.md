@@ -8,6 +8,7 @@
 
 **Fix.** The reader takes comments, text boxes and page headers. A page header is a title. Most texts in the other locations are about something else, so `general_notes.rs` classifies the subject of each,
 and the location sets how general it must be: `in thousands` suffices on the heading of the amounts, and `All amounts` is needed on a sheet with a table of its own. A malformed comment or drawing is skipped, as it was.
+A note [about other numbers](notes-about-other-numbers-refused.md) is ignored.
 
 **Tests.** `a_note_on_a_cover_sheet_may_have_further_cells`, `a_note_beside_the_header_may_have_a_label`, `a_comment_a_text_box_or_a_page_header_states_a_unit`.
 

@@ -31,6 +31,9 @@ const COMPARISONS: &str = "prior previous last opening comparative comparison co
 /// The words that start a restriction of a subject, as in `Exposures by desk`.
 const PREPOSITIONS: &str = "by per to for";
 
+/// The words before `exposures` that refer to another report.
+const OTHER_REPORTS: &str = "next supersedes replaces";
+
 /// The most words of a label such as `as of date`.
 const MAX_LABEL_WORD_COUNT: usize = 3;
 
@@ -127,8 +130,18 @@ fn classify_subject(text: &str) -> Option<bool> {
     {
         return None;
     }
-    // Any words may precede `exposures`, as a bank's name does.
+    // Other words may precede `exposures`, as a bank's name does.
     let head_index = (words.iter()).position(|word| contains_word("exposure exposures", word));
+    let mut prefix = (words[..head_index.unwrap_or(0)].iter().rev())
+        .skip_while(|word| is_general(word) || **word == "the");
+    // In `Capital for large exposures`, unlike in `Report for large exposures`, the date is that of the first noun.
+    if prefix.next().is_some_and(|word| {
+        contains_word(OTHER_REPORTS, word)
+            || contains_word(PREPOSITIONS, word)
+                && prefix.next().is_some_and(|noun| !is_general(noun))
+    }) {
+        return None;
+    }
     let mut further_words = (words[head_index.unwrap_or(0)..].iter())
         .take_while(|word| head_index.is_none() || !contains_word(PREPOSITIONS, word))
         .filter(|word| !(has_word(AMOUNT_SUBJECTS) && is_term_word(word)));

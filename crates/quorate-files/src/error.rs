@@ -154,21 +154,25 @@ pub enum FileErrorKind {
     RepeatedHeader,
     /// A title, a heading, a note or the name of the sheet states a unit.
     #[error(
-        "{text:?} states a unit; pass --scale {factor} to multiply each exposure by it, or --scale 1 if it does not describe them"
+        "{text:?}{} states a unit; pass --scale {factor} to multiply each exposure by it, or --scale 1 if it does not describe them", format_location(.location)
     )]
     StatedScale {
         /// The statement.
         text: String,
+        /// Where the text is, such as `a comment`, unless that is a cell of the table's sheet.
+        location: Option<Box<str>>,
         /// The factor that it states.
         factor: String,
     },
     /// A text states another unit than the options apply.
     #[error(
-        "{text:?} states the unit {factor}, which the options do not apply to every exposure; pass --scale {factor} if it describes them all, or else correct the text"
+        "{text:?}{} states the unit {factor}, which the options do not apply to every exposure; pass --scale {factor} if it describes them all, or else correct the text", format_location(.location)
     )]
     ContradictedScale {
         /// The statement.
         text: String,
+        /// Where the text is, such as `a comment`, unless that is a cell of the table's sheet.
+        location: Option<Box<str>>,
         /// The factor that it states.
         factor: String,
     },
@@ -184,15 +188,17 @@ pub enum FileErrorKind {
     },
     /// A cell format divides the saved values, and a stated unit may be theirs or that of the display.
     #[error(
-        "{text:?} states a unit, and the cell format divides the saved values for display; pass --scale {divided_factor} if the unit describes the displayed amounts, or --scale {factor} if it describes the saved values"
+        "{text:?}{} states a unit, and the cell format divides the saved values for display; pass --scale {divided_factor} if the unit describes the displayed amounts, or --scale {factor} if it describes the saved values", format_location(.location)
     )]
     DisplayedOrSavedScale {
         /// The statement.
         text: String,
+        /// Where the text is, such as `a comment`, unless that is a cell of the table's sheet.
+        location: Option<Box<str>>,
         /// The factor that it states.
-        factor: String,
+        factor: Box<str>,
         /// `factor` divided by the divisor of the format.
-        divided_factor: String,
+        divided_factor: Box<str>,
     },
     /// A scale would also multiply amounts that lack the unit of the others.
     #[error(
@@ -201,11 +207,13 @@ pub enum FileErrorKind {
     PartialScale,
     /// A table states a unit or a sign for numbers to which no option applies one.
     #[error(
-        "{text:?} states a {term}, which cannot be applied to these numbers; write them with their signs and in units of 1, or pass {option} if it does not describe them"
+        "{text:?}{} states a {term}, which cannot be applied to these numbers; write them with their signs and in units of 1, or pass {option} if it does not describe them", format_location(.location)
     )]
     UnappliedTerm {
         /// The statement.
         text: String,
+        /// Where the text is, such as `a comment`, unless that is a cell of the table's sheet.
+        location: Option<Box<str>>,
         /// `unit` or `sign`.
         term: &'static str,
         /// The option that dismisses it.
@@ -213,11 +221,13 @@ pub enum FileErrorKind {
     },
     /// A heading, a title or a note states another currency than the job has.
     #[error(
-        "{text:?} states another currency, expected {expected}; convert the amounts, or pass --column currency= if it does not describe them"
+        "{text:?}{} states another currency, expected {expected}; convert the amounts, or pass --column currency= if it does not describe them", format_location(.location)
     )]
     StatedCurrency {
         /// The statement.
         text: String,
+        /// Where the text is, such as `a comment`, unless that is a cell of the table's sheet.
+        location: Option<Box<str>>,
         /// The currency of the job.
         expected: String,
     },
@@ -305,15 +315,17 @@ pub enum FileErrorKind {
     },
     /// The file states another currency or as-of time than its job.
     #[error(
-        "{column} {text:?} does not match the job, expected {expected}; {}", describe_qualifier_options(.column)
+        "{column} {text:?}{} does not match the job, expected {expected}; {}", format_location(.location), describe_qualifier_options(.column)
     )]
     ContradictsJob {
         /// The name of the column.
         column: &'static str,
         /// The value in the file.
         text: String,
+        /// Where the text is, such as `a comment`, unless that is a cell of the table's sheet.
+        location: Option<Box<str>>,
         /// The value of the job.
-        expected: String,
+        expected: Box<str>,
     },
     /// The cell format of an amount displays another currency than its job or an earlier row has.
     #[error(
@@ -495,6 +507,10 @@ impl LineError {
             kind: self.kind,
         }
     }
+}
+
+fn format_location(location: &Option<Box<str>>) -> String {
+    (location.as_ref()).map_or_else(String::new, |location| format!(" in {location}"))
 }
 
 /// Returns the start of `text`, for an error message.

@@ -108,6 +108,8 @@ struct Qualifier {
     title_zone: Option<TimeZone>,
     /// See [`DatedTitle::is_partial`].
     is_partial: bool,
+    /// Where its title is, unless that is a row.
+    location: Option<Box<str>>,
     /// The first line that has a value, and its text.
     first_value: Option<(usize, String)>,
     /// Other spellings of that time, which need not be parsed again.
@@ -189,15 +191,20 @@ impl Qualifiers {
             return;
         }
         let texts = Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str()));
-        if !self.add_title_text(row.line, &texts.join(CELL_SEPARATOR))
+        if !self.add_title_text(row.line, &texts.join(CELL_SEPARATOR), None)
             && let Some(texts) = row.list_texts_with_date()
         {
-            self.add_title_text(row.line, &texts.join(CELL_SEPARATOR));
+            self.add_title_text(row.line, &texts.join(CELL_SEPARATOR), None);
         }
     }
 
-    /// Takes the date of the title `text` at `line`. Returns whether it has one.
-    pub(crate) fn add_title_text(&mut self, line: usize, text: &str) -> bool {
+    /// Takes the date of the title `text` at `line`, which is at `location` unless it is a row. Returns whether it has one.
+    pub(crate) fn add_title_text(
+        &mut self,
+        line: usize,
+        text: &str,
+        location: Option<Box<str>>,
+    ) -> bool {
         let Some(title) = parse_dated_title(text) else {
             return false;
         };
@@ -205,6 +212,7 @@ impl Qualifiers {
             first_value: Some((line, title.date)),
             title_zone: Some(title.zone.unwrap_or(TimeZone::UTC)),
             is_partial: title.is_partial,
+            location,
             ..Qualifier::new(title.name)
         });
         true
@@ -309,7 +317,8 @@ impl Qualifiers {
                 return Err(FileErrorKind::ContradictsJob {
                     column: qualifier.name,
                     text: truncate_cell(text),
-                    expected,
+                    location: qualifier.location.clone(),
+                    expected: expected.into(),
                 }
                 .attach_line(*line));
             }
@@ -330,6 +339,7 @@ impl Qualifier {
             is_in_amount_heading: false,
             title_zone: None,
             is_partial: false,
+            location: None,
             first_value: None,
             equal_texts: Vec::new(),
         }

@@ -56,6 +56,8 @@ const OTHER_CODES: &str = "AFN AMD ANG AOA AWG AZN BAM BBD BDT BHD BIF BMD BND B
 pub(crate) struct StatedCurrency {
     pub(crate) line: Option<usize>,
     pub(crate) text: String,
+    /// Where it is, unless that is a cell of the table's sheet.
+    pub(crate) location: Option<Box<str>>,
     /// Each code or symbol in the text. Any of them may be that of the amounts.
     pub(crate) labels: Vec<String>,
     /// Whether the text is a cell of a column of units.
@@ -73,6 +75,7 @@ impl StatedCurrency {
         (!labels.is_empty()).then(|| Self {
             line: Some(line),
             text: text.to_owned(),
+            location: None,
             labels,
             is_unit: true,
             is_partial: false,
@@ -87,7 +90,11 @@ impl StatedCurrency {
         let text = truncate_cell(&self.text);
         Err(LineError {
             line: self.line,
-            kind: FileErrorKind::StatedCurrency { text, expected },
+            kind: FileErrorKind::StatedCurrency {
+                text,
+                location: self.location.clone(),
+                expected,
+            },
         })
     }
 }

@@ -4,11 +4,12 @@
 use foldhash::HashMap;
 
 use super::other_columns::OtherColumn;
+use super::statements::{Scope, Statement};
 use super::subjects::Subject;
 use super::units::is_scale_heading;
 use crate::amount::is_numeric;
-use crate::scale::{LINKING_VERBS, Token, split_tokens};
-use crate::stated_currencies::is_term_word;
+use crate::scale::{LINKING_VERBS, Scale, Token, split_tokens};
+use crate::stated_currencies::{is_term_word, list_heading_currencies};
 use crate::table::cell::{contains_word, iter_words};
 use crate::table::{
     Annotation, AnnotationKind, OutsideRow, RowLocation, TableSummary, matches_column,
@@ -49,6 +50,8 @@ enum NoteSubject {
 pub(super) struct GeneralNote {
     pub(super) line: Option<usize>,
     pub(super) text: String,
+    /// Where it is, unless that is a cell of the table's sheet.
+    pub(super) location: Option<Box<str>>,
     /// Whether it is attached to the heading of the amounts, and says nothing about other columns.
     pub(super) is_about_column: bool,
     /// Whether it is a cell of the table, in which a currency may be that of one row.
@@ -69,6 +72,12 @@ fn select_clauses(
         if minimum == NoteSubject::AllAmounts
             && !iter_words(&lower_case).any(|word| contains_word(QUANTIFIERS, word))
         {
+            return None;
+        }
+        // As in `Amounts in thousands replaced by units`.
+        if (lower_case.split_once(" replaced by ")).is_some_and(|(_, unit)| {
+            Scale::parse_text(unit) == Some(Scale::ONE) && list_heading_currencies(unit).is_empty()
+        }) {
             return None;
         }
         let tokens = split_tokens(&lower_case);
@@ -155,6 +164,7 @@ pub(super) fn list_general_notes<const N: usize>(
             |(text, note_subject)| GeneralNote {
                 line,
                 text,
+                location: None,
                 is_about_column: minimum == NoteSubject::Unnamed
                     && note_subject < NoteSubject::AllAmounts,
                 is_in_table: false,
@@ -181,6 +191,13 @@ pub(super) fn list_general_notes<const N: usize>(
             && (headings.chain(&summary.layout.ignored_sheets))
                 .any(|name| matches_column(label, name))
     };
+    // `in EUR millions` beside other numbers is about those, if the table has the title `Amounts in EUR`.
+    let has_unscaled_title = summary.outside_rows.iter().any(is_unscaled_title);
+    let differs_from_title = |text: &str| {
+        has_unscaled_title
+            && Scale::find_statement(text).is_some()
+            && !list_heading_currencies(text).is_empty()
+    };
     let mut has_numbers_by_sheet = HashMap::default();
     for (name, has_table, rows) in sheets {
         let has_numbers = has_table
@@ -189,6 +206,7 @@ pub(super) fn list_general_notes<const N: usize>(
                     .any(|(index, text)| is_numeric(text) && has_number_at(pair[1], *index))
             });
         has_numbers_by_sheet.insert(name, has_numbers);
+        let has_caption = has_numbers && starts_with_caption(&rows);
         // A single cell is a title.
         for (row_index, row) in rows
             .iter()
@@ -202,8 +220,12 @@ pub(super) fn list_general_notes<const N: usize>(
                 subject,
                 is_other_name,
             ) {
+                if row_index == 0 && has_caption && differs_from_title(&text) {
+                    continue;
+                }
                 let row_notes = build_notes(Some(row.line), &text, minimum).into_iter();
                 notes.extend(row_notes.map(|note| GeneralNote {
+                    location: Some(format!("sheet {name:?}").into()),
                     is_about_column: false,
                     is_of_other_table: has_table,
                     ..note
@@ -218,9 +240,16 @@ pub(super) fn list_general_notes<const N: usize>(
             find_minimum_subject(annotation, summary.column_indices[1], has_numbers)
         {
             let is_comment = matches!(annotation.kind, AnnotationKind::HeadingComment(_));
-            let annotation_notes =
-                build_notes(Some(annotation.line), &annotation.text, minimum).into_iter();
+            let labelled_text = (annotation.find_labelled_text(&summary.outside_rows))
+                .filter(|_| differs_from_title(&annotation.text))
+                // A total may be that of the amounts.
+                .filter(|text| {
+                    !iter_words(&text.to_lowercase()).any(|word| contains_word("total sum", word))
+                });
+            let text = labelled_text.as_ref().unwrap_or(&annotation.text);
+            let annotation_notes = build_notes(Some(annotation.line), text, minimum).into_iter();
             notes.extend(annotation_notes.map(|note| GeneralNote {
+                location: annotation.describe_location(),
                 is_about_column: note.is_about_column && is_comment,
                 is_in_table: annotation.kind == AnnotationKind::Remark,
                 ..note
@@ -234,7 +263,15 @@ pub(super) fn list_general_notes<const N: usize>(
         } else {
             NoteSubject::AllAmounts
         };
-        notes.extend(build_notes(None, &column.heading, minimum));
+        // A heading such as `Notes (EUR m)` describes the numbers below it, unlike `Note: amounts in EUR m`.
+        let describes_numbers = column.values.iter().any(|value| value.is_significant())
+            && (column.values.iter())
+                .all(|value| is_numeric(&value.text) || !value.is_significant())
+            && !column.heading.contains(':')
+            && !has_general_noun(&column.heading);
+        if !describes_numbers {
+            notes.extend(build_notes(None, &column.heading, minimum));
+        }
         for value in column
             .values
             .iter()
@@ -250,6 +287,32 @@ pub(super) fn list_general_notes<const N: usize>(
         }
     }
     notes
+}
+
+fn has_general_noun(text: &str) -> bool {
+    iter_words(&text.to_lowercase()).any(|word| contains_word(GENERAL_NOUNS, word))
+}
+
+/// Returns whether `row` is a title of the table like `Amounts in EUR`, with a currency and no scale.
+fn is_unscaled_title(row: &OutsideRow) -> bool {
+    let (RowLocation::AboveHeader, [(_, text)]) = (&row.location, &row.cells[..]) else {
+        return false;
+    };
+    has_general_noun(text) && {
+        let statement = Statement::new(None, text, Scope::Table);
+        statement.is_plain() && statement.has_currency() && statement.scales.is_empty()
+    }
+}
+
+/// Returns whether the `rows` of another sheet start with a name and a text, a header, and a row with a number.
+fn starts_with_caption(rows: &[&OutsideRow]) -> bool {
+    let has_number = |row: &OutsideRow| row.cells.iter().any(|(_, text)| is_numeric(text));
+    matches!(rows, [caption, header, first_row, ..]
+        if matches!(&caption.cells[..], [(_, name), _] if !starts_with_note_label(name) && !has_general_noun(name))
+            && !has_number(caption)
+            && header.cells.len() > 1
+            && !has_number(header)
+            && has_number(first_row))
 }
 
 fn starts_with_note_label(text: &str) -> bool {
@@ -275,6 +338,7 @@ fn find_minimum_subject(
         AnnotationKind::HeadingComment(index) if Some(index) == amount_index => {
             Some(NoteSubject::Unnamed)
         }
+        AnnotationKind::TitleComment => Some(NoteSubject::Unnamed),
         AnnotationKind::TextBox if annotation.other_sheet.is_none() => Some(NoteSubject::Unnamed),
         AnnotationKind::TextBox => Some(NoteSubject::Column),
         AnnotationKind::LongHeading if starts_with_note_label(&annotation.text) => {

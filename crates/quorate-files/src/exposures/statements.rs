@@ -62,6 +62,8 @@ impl Scope {
 pub(super) struct Statement {
     pub(super) line: Option<usize>,
     pub(super) text: String,
+    /// Where it is, unless that is a cell of the table's sheet.
+    pub(super) location: Option<Box<str>>,
     pub(super) scope: Scope,
     /// The scales other than 1 that it states.
     pub(super) scales: Vec<Scale>,
@@ -103,6 +105,7 @@ impl Statement {
         Self {
             line,
             text: text.to_owned(),
+            location: None,
             scope,
             scales: Scale::list_statements(text),
             currencies,
@@ -201,6 +204,7 @@ impl Statement {
         (!self.currencies.is_empty()).then_some(StatedCurrency {
             line: self.line,
             text: self.text,
+            location: self.location,
             labels: self.currencies,
             is_unit: false,
             is_partial: self.is_partial && !self.scope.is_specific(),
@@ -258,6 +262,7 @@ pub(super) fn list_statements<const N: usize>(
             })
             .map(|note| {
                 let mut statement = Statement::from_table_title(note.line, &note.text, subject);
+                statement.location.clone_from(&note.location);
                 if note.is_about_column && !statement.scales.is_empty() {
                     statement.scope = Scope::Column;
                 }
@@ -277,12 +282,23 @@ pub(super) fn list_statements<const N: usize>(
             );
             (has_table && subject.has_other_inputs()) == is_of_other_table
         });
-        rows.flat_map(|row| list_row_statements(row, subject, summary.column_indices[1]))
-            .chain(notes)
+        rows.flat_map(|row| {
+            let mut statements = list_row_statements(row, subject, summary.column_indices[1]);
+            if let RowLocation::OtherSheet { name, .. } = &row.location {
+                for statement in &mut statements {
+                    statement.location = Some(format!("sheet {name:?}").into());
+                }
+            }
+            statements
+        })
+        .chain(notes)
     };
     let page_titles = (summary.annotations.iter())
         .filter(|annotation| annotation.kind == AnnotationKind::PageMargin)
-        .map(|annotation| Statement::from_table_title(None, &annotation.text, subject));
+        .map(|annotation| Statement {
+            location: annotation.describe_location(),
+            ..Statement::from_table_title(None, &annotation.text, subject)
+        });
     let margin_notes = columns.iter().flat_map(|column| {
         let is_note = column.values.is_empty()
             && (iter_words(&column.heading.to_lowercase()).next()).is_some_and(|word| {

@@ -96,7 +96,9 @@ impl<'a> TermChecks<'a> {
                 .iter()
                 .filter(|annotation| annotation.is_title())
             {
-                qualifiers.add_title_text(annotation.line, &annotation.text);
+                let labelled_text = annotation.find_labelled_text(&summary.outside_rows);
+                let text = labelled_text.as_ref().unwrap_or(&annotation.text);
+                qualifiers.add_title_text(annotation.line, text, annotation.describe_location());
             }
         }
         if !self.options.is_dismissed("currency") {
@@ -209,7 +211,17 @@ pub(crate) fn check_value_column(
             _ => return Err(error),
         };
         let text = text.clone();
-        error.kind = FileErrorKind::UnappliedTerm { text, term, option };
+        let location = match error.kind {
+            FileErrorKind::StatedScale { location, .. }
+            | FileErrorKind::DisplayedOrSavedScale { location, .. } => location,
+            _ => None,
+        };
+        error.kind = FileErrorKind::UnappliedTerm {
+            text,
+            location,
+            term,
+            option,
+        };
         return Err(error);
     }
     Ok(mix.map(|()| qualifiers))

@@ -237,8 +237,9 @@ impl UnitReader {
                 if self.scale.is_none() && !self.reads_column() {
                     let kind = FileErrorKind::DisplayedOrSavedScale {
                         text: truncate_cell(&statement.text),
-                        factor: scale.to_string(),
-                        divided_factor: saved_scale.to_string(),
+                        location: statement.location.clone(),
+                        factor: scale.to_string().into(),
+                        divided_factor: saved_scale.to_string().into(),
                     };
                     return Err(LineError {
                         line: statement.line,
@@ -286,13 +287,26 @@ impl UnitReader {
             !statement.scales.is_empty() && !is_applied(statement) && !is_overridden(statement)
         });
         if let Some(Statement {
-            line, text, scales, ..
+            line,
+            text,
+            location,
+            scales,
+            ..
         }) = statement
         {
             let (text, factor) = (truncate_cell(text), scales[0].to_string());
+            let location = location.clone();
             let kind = match self.scale.is_some() || self.reads_column() {
-                true => FileErrorKind::ContradictedScale { text, factor },
-                false => FileErrorKind::StatedScale { text, factor },
+                true => FileErrorKind::ContradictedScale {
+                    text,
+                    location,
+                    factor,
+                },
+                false => FileErrorKind::StatedScale {
+                    text,
+                    location,
+                    factor,
+                },
             };
             return Err(LineError { line: *line, kind });
         }

@@ -190,3 +190,14 @@ fn a_term_or_a_product_is_no_sign() {
         ("exposure,posting_type\nA,2,Credit\nA,3,Credit\n", sign),
     ]);
 }
+
+#[test]
+fn the_date_of_something_related_to_the_exposures_is_ignored() {
+    let add_dates = |titles: &str| titles.replace('|', " as of 2027-01-05|") + " as of 2027-01-05";
+    let titles = "Tier 1 capital for large exposures|Reconciled to exposures|Delta to exposures|\
+        Supersedes the exposures report|Next exposures report";
+    assert_titles(&add_dates(titles), AMOUNTS);
+    let titles = "Report for large exposures|Acme report for the exposures|Return on large exposures|\
+        Next Bank exposures|Bank for Trade exposures|Exposures to banks";
+    assert_titles(&add_dates(titles), "does not match the job");
+}

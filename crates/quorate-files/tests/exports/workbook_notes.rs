@@ -242,3 +242,99 @@ fn a_cell_format_does_not_divide_an_amount_saved_as_text() {
         read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
     });
 }
+
+#[test]
+fn a_comment_on_another_number_describes_that_number() {
+    let (unit, date) = ("in a comment states a unit", "in a comment does not match");
+    let cases = [
+        (
+            "Amounts in EUR\nTier 1 capital|4200=in EUR millions",
+            AMOUNTS,
+        ),
+        ("Acme\nTier 1 capital|4200=as of 2026-12-31", AMOUNTS),
+        (
+            "Amounts in EUR\nTier 1 capital|4200=All amounts in EUR millions",
+            unit,
+        ),
+        ("Amounts in EUR\nTotal|5=in EUR millions", unit),
+        ("Amounts in EUR\nLoan book|5=in millions", unit),
+        ("Amounts in EUR\nBank|Acme=in EUR millions", unit),
+        ("Currency: EUR\nLoan book|5=in EUR millions", unit),
+        ("Acme\nTotal|5=as of 2026-12-31", date),
+        ("Acme\nVersion|3=Exposures as of 2026-12-31", date),
+        ("Acme\nBank|Acme=as of 2026-12-31", date),
+    ];
+    assert_cases(&cases, |case| {
+        let (titles, comment) = case.split_once('=').unwrap();
+        let mut workbook = Workbook::new();
+        let sheet = add_sheet(&mut workbook, &format!("{titles}\n{TABLE}"));
+        sheet.insert_note(1, 1, &Note::new(comment)).unwrap();
+        read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
+    });
+}
+
+#[test]
+fn the_caption_of_another_table_or_a_replaced_unit_states_none() {
+    let unit = "in sheet \"Sheet2\" states a unit";
+    let cases = [
+        ("Amounts in EUR=Summary|All amounts in EUR m", AMOUNTS),
+        ("Amounts in EUR=Summary|All amounts in millions", unit),
+        ("Amounts in EUR=Note:|All amounts in EUR m", unit),
+        ("Currency: EUR=Summary|All amounts in EUR m", unit),
+        (
+            "Acme=2025-03-01|JW|All amounts in thousands replaced by units",
+            AMOUNTS,
+        ),
+        (
+            "Acme=2025-03-01|JW|All amounts in thousands replaced by millions",
+            unit,
+        ),
+        (
+            "Amounts in EUR=2025-03-01|JW|All amounts in thousands from now on",
+            unit,
+        ),
+    ];
+    assert_cases(&cases, |case| {
+        let (title, row) = case.split_once('=').unwrap();
+        let sheets = [
+            &*format!("{title}\n{TABLE}"),
+            &format!("{row}\nRegion|Total\nEMEA|4.2\nAPAC|1.1"),
+        ];
+        read_amounts(build_workbook(&sheets), json!({}))
+    });
+}
+
+#[test]
+fn a_refusal_names_the_location_of_a_note() {
+    let cases = [
+        (
+            "footer=&CLimits in EUR m",
+            "in the page header or footer states a unit",
+        ),
+        (
+            "footer=&CAs of 2027-01-05",
+            "in the page header or footer does not match",
+        ),
+        (
+            "box=Amounts in JPY",
+            "in a text box states another currency",
+        ),
+        ("B1=in thousands", "in a comment states a unit"),
+        ("cover=Amounts in TEUR", "of sheet \"Sheet2\" states a unit"),
+    ];
+    assert_cases(&cases, |case| {
+        read_amounts(build_annotated_workbook(case), json!({}))
+    });
+}
+
+#[test]
+fn the_heading_of_another_column_of_numbers_is_no_note() {
+    assert_csv_cases(&[
+        ("exposure,Notes (EUR k)\nA,5,7\n", AMOUNTS),
+        ("exposure,Note amount (EUR k)\nA,5,7\n", AMOUNTS),
+        ("exposure,Total of all exposures in EUR k\nA,5,7\n", AMOUNTS),
+        ("exposure,Notes (EUR k)\nA,5,checked\n", REFUSAL),
+        ("exposure,Note: in EUR k\nA,5,7\n", REFUSAL),
+        ("exposure,Limit (all amounts in EUR k)\nA,5,7\n", REFUSAL),
+    ]);
+}

@@ -50,7 +50,7 @@ pub(super) fn read_annotations(
                 add_text(AnnotationKind::HeadingComment(column_index), line, text);
             }
             Some(header_line) if line < header_line => {
-                add_text(AnnotationKind::TextBox, line, text)
+                add_text(AnnotationKind::TitleComment, line, text)
             }
             _ if line <= header_line.unwrap_or(0).saturating_add(MAX_HEADER_ROW) => {
                 add_text(AnnotationKind::Remark, line, text);
