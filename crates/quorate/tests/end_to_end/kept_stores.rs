@@ -34,6 +34,21 @@ fn start_with_two_results() -> Consortium {
     consortium
 }
 
+/// Waits until the finished jobs are archived. Until then, the parties can compute a result again.
+fn archive_jobs(consortium: &mut Consortium) {
+    for bank in BANKS {
+        let path = format!("{bank}/party.toml");
+        consortium.edit_file(&path, "archive_delay = \"1m\"", "archive_delay = \"2s\"");
+    }
+    restart_after(consortium, "", &BANKS);
+    for directory in STATE_DIRECTORIES {
+        let path = consortium.get_path(directory).join("data/checkpoints");
+        wait_until("the snapshots are deleted", || {
+            fs::read_dir(&path).unwrap().count() == 0
+        });
+    }
+}
+
 /// Stops all parties, and deletes the result of `report` from the second stores in `state_directories`.
 fn delete_moved_result(consortium: &mut Consortium, state_directories: &[&str]) {
     restart_after(consortium, "", &[]);
@@ -157,10 +172,16 @@ fn a_party_that_missed_only_the_retirement_keeps_its_store_while_a_result_is_mis
 #[ignore = "second tier"]
 fn a_party_that_was_paused_at_the_retirement_keeps_its_store_while_a_result_is_missing() {
     let consortium = &mut start_with_two_results();
+    // The scrub reads one result at the end of the pause, which should be another one.
+    for index in 2..10 {
+        create_job(consortium, &format!("other-{index}"));
+        finish_job(consortium, &format!("other-{index}"), 1);
+    }
+    archive_jobs(consortium);
     rekey_bank_with_open_input(consortium);
     let state_directories = ["alder", "birch", "state", "next"];
     for directory in state_directories {
-        wait_for_moved_results(consortium, directory, 2);
+        wait_for_moved_results(consortium, directory, 10);
     }
     // A provisional file would count as missing, and keep the store for that reason.
     std::thread::sleep(OBSERVATION_TIME);
@@ -175,6 +196,8 @@ fn a_party_that_was_paused_at_the_retirement_keeps_its_store_while_a_result_is_m
         run_script(consortium, directory, script);
     }
     peers.iter().for_each(|bank| consortium.start_party(bank));
+    // The peers end their queries, which would make alder read the deleted file.
+    std::thread::sleep(OBSERVATION_TIME);
     consortium.signal_party("alder", Signal::CONT);
     let has_first_store = || consortium.get_path("alder/data/records.log").exists();
     wait_until("alder has the retirement", || {
@@ -191,18 +214,7 @@ fn a_party_that_was_paused_at_the_retirement_keeps_its_store_while_a_result_is_m
 #[ignore = "second tier"]
 fn running_parties_complete_the_first_change_although_a_result_is_lost() {
     let consortium = &mut start_with_two_results();
-    // Until the job is archived, the parties can compute its result again.
-    for bank in BANKS {
-        let path = format!("{bank}/party.toml");
-        consortium.edit_file(&path, "archive_delay = \"1m\"", "archive_delay = \"2s\"");
-    }
-    restart_after(consortium, "", &BANKS);
-    for directory in STATE_DIRECTORIES {
-        let path = consortium.get_path(directory).join("data/checkpoints");
-        wait_until("the snapshots are deleted", || {
-            fs::read_dir(&path).unwrap().count() == 0
-        });
-    }
+    archive_jobs(consortium);
     let script = "cd data/results; rm $(cat ../../../report.names)";
     restart_after(consortium, script, &BANKS);
     (consortium.run_as(DESK, "job result report")).expect_error(1, "its result is lost");
