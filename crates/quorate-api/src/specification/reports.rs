@@ -195,7 +195,7 @@ mod tests {
             table_size_bytes: 0,
         };
         let table = encode_value(&ReportMapping {
-            bank_count: 14,
+            bank_count: 13,
             rows: RowMap::new((0..ROW_COUNT).map(Some), ROW_COUNT),
             limits_hundredths: None,
         });
