@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::other_columns::OtherColumn;
 use super::rows::RowRecord;
+use crate::group_ids::is_placeholder;
 use crate::scale::is_currency;
 use crate::table::cell::{
     MAX_EXAMINED_BYTES, contains_word, has_total_word, is_any_of, is_subtotal_label, is_total_word,
@@ -88,6 +89,16 @@ pub(super) fn get_column_bit(column_index: usize) -> u64 {
     1 << column_index.min(LAST_COLUMN_INDEX)
 }
 
+/// Returns whether `text` is a placeholder like `NULL`, `NA` or `\N`. Its first two bytes rule out most cells.
+#[inline]
+pub(super) fn is_null_key(text: &str) -> bool {
+    match text.as_bytes() {
+        [_, b'0'..=b'9', ..] => false,
+        [first, ..] if first.is_ascii_alphanumeric() && !first.eq_ignore_ascii_case(&b'n') => false,
+        _ => text.len() <= MAX_EXAMINED_BYTES && is_placeholder(text),
+    }
+}
+
 impl MarkCollector {
     /// Starts the row to which [`Self::add_cell`] adds.
     pub(super) fn start_row(&mut self, line: u32, id: &str, id_hash: u64) {
@@ -145,11 +156,10 @@ impl MarkCollector {
         let empty_cells = iter_column_marks(rows, columns, |row| !row.filled_columns);
         let placeholders = iter_column_marks(rows, columns, |row| row.placeholder_columns);
         // Beside another key, one may be optional, as that of a collateral is.
-        let has_one_key = columns
-            .iter()
-            .filter(|column| is_key_column(column))
-            .count()
-            == 1;
+        let is_row_key = |column: &&OtherColumn| {
+            is_key_column(column) && !column.heading.to_lowercase().ends_with("name")
+        };
+        let has_one_key = columns.iter().filter(is_row_key).count() <= 1;
         let placeholders = placeholders.map(move |mark| Mark {
             kind: if has_one_key {
                 mark.kind

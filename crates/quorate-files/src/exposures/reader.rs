@@ -2,7 +2,7 @@
 
 use zeroize::Zeroizing;
 
-use super::marks::get_column_bit;
+use super::marks::{get_column_bit, is_null_key};
 use super::renumbered_copies::disregard_bookkeeping_columns;
 use super::row_checks::RowChecks;
 use super::rows::{RowRecord, hash_cell, hash_id};
@@ -12,7 +12,6 @@ use super::{AMOUNT_COLUMN, Exposures};
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding, get_text_sign};
 use crate::counterparties::{ID_COLUMN, MAX_COUNTERPARTY_COUNT, check_id};
 use crate::error::{FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::group_ids::is_placeholder;
 use crate::net_table::NetTable;
 use crate::options::InputOptions;
 use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
@@ -24,9 +23,6 @@ use crate::table::{
 
 /// The size of a legal entity identifier.
 const USUAL_ID_BYTES: usize = 20;
-
-/// The size of `(not applicable)`.
-const MAX_PLACEHOLDER_BYTES: usize = 16;
 
 const COLUMN_COUNT: usize = 6;
 pub(crate) const COLUMNS: [Column; COLUMN_COUNT] = [
@@ -255,7 +251,7 @@ impl<'a> ExposureReader<'a> {
             if !text.is_empty() {
                 record.content_hash ^= hash_cell(column_index, text);
                 record.filled_columns |= get_column_bit(column_index);
-                if text.len() <= MAX_PLACEHOLDER_BYTES && is_placeholder(text) {
+                if is_null_key(text) {
                     record.placeholder_columns |= get_column_bit(column_index);
                 }
                 marks.add_cell(column_index, text);
