@@ -37,6 +37,7 @@ pub fn inspect_copies(
             job,
             epoch,
             bundle: &receipt.record.bundle,
+            is_first: counts.is_empty(),
         };
         let (parties, quorum_size) = (
             epoch.get_parties(),
@@ -96,6 +97,8 @@ trait InputStores {
     fn has_bundle(&self, party: PartyId) -> bool;
     /// Returns whether `party` has reshared shares of the input. It parses the whole record log.
     fn has_reshared_shares(&self, party: PartyId) -> bool;
+    /// Returns whether the input may have moved here from an earlier epoch.
+    fn may_have_moved(&self) -> bool;
     /// Returns the parties whose disks a fault has damaged during the job.
     fn find_damaged_parties(&self) -> PartySet;
 }
@@ -107,19 +110,22 @@ fn count_copies(
     signers: PartySet,
     quorum_size: usize,
 ) -> usize {
+    // A fault is recorded before it damages the disk, and can start before that disk is read.
+    let is_excused = |party| (stores.find_damaged_parties() & signers).contains(party);
     let mut holders = stores.find_damaged_parties();
     holders = holders
         | parties
             .iter()
-            .filter(|&party| stores.has_bundle(party))
+            .filter(|&party| stores.has_bundle(party) || is_excused(party))
             .collect();
     for party in (parties - holders).iter() {
-        if holders.len() < quorum_size && stores.has_reshared_shares(party) {
+        if holders.len() < quorum_size
+            && (stores.has_reshared_shares(party) || stores.may_have_moved() && is_excused(party))
+        {
             holders.insert(party);
         }
     }
-    // A fault is recorded before it damages the disk, and can start during those reads.
-    (holders | (stores.find_damaged_parties() & signers)).len()
+    holders.len()
 }
 
 struct EpochStores<'a> {
@@ -127,6 +133,8 @@ struct EpochStores<'a> {
     job: &'a CreatedJob,
     epoch: &'a Roster,
     bundle: &'a BundleId,
+    /// Whether the job was created in this epoch.
+    is_first: bool,
 }
 
 impl EpochStores<'_> {
@@ -165,6 +173,10 @@ impl InputStores for EpochStores<'_> {
         })
     }
 
+    fn may_have_moved(&self) -> bool {
+        !self.is_first
+    }
+
     fn find_damaged_parties(&self) -> PartySet {
         let damaged_parties = self.run.injector.find_damaged_parties(self.job.started_at);
         let is_damaged = |&party: &PartyId| {
@@ -195,13 +207,15 @@ mod tests {
         share_holders: PartySet,
         /// The party whose disk is wiped just before its files are read.
         wiped_party: Option<PartyId>,
+        /// The party before whose files that wipe starts instead.
+        later_party: Option<PartyId>,
         is_wiped: Cell<bool>,
         parsed_log_count: Cell<usize>,
     }
 
     impl InputStores for FakeStores {
         fn has_bundle(&self, party: PartyId) -> bool {
-            let is_wiped = self.wiped_party == Some(party);
+            let is_wiped = self.later_party.or(self.wiped_party) == Some(party);
             self.is_wiped.set(self.is_wiped.get() || is_wiped);
             !is_wiped && self.bundle_holders.contains(party)
         }
@@ -209,6 +223,10 @@ mod tests {
         fn has_reshared_shares(&self, party: PartyId) -> bool {
             self.parsed_log_count.set(self.parsed_log_count.get() + 1);
             self.share_holders.contains(party)
+        }
+
+        fn may_have_moved(&self) -> bool {
+            !self.share_holders.is_empty()
         }
 
         fn find_damaged_parties(&self) -> PartySet {
@@ -234,6 +252,17 @@ mod tests {
             };
             assert_eq!(stores.count_copies(), expected_count);
         }
+    }
+
+    #[test]
+    fn a_wipe_excuses_no_signer_that_has_been_read_as_empty() {
+        let stores = FakeStores {
+            bundle_holders: PartySet::with_all(QUORUM_SIZE).without_party(PartyId(0)),
+            wiped_party: Some(PartyId(0)),
+            later_party: Some(PartyId(10)),
+            ..FakeStores::default()
+        };
+        assert_eq!(stores.count_copies(), QUORUM_SIZE - 1);
     }
 
     #[test]
