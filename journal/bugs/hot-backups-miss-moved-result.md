@@ -9,11 +9,11 @@ from 0.3.0 that hit 136 of 200 archived results, with 15 s between the directori
 
 **Fix, for copies of a bounded duration.**
 
-- The storage defers the deletion of a converted snapshot until 24 hours after the write of its file, unless it needs the space or the result is deleted. The party
+- The storage defers the deletion of a converted PRSS snapshot until 24 hours after the write of its file, unless it needs the space or the result is deleted. The party
   keeps its copy of the PRSS keys for as long, since the log may be copied last. The party itself treats the snapshot as deleted, so its repair and status are unchanged.
 - A party signs a job's archive entry only `archive_delay` after it wrote the files. Either the 2t+1 signers had them before the backups began, or the snapshots outlast backups that are shorter than that.
 
-**What remains.** A longer backup that begins before the files exist. An exact fix needs one path that has the whole result from its release on.
+**What remains.** A longer backup that begins before the files exist can miss the result. So can any backup during the conversion of a [dealt snapshot](backups-reveal-dealt-totals.md). An exact fix needs one path that has the whole result from its release on.
 
 | design | why it was not kept |
 | --- | --- |

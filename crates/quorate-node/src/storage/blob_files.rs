@@ -51,6 +51,8 @@ pub(super) struct StagedBlob {
 /// Blocking operations on blob files. The caller serializes those on each name, except for [`Self::stage_blob`].
 pub(super) struct BlobFiles {
     config: StorageConfig,
+    /// Whether the epoch uses dealt randomness.
+    is_dealt: bool,
     statistics: Arc<StorageStatistics>,
     directory_syncs: SyncPool,
     /// In the order of [`BLOB_KINDS`].
@@ -67,6 +69,7 @@ impl BlobFiles {
     /// Completes or removes the temporary files of interrupted writes, and lists the blobs.
     pub(super) fn open_directory(
         config: &StorageConfig,
+        is_dealt: bool,
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, BTreeSet<BlobName>, SnapshotListing), StorageError> {
         let (mut names, mut change_times) = (BTreeSet::new(), Vec::new());
@@ -101,6 +104,7 @@ impl BlobFiles {
         Ok((
             Self {
                 config: config.clone(),
+                is_dealt,
                 deferred_snapshots: Mutex::new(DeferredSnapshots::new(statistics.clone())),
                 statistics,
                 directory_syncs: SyncPool::new(2 * MAX_WRITE_COUNT).with_path(&directory)?,
@@ -210,12 +214,13 @@ impl BlobFiles {
         }
     }
 
-    /// Deletes a blob, or defers that for a converted snapshot.
+    /// Deletes a blob, or defers that for a converted PRSS snapshot.
     pub(super) fn run_queued_deletion(&self, name: BlobName) {
         let BlobName::Checkpoint(plan) = name else {
             return self.delete_blob(name);
         };
-        if !self.defer_deletion(plan) {
+        // A dealt snapshot of the releases up to 0.3.0 has its masks in plaintext, so t+1 backups of it reveal all totals.
+        if self.is_dealt || !self.defer_deletion(plan) {
             self.delete_blob(name);
         }
         (self.statistics.pending_snapshot_deletion_count).fetch_sub(1, Ordering::SeqCst);

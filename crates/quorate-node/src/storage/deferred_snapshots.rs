@@ -1,4 +1,4 @@
-//! Defers the deletion of converted snapshots, for the backups that are in progress.
+//! Defers the deletion of converted PRSS snapshots, for the backups that are in progress.
 //!
 //! A result of a release up to 0.3.0 moves from `checkpoints/` to `results/`. A backup that has copied `results/`
 //! before that needs the snapshot. To the party such a snapshot is deleted, and a restart undoes its deletion.

@@ -169,7 +169,7 @@ impl Storage {
         let (mut record_store, mut stored) =
             RecordStore::open_directory(config, owner, Arc::clone(&statistics))?;
         let (blob_files, blob_names, listing) =
-            BlobFiles::open_directory(config, Arc::clone(&statistics))?;
+            BlobFiles::open_directory(config, owner.is_dealt, Arc::clone(&statistics))?;
         stored.blobs = blob_names;
         record_store.compare_stamp(&listing, &mut stored);
         let storage = Self {

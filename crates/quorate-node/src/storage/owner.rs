@@ -21,6 +21,8 @@ pub struct StoreOwner {
     pub(super) store: StoreId,
     /// The number of earlier epochs.
     pub(super) epoch_index: usize,
+    /// Whether the epoch uses dealt randomness.
+    pub(super) is_dealt: bool,
 }
 
 impl StoreOwner {
@@ -34,6 +36,7 @@ impl StoreOwner {
                 digest: derive_store_owner(roster, party),
             },
             epoch_index: roster.iter_epochs().count() - 1,
+            is_dealt: roster.get_parameters().is_dealt,
         }
     }
 
@@ -44,7 +47,7 @@ impl StoreOwner {
 }
 
 impl From<Digest> for StoreOwner {
-    /// Returns the owner of a store of the first epoch, whose files all have `digest`.
+    /// Returns the owner of a store of the first epoch under PRSS, whose files all have `digest`.
     fn from(digest: Digest) -> Self {
         Self {
             member: digest,
@@ -53,6 +56,7 @@ impl From<Digest> for StoreOwner {
                 digest,
             },
             epoch_index: 0,
+            is_dealt: false,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use quorate::cluster::{LocalCluster, allocate_addresses};
 use quorate_transport::membership::{ROSTER_FILE_NAME, RosterFile, read_toml_file};
@@ -126,6 +127,31 @@ fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs() {
 #[ignore = "second tier"]
 fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs_with_dealt_randomness() {
     check_ended_jobs("0.3.0-dealt");
+}
+
+/// Such a snapshot has its masks in plaintext, so t+1 backups with it reveal all totals without a key.
+#[test]
+#[ignore = "second tier"]
+fn a_dealt_snapshot_of_0_3_0_leaves_the_disk_after_its_conversion() {
+    let cluster = TestCluster::start_after_setup("", |directory| {
+        unpack_cluster("0.3.0-dealt", "ended", directory);
+        let cluster = LocalCluster::open_cluster(&directory.join("cluster"), get_executable());
+        let cluster = cluster.unwrap();
+        for party in cluster.get_parties().iter() {
+            let outcome = cluster.change_party_config(party, |config| {
+                config.directory.archive_delay = Duration::from_secs(1);
+            });
+            outcome.unwrap();
+        }
+    });
+    let directory = cluster.get_directory();
+    wait_until("no party has a snapshot", || {
+        cluster.get_parties().iter().all(|party| {
+            let path = directory.join(format!("{party}/data/checkpoints"));
+            std::fs::read_dir(path).unwrap().next().is_none()
+        })
+    });
+    check_cluster(&cluster, true);
 }
 
 #[test]

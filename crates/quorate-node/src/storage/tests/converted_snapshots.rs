@@ -73,6 +73,19 @@ fn a_current_snapshot_and_one_without_a_result_are_deleted_at_once() {
 }
 
 #[test]
+fn a_converted_dealt_snapshot_is_deleted_at_once() {
+    let disk = &Disk::new();
+    let owner = StoreOwner {
+        is_dealt: true,
+        ..OWNER.into()
+    };
+    let run = disk.open_store(owner);
+    run.write_blob(CHECKPOINT, OLD_SNAPSHOT).unwrap();
+    run.write_blob(RESULT, b"shares").unwrap();
+    assert!(!delete_snapshot(disk, &run));
+}
+
+#[test]
 fn a_converted_snapshot_is_deleted_with_its_result() {
     let disk = &Disk::new();
     let run = convert_snapshot(disk);

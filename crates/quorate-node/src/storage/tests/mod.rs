@@ -48,9 +48,13 @@ impl Disk {
     }
 
     fn open_storage(&self) -> OpenDisk {
+        self.open_store(OWNER.into())
+    }
+
+    fn open_store(&self, owner: StoreOwner) -> OpenDisk {
         let (sender, events) = mpsc::channel();
         let (storage, stored) =
-            Storage::open_directory(&self.config, OWNER, move |event| drop(sender.send(event)))
+            Storage::open_directory(&self.config, owner, move |event| drop(sender.send(event)))
                 .unwrap();
         OpenDisk {
             storage,
