@@ -19,7 +19,7 @@ No timeout was added. In 40 simulated schedules, the mean time of a job of 4.4 s
 
 **Tests.** `a_party_that_restarts_around_the_deadline_is_ready_only_once_it_can_compute`, and the tests of losses and queries in `pool/corrections.rs`.
 
-**Cost.** A party that restarts while a dealer of an open job is down becomes ready only after that job's epoch change, about 3 s later at 16 parties, or longer once that delay has doubled.
+**Cost.** A party that restarts while a dealer of an open job is down becomes ready only after that job's epoch change, about 3 s later at 16 parties. That wait is [limited](open-jobs-block-readiness.md) to 6 s per 16 parties.
 After a lost correction, a later part can be sent twice.
 
 **Still open.** Only its dealer can repeat a claimed correction, so a stop that does not wait for the previous party's `/readyz` can cost an epoch each time.

@@ -193,6 +193,11 @@ impl Simulation {
         self.config.directory.retention = retention;
     }
 
+    /// Sets the `memory_budget_bytes` of every process that starts later.
+    pub fn set_memory_budget(&mut self, budget_bytes: usize) {
+        self.config.engine.memory_budget_bytes = budget_bytes;
+    }
+
     /// Starts the clients of a job.
     pub fn start_job(&mut self, script: JobScript) {
         self.oracle.0.insert(script.id.clone(), script.clone());

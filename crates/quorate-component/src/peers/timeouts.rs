@@ -136,6 +136,9 @@ pub const LOSS_ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
 
 /// A job that has been due for longer may have been run by the peers already.
 pub const STALE_JOB_AGE: Duration = Duration::from_secs(3);
+/// How long open jobs can keep a party unready after its sync, scaled by `scale_timeout`. It exceeds an
+/// epoch change whose delay has not doubled.
+pub const OPEN_JOB_REJOIN_TIMEOUT: Duration = STALE_JOB_AGE.saturating_mul(2);
 /// How long a party listens for the peers' progress in such a job before it computes.
 pub const LISTEN_DURATION: Duration = Duration::from_millis(400);
 /// After pieces are known to have been missed, values are pulled without delay for this long.

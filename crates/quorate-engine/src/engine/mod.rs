@@ -96,6 +96,8 @@ pub struct Engine {
     rejoining_plans: Option<BTreeSet<PlanDigest>>,
     /// The other jobs that count there: those that the peers had not begun when this party started.
     rejoining_jobs: BTreeSet<JobDigest>,
+    /// When [`Self::update_rejoining_jobs`] was first called.
+    rejoining_started_at: Timestamp,
 }
 
 impl Engine {
@@ -118,6 +120,7 @@ impl Engine {
             abandoned_plans: list_abandoned_plans(stored).collect(),
             rejoining_plans: None,
             rejoining_jobs: BTreeSet::new(),
+            rejoining_started_at: Timestamp::default(),
         }
     }
 

@@ -3,8 +3,9 @@
 //! A restart loses shares that only their dealers can send. A party that counted as recovered before it has them
 //! again would let the next restart take the job's quorum, which repeats the job's work.
 
-use quorate_component::peers::timeouts::STALE_JOB_AGE;
+use quorate_component::peers::timeouts::{OPEN_JOB_REJOIN_TIMEOUT, STALE_JOB_AGE};
 use quorate_types::ids::PlanDigest;
+use quorate_types::time::scale_timeout;
 
 use super::Engine;
 use super::progress::Progress;
@@ -34,17 +35,23 @@ impl Engine {
     pub fn update_rejoining_jobs(&mut self, context: &Context) {
         let mut jobs = std::mem::take(&mut self.rejoining_jobs);
         let mut plans = self.rejoining_plans.take().unwrap_or_else(|| {
+            self.rejoining_started_at = context.now;
             jobs.extend(self.open_jobs.iter_jobs());
             let started_plans = self.scheduler.iter_active_jobs().map(|(plan, _)| plan);
             (started_plans.chain(self.early_messages.iter_mentioned_plans())).collect()
         });
         plans.retain(|&plan| self.is_computed_only_by_peers(context, plan));
+        let party_count = self.resources.roster.get_parameters().party_count;
+        let has_timed_out = context.now - self.rejoining_started_at
+            >= scale_timeout(OPEN_JOB_REJOIN_TIMEOUT, party_count);
         jobs.retain(|&job| match self.open_jobs.get_plan(job) {
             Some(plan) if self.is_computed_only_by_peers(context, plan) => {
                 plans.insert(plan);
                 false
             }
             Some(plan) => self.lacks_first_segments(context, plan),
+            // The delay of an open job's epoch change doubles with its attempt, and a relayed dealer causes no change.
+            None if has_timed_out => false,
             // A busy dealer may postpone an open job's corrections for long. One that has just stopped can still
             // be responsive through the reports that peers pass on.
             None => (self.open_jobs.get_pool(job)).is_some_and(|pool| {

@@ -15,6 +15,8 @@ use crate::dealt::{TIMEOUT, build_config, build_open_job, find_maximum};
 
 const MAX_RESTART_COUNT: usize = 24;
 const DOWNTIME: Duration = Duration::from_millis(500);
+/// The limit of the wait for open jobs, plus 2 s for the sync.
+const READY_TIMEOUT: Duration = Duration::from_secs(8);
 
 struct RollingRestart {
     party_count: usize,
@@ -187,6 +189,53 @@ fn a_party_that_restarts_around_the_deadline_is_ready_only_once_it_can_compute()
         .map(|lead_ms| count_discards(lead_ms).expect("the job finishes"))
         .collect();
     assert_eq!(discard_counts, [0; 5]);
+}
+
+/// Each pair of restarts moves the open job to its next attempt, whose replacement delay doubles from the fifth on.
+#[test]
+#[ignore = "second tier"]
+fn overlapping_restarts_do_not_prolong_the_wait_for_an_open_job() -> TestResult {
+    let mut simulation = start_cluster(build_config(7), 0)?;
+    simulation.start_job(build_open_job(Duration::from_secs(3600)));
+    for index in 0..12 {
+        simulation.run_for(Duration::from_secs(2));
+        let parties = [2 * index % 7, (2 * index + 1) % 7];
+        let outages =
+            parties.map(|party| simulation.start_fault(FaultKind::Kill, select_parties([party])));
+        for (party, outage) in parties.into_iter().zip(outages) {
+            simulation.end_fault(outage);
+            simulation.run_until("the party is ready", READY_TIMEOUT, |simulation| {
+                is_ready(simulation, PartyId(party))
+            })?;
+        }
+    }
+    Ok(())
+}
+
+/// Jobs with earlier deadlines evict the claimed segments of the first ones. Party 6 restarts with a budget that
+/// holds them all, and requests them from party 0, which stays responsive through a relay.
+#[test]
+#[ignore = "second tier"]
+fn a_relayed_dealer_that_has_evicted_an_open_job_does_not_block_readiness() -> TestResult {
+    let mut config = build_config(7);
+    let default_budget_bytes = config.engine.memory_budget_bytes;
+    config.engine.memory_budget_bytes = 400 << 10;
+    let mut simulation = start_cluster(config, 0)?;
+    for index in 0..10 {
+        simulation.start_job(JobScript {
+            id: format!("job-{index}"),
+            ..build_open_job(Duration::from_secs(3600 - 60 * index))
+        });
+        simulation.run_for(Duration::from_secs(1));
+    }
+    simulation.start_fault(FaultKind::LinkCut, select_parties([0, 6]));
+    simulation.set_memory_budget(default_budget_bytes);
+    let outage = simulation.start_fault(FaultKind::Kill, select_parties([6]));
+    simulation.run_for(DOWNTIME);
+    simulation.end_fault(outage);
+    simulation.run_until("the party is ready", READY_TIMEOUT, |simulation| {
+        is_ready(simulation, PartyId(6))
+    })
 }
 
 /// Each stop follows the previous party's sync, before that party has its dealings again, so it costs an epoch.
