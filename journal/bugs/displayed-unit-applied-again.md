@@ -6,7 +6,7 @@
 
 **Cause.** The commas of a format reduced only the unit in its own text.
 
-**Fix.** A [plainly stated](saved-unit-taken-for-displayed.md) unit describes the displayed amounts, so it is divided as they are. An option that applies the displayed unit is refused, also with mixed formats or a column of units.
+**Fix.** The refusal names [both readings](saved-unit-taken-for-displayed.md). An option that applies a plainly stated unit is refused until `--column scale=` confirms it, also with mixed formats or a column of units.
 A format with a unit of its own, such as `0.0," Mio."`, divides only that unit.
 
 **Test.** `a_unit_that_the_cell_format_displays_is_not_applied_again`.

@@ -6,8 +6,8 @@
 
 **Cause.** The client returned the receipt of the last closed slot whenever no later occurrence could use the amounts, also if that slot's occurrence never ran.
 
-**Fix.** It refuses the repetition if the cancellation of that occurrence has ended the series.
+**Fix.** It refuses the repetition if that occurrence and all later ones are cancelled.
 
 **Test.** `a_late_input_that_the_end_of_its_series_has_discarded_cannot_be_repeated`.
 
-**Cost.** One more status request on that path.
+**Cost.** One status request per such occurrence.

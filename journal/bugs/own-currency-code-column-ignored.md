@@ -6,7 +6,7 @@
 
 **Cause.** A column was the amounts' own only if their heading was followed by `currency` or `ccy` alone.
 
-**Fix.** `code` or `cd` may follow. `amount_currency` describes the amounts unless another column is named `amount`, or the file states their currency.
+**Fix.** `code` or `cd` may follow. `amount_currency` describes the amounts unless another column is named `amount`, or the file has other numbers and states the currency of the amounts.
 
 **Test.** `a_currency_column_that_is_named_after_the_amounts_describes_them`.
 

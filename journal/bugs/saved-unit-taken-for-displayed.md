@@ -7,9 +7,9 @@
 
 **Cause.** Every stated unit was assumed to describe the display, and a second unit or an unknown text of the format was discarded. A text cell did not count as undivided.
 
-**Fix.** That holds only if all statements have one unit and only known words, and the format has no unknown letters. Any other file is refused with both readings, and `--scale` selects either.
-Known words are required, since a list of words such as `stored` would misread each one that it lacks. A text amount makes the formats mixed.
+**Fix.** Every such file is refused with both readings, and `--scale` selects either.
+A first fix still assumed the display under a title of only known words, and misread `Base unit: EUR thousands` and the format `#,##0,",000"`. A text amount makes the formats mixed.
 
 **Tests.** `a_unit_that_may_describe_the_saved_values_requires_a_scale`, `a_cell_format_does_not_divide_an_amount_saved_as_text`.
 
-**Cost.** A dividing format under a title such as `Acme loans in EUR thousands` needs `--scale 1`, and a wrong `--scale 1000` is accepted for it.
+**Cost.** A dividing format under a stated unit needs `--scale 1`, as in 0.4.0. Under a title such as `Acme loans in EUR thousands`, a wrong `--scale 1000` is accepted.

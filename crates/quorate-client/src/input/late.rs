@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, SlotStatus};
 use quorate_api::specification::JobInstance;
@@ -220,10 +221,9 @@ async fn submit_for_definition<E: Environment>(
             Ok(job) => job,
             Err(ClientError::Refused(Refusal::UnknownJob(_))) => {
                 let refusal = Refusal::SeriesEnded(id.with_occurrence(None));
-                // No report uses a late input of the occurrence whose cancellation has ended the series.
                 if let Some(receipt) = &closed_receipt
                     && receipt.record.missed_occurrence.is_some()
-                    && (client.get_status(&receipt.job.get_id(), deadline).await?).is_end_of_series
+                    && is_cancelled_until_end(client, receipt.job.get_id(), deadline).await?
                 {
                     closed_receipt = None;
                 }
@@ -231,6 +231,21 @@ async fn submit_for_definition<E: Environment>(
             }
             Err(error) => return recover_outcome(error, closed_receipt, closed_refusal),
         };
+    }
+}
+
+/// Returns whether the occurrence `id` and all later ones of its ended series are cancelled, so that none uses a late input.
+async fn is_cancelled_until_end<E: Environment>(
+    client: &Client<E>,
+    mut id: JobId,
+    deadline: Timestamp,
+) -> Result<bool, ClientError> {
+    loop {
+        let status = client.get_status(&id, deadline).await?;
+        match id.get_successor() {
+            Some(successor) if status.is_cancelled && !status.is_end_of_series => id = successor,
+            _ => return Ok(status.is_cancelled),
+        }
     }
 }
 

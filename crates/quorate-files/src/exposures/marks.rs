@@ -33,6 +33,9 @@ const PREPOSITIONS: &str = "by in of to from with lump";
 const KEY_HEADINGS: &str =
     "id no number ref reference name facility trade deal account contract loan obligor";
 
+/// The words of the keys that identify a counterparty or its group, and no row.
+const PARTY_HEADINGS: &str = "name parent group obligor counterparty customer client";
+
 /// How clearly a cell says that its row is a total.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum MarkKind {
@@ -157,7 +160,9 @@ impl MarkCollector {
         let placeholders = iter_column_marks(rows, columns, |row| row.placeholder_columns);
         // Beside another key, one may be optional, as that of a collateral is.
         let is_row_key = |column: &&OtherColumn| {
-            is_key_column(column) && !column.heading.to_lowercase().ends_with("name")
+            is_key_column(column)
+                && !iter_words(&column.heading.to_lowercase())
+                    .any(|word| contains_word(PARTY_HEADINGS, word))
         };
         let has_one_key = columns.iter().filter(is_row_key).count() <= 1;
         let placeholders = placeholders.map(move |mark| Mark {

@@ -70,10 +70,15 @@ impl<'a> TermChecks<'a> {
         } else {
             &[]
         };
-        (self.units).convert_displayed_scales(&mut statements, &summary.formats, || {
-            (unit_columns.iter())
-                .any(|column| check_scale_column(column, subject, Scale::ONE, parser).is_err())
-        })?;
+        (self.units).convert_displayed_scales(
+            &mut statements,
+            &summary.formats,
+            !checks_unit_columns,
+            || {
+                (unit_columns.iter())
+                    .any(|column| check_scale_column(column, subject, Scale::ONE, parser).is_err())
+            },
+        )?;
         let own_column = self.units.read_own_columns(unit_columns, subject, parser);
         let unit_source =
             (self.units).check_statements(&statements, &summary.formats, own_column)?;

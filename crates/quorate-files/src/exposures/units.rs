@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use super::other_columns::{ColumnValue, OtherColumn};
 use super::statements::{PlainUnit, Scope, Statement};
 use super::subjects::{InputSubjects, Subject};
+use crate::amount::is_numeric;
 use crate::amount::{DecimalParser, Rounding};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::find_currency_code;
@@ -183,12 +184,14 @@ impl UnitReader {
     }
 
     /// Converts the scales of `statements` from those of the displayed amounts to those of the saved values, if
-    /// `formats` divide them, and refuses options that apply the former. If the statements may describe either,
-    /// the option `scale` must select a reading. `has_unit_column` holds if an unassigned column states that option.
+    /// `formats` divide them, and refuses options that apply the former. The statements may describe either, so the option
+    /// `scale` must select a reading. A plain one applies to the saved values only if `--column scale=` `is_dismissed` too.
+    /// `has_unit_column` holds if an unassigned column states that option.
     pub(super) fn convert_displayed_scales(
         &self,
         statements: &mut [Statement],
         formats: &AmountFormats,
+        is_dismissed: bool,
         has_unit_column: impl Fn() -> bool,
     ) -> Result<(), LineError> {
         let mut statements =
@@ -201,7 +204,8 @@ impl UnitReader {
                 .flat_map(|statement| statement.scales.clone()),
         );
         // Any further word, as in `Values stored in thousands`, or a second unit may refer to the saved values.
-        let is_displayed = !formats.has_unknown_label()
+        let is_displayed = (self.scale.is_some() && !is_dismissed || self.reads_column())
+            && !formats.has_unknown_label()
             && stated_scales.iter().all(|&scale| scale == stated_scales[0])
             && statements.iter().all(|statement| statement.is_plain());
         for &scale in self.scale.iter().chain(&self.row_scales) {
@@ -216,10 +220,9 @@ impl UnitReader {
                     Some(saved) => format!("pass --scale {saved} to read the saved values, and --column scale= if a column states that unit"),
                     None => "save all amounts as numbers in one format, or pass --scale 1 if all saved values are in units of 1".to_owned(),
                 };
-                remedy += &match is_displayed && stated_scales.contains(&scale) {
-                    true => "; if the saved values have that unit, use a format that does not divide them".to_owned(),
-                    false => format!("; if all saved values have that unit, pass --scale {scale} --column scale="),
-                };
+                remedy += &format!(
+                    "; if all saved values have that unit, pass --scale {scale} --column scale="
+                );
                 let factor = scale.to_string();
                 return Err(FileErrorKind::DisplayedScale { factor, remedy }.attach_line(line));
             }
@@ -517,9 +520,13 @@ pub(super) fn list_own_currencies(
             && iter_words(&normalize_heading(&column.heading))
                 .any(|word| contains_word("amount amt", word))
     };
-    // `amount_currency` describes the only amounts of the table, whatever their heading, unless the table has their currency.
+    let has_numbers =
+        |column: &OtherColumn| column.values.iter().any(|value| is_numeric(&value.text));
+    // `amount_currency` describes the amounts, whatever their heading, unless it may be that of other numbers.
     let is_own = is_subject_currency_heading(&column.heading, subject)
-        || is_general(column) && !has_currency && !columns.iter().any(has_other_amounts);
+        || is_general(column)
+            && !columns.iter().any(has_other_amounts)
+            && !(has_currency && columns.iter().any(has_numbers));
     (column.values.iter())
         .filter(|value| is_own && value.is_significant())
         .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))

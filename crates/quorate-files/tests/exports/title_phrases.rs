@@ -79,6 +79,7 @@ fn an_acronym_a_code_or_a_negation_is_no_unit() {
 fn the_date_of_a_title_is_found_beside_other_statements() {
     let titles = "Exposures in EUR as of DATE|Exposures as of DATE in EUR|As of DATE (EUR)|\
         As of date,DATE,Currency,EUR|Currency: EUR,As of: DATE|Currency,EUR,As of,DATE|Net exposures as of DATE|\
+        Counterparties by exposure as of DATE|\
         Large exposures as of DATE|Exposure report (as of DATE)|Acme Bank Q4 exposures as at DATE|\
         Exposures by counterparty (EUR) as of DATE 17:00 CET|As of date,DATE,Bank,Acme|\
         As of DATE, amounts in EUR|Report of large exposures - as of DATE - final|Net balances as of DATE|\

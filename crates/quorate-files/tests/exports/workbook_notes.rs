@@ -133,15 +133,21 @@ fn a_comment_a_text_box_or_a_page_header_states_a_unit() {
 fn a_unit_that_the_cell_format_displays_is_not_applied_again() {
     let (saved, scaled) = ("[A 2500000.00]", "[A 2500000000.00]");
     let displayed = "the cell format already divides";
+    let ambiguous = "if the unit describes the displayed amounts";
     let cases = [
-        ("Amounts in EUR thousands;#,##0,;", saved),
+        ("Amounts in EUR thousands;#,##0,;", ambiguous),
+        ("Base unit: EUR thousands;#,##0.0,;", ambiguous),
+        ("Amounts in EUR thousands;#,##0,\",000\";", ambiguous),
         ("Amounts in EUR thousands;#,##0,;1", saved),
         ("Amounts in EUR thousands;#,##0,;1000", displayed),
         ("Balances in TEUR;#,##0,.0;1000", displayed),
-        ("Amounts in TEUR;#,##0.0,\" k\";", saved),
-        ("Unit: EUR 1000;#,##0,\" EUR\";", saved),
+        ("Amounts in TEUR;#,##0.0,\" k\";", ambiguous),
+        ("Amounts in TEUR;#,##0.0,\" k\";1", saved),
+        ("Unit: EUR 1000;#,##0,\" EUR\";", ambiguous),
+        ("Unit: EUR 1000;#,##0,\" EUR\";1", saved),
         ("Amounts in TEUR\nLimits in EUR m;#,##0.0,\" k\";1", saved),
-        ("In millions;0.0,,\"M\";", saved),
+        ("In millions;0.0,,\"M\";", ambiguous),
+        ("In millions;0.0,,\"M\";1", saved),
         ("In millions;0.0,,;1000000", displayed),
         ("In millions;#,##0,;", REFUSAL),
         ("In millions;#,##0,;1000", scaled),
@@ -165,6 +171,9 @@ fn a_unit_that_the_cell_format_displays_is_not_applied_again() {
         };
         read_amounts(build_workbook(&[&text]), options)
     });
+    let plain = build_workbook(&["TEUR\ncounterparty_id|exposure\nA|2500000~#,##0,"]);
+    let options = json!({"scale": "1000", "column": "scale="});
+    assert_eq!(read_amounts(plain, options), scaled);
     let mixed = build_workbook(&["TEUR\ncounterparty_id|exposure\nA|2500000~#,##0,\nB|7"]);
     assert!(read_amounts(&mixed, json!({})).contains("states a unit"));
     assert!(read_amounts(&mixed, json!({"scale": "1000"})).contains(displayed));
@@ -230,7 +239,12 @@ fn a_unit_that_may_describe_the_saved_values_requires_a_scale() {
 
 #[test]
 fn a_cell_format_does_not_divide_an_amount_saved_as_text() {
-    let cases = [("41", REFUSAL), ("41.5", REFUSAL), ("0", "A 2500000.00")];
+    let mixed = "save all amounts as numbers in one format";
+    let cases = [
+        ("41", mixed),
+        ("41.5", mixed),
+        ("0", "pass --scale 1 to read the saved values"),
+    ];
     assert_cases(&cases, |text| {
         let mut workbook = Workbook::new();
         let sheet = add_sheet(
@@ -239,7 +253,9 @@ fn a_cell_format_does_not_divide_an_amount_saved_as_text() {
         );
         let format = Format::new().set_num_format("#,##0,");
         sheet.write_with_format(3, 1, text, &format).unwrap();
-        read_amounts(workbook.save_to_buffer().unwrap(), json!({}))
+        let bytes = workbook.save_to_buffer().unwrap();
+        assert!(read_amounts(&bytes, json!({})).contains("states a unit"));
+        read_amounts(bytes, json!({"scale": "1000"}))
     });
 }
 

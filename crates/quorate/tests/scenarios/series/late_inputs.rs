@@ -223,17 +223,21 @@ async fn a_late_input_passes_cancelled_occurrences() {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_input_that_the_end_of_its_series_has_discarded_cannot_be_repeated() {
-    let cluster = &Cluster::start_default().await;
-    let mut parameters = build_parameters("hourly");
-    parameters.deadline = PERIOD;
-    parameters.series = Some(Series::new(24 * PERIOD, 72 * PERIOD).with_start_at_creation());
-    let series = cluster.create_job(&parameters).await.unwrap();
-    cluster.submit_inputs(&series, 0..4, 100).await;
-    cluster.wait_for_result(&series).await.unwrap();
-    submit_late(cluster, &series, 200, true).await.unwrap();
-    cancel_job(cluster, "hourly").await;
-    let refusal = get_refusal(submit_late(cluster, &series, 200, true).await);
-    assert_eq!(refusal, Refusal::SeriesEnded("hourly".parse().unwrap()));
+    for cancelled_ids in [&["hourly"][..], &["hourly@2", "hourly"]] {
+        let cluster = &Cluster::start_default().await;
+        let mut parameters = build_parameters("hourly");
+        parameters.deadline = PERIOD;
+        parameters.series = Some(Series::new(24 * PERIOD, 72 * PERIOD).with_start_at_creation());
+        let series = cluster.create_job(&parameters).await.unwrap();
+        cluster.submit_inputs(&series, 0..4, 100).await;
+        cluster.wait_for_result(&series).await.unwrap();
+        submit_late(cluster, &series, 200, true).await.unwrap();
+        for id in cancelled_ids {
+            cancel_job(cluster, id).await;
+        }
+        let refusal = get_refusal(submit_late(cluster, &series, 200, true).await);
+        assert_eq!(refusal, Refusal::SeriesEnded("hourly".parse().unwrap()));
+    }
 }
 
 async fn cancel_job(cluster: &Cluster, id: &str) {
