@@ -23,3 +23,13 @@ The parties received 1 to 2% more bytes. Each file in [bugs/](bugs/) has the cos
 | `hourly` | 5.94, 5.37, 6.57 | 5.56, 5.72, 12.36 | 0.96 |
 
 The host was busy during the third pair, whose CPUs waited for 290 and 371 s. A limit of 100 s per run cut off `hourly-faults` for both commits, so that is not measured.
+
+Release 0.4.0 and `f8e0c3f4` ran the same way. Every result was right.
+
+| scenario | 0.4.0 | `f8e0c3f4` | ratio of the medians |
+| --- | --- | --- | --- |
+| `hourly --jobs 1` | 1.89, 2.00, 1.90 | 1.91, 1.93, 1.94 | 1.02 |
+| `hourly` | 5.19, 5.37, 5.11 | 5.34, 5.49, 5.35 | 1.03 |
+| `hourly-faults` | 11.45, 12.50, 11.63 | 12.48, 12.24, 12.80 | 1.07 |
+
+Each later median is within the range of 0.4.0. The CPUs waited 7 to 13 s for the host in all three later runs, and in the second of 0.4.0.
