@@ -16,6 +16,8 @@ struct State {
     /// Whether a new party has the signatures of 2t+1 old parties in memory.
     has_signatures: bool,
     is_certificate_stored: bool,
+    /// Whether the new parties have the old ones' denial of a lost item in memory.
+    has_denial: bool,
     is_change_permitted: bool,
     is_change_decided: bool,
     /// By a withdrawal, or by a rival for its version.
@@ -29,6 +31,7 @@ struct State {
 enum Step {
     ApproveInput,
     MoveInput,
+    DenyLostItem,
     Announce,
     Sign,
     StoreCertificate,
@@ -55,12 +58,15 @@ struct DroppingChangeModel {
     proposes_if_complete: bool,
     /// The bank may approve between the permission of the change and the retirement.
     has_concurrent_approval: bool,
+    /// A job names a further item that the old parties do not have, such as an input that an earlier change has dropped.
+    has_lost_item: bool,
 }
 
 const RULES: DroppingChangeModel = DroppingChangeModel {
     evidence: Evidence::StoredCertificate,
     proposes_if_complete: true,
     has_concurrent_approval: false,
+    has_lost_item: false,
 };
 
 impl State {
@@ -87,6 +93,7 @@ impl Model for DroppingChangeModel {
         actions.extend([
             Step::ApproveInput,
             Step::MoveInput,
+            Step::DenyLostItem,
             Step::Announce,
             Step::Sign,
             Step::StoreCertificate,
@@ -110,7 +117,14 @@ impl Model for DroppingChangeModel {
             Evidence::StoredCertificate => state.is_certificate_stored,
         };
         let is_concurrent = state.is_change_permitted && !state.is_change_void;
+        let awaits_denial = self.has_lost_item && !state.has_denial;
         let flag = match step {
+            Step::DenyLostItem if awaits_denial && has_old_quorum => &mut next.has_denial,
+            Step::Announce | Step::PermitChange | Step::ProposeRetirement
+                if awaits_denial && !state.is_retired =>
+            {
+                return None;
+            }
             Step::ApproveInput if self.has_concurrent_approval || !is_concurrent => {
                 &mut next.is_input_approved
             }
@@ -134,7 +148,7 @@ impl Model for DroppingChangeModel {
             Step::DecideRetirement if state.is_retirement_proposed => &mut next.is_retired,
             Step::StopOldQuorum => &mut next.is_old_quorum_stopped,
             Step::RestartNewParties => {
-                next.has_signatures = false;
+                (next.has_signatures, next.has_denial) = (false, false);
                 return Some(next);
             }
             _ => return None,
@@ -184,6 +198,16 @@ fn a_concurrent_approval_loses_no_input() {
 fn a_concurrent_approval_freezes_no_roster() {
     let model = DroppingChangeModel {
         has_concurrent_approval: true,
+        ..RULES
+    };
+    assert!(!model.detects_violation(NO_FREEZE), "the roster is frozen");
+}
+
+#[test]
+#[should_panic(expected = "the roster is frozen")]
+fn a_restart_that_forgets_a_denial_freezes_no_roster() {
+    let model = DroppingChangeModel {
+        has_lost_item: true,
         ..RULES
     };
     assert!(!model.detects_violation(NO_FREEZE), "the roster is frozen");
