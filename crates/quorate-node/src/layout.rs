@@ -466,6 +466,14 @@ impl Layout {
             self.disk_state.confirmation_count = state.confirmation_count;
         }
         self.intact_versions.extend(outcome.intact_versions);
+        for (version, name) in outcome.missing_files {
+            let mut parties = host.iter_parties_mut();
+            if let Some(party) =
+                parties.find(|party| party.get_roster().get_epoch_version() == version)
+            {
+                party.scrub_share_file(clock.read_time(), name);
+            }
+        }
         self.lacks_opening_space =
             (outcome.opening_error.as_ref()).is_some_and(StorageError::is_disk_full);
         if let Some((epoch_version, stored)) = outcome.retired_store {

@@ -16,6 +16,9 @@ use crate::event::{Event, EventSender};
 use crate::member_files::{erase_replaced_key, find_member_name};
 use crate::storage::{PartyStores, Storage, StorageError, StoreOwner};
 
+/// The most missing files per epoch that one task reports.
+const MAX_MISSING_FILE_COUNT: usize = 256;
+
 /// What the disk lacks of `chain`. No step depends on the success of another, except where that is stated.
 pub(crate) struct StoreTask {
     pub stores: PartyStores,
@@ -55,6 +58,8 @@ pub(crate) struct StoreOutcome {
     pub has_kept_restored_store: bool,
     /// The additions to [`StoreTask::intact_versions`].
     pub intact_versions: Vec<u32>,
+    /// Those of [`StoreTask::share_files`] that have made the erasure fail.
+    pub missing_files: Vec<(u32, BlobName)>,
     pub opened_stores: Vec<(Role, Storage, StoredState)>,
     /// The records of a retired store that the process has not opened, with the first version of its epoch.
     pub retired_store: Option<(u32, StoredState)>,
@@ -140,8 +145,10 @@ impl StoreTask {
         };
         // On a full volume, the stores go before the chain. A start without both is one with a damaged disk.
         let chain_outcome = store_chain();
-        let erasure_outcome = (self.erasure)
-            .map(|erasure| self.erase_stores(&name, erasure, &mut outcome.intact_versions));
+        let erasure_outcome = (self.erasure).map(|erasure| {
+            self.verify_share_files(&mut outcome.missing_files)?;
+            self.erase_stores(&name, erasure, &mut outcome.intact_versions)
+        });
         chain_outcome.or_else(|_| store_chain())?;
         outcome.is_chain_stored = true;
         match erasure_outcome.transpose()? {
@@ -155,6 +162,23 @@ impl StoreTask {
         Ok(())
     }
 
+    /// Fails unless all `share_files` exist, which repeats the erasure later. A running party notices a deleted file
+    /// only when it reads that, so it has to read `missing_files`.
+    fn verify_share_files(
+        &self,
+        missing_files: &mut Vec<(u32, BlobName)>,
+    ) -> Result<(), StorageError> {
+        let mut outcome = Ok(());
+        for (version, names) in &self.share_files {
+            let files = self.stores.iter_missing_files(*version, names);
+            for (name, error) in files.take(MAX_MISSING_FILE_COUNT) {
+                missing_files.push((*version, name));
+                outcome = Err(error);
+            }
+        }
+        outcome
+    }
+
     /// Returns whether no retired store of the member `name` is left.
     fn erase_stores(
         &self,
@@ -162,10 +186,6 @@ impl StoreTask {
         erasure: Erasure,
         intact_versions: &mut Vec<u32>,
     ) -> Result<bool, StorageError> {
-        // A running party notices a deleted file only when it reads that. The error repeats the erasure later.
-        for (version, names) in &self.share_files {
-            self.stores.verify_files(*version, names)?;
-        }
         let erase_store = |(roster, party): (Roster, PartyId)| {
             let (version, owner) = (roster.get_epoch_version(), StoreOwner::new(&roster, party));
             let is_restored = erasure != Erasure::AllStores

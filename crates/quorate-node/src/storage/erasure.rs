@@ -81,17 +81,17 @@ impl PartyStores {
         Ok(has_results(later_version)? || !has_results(owner.store.epoch_version)?)
     }
 
-    /// Fails unless the store of the epoch that starts at `epoch_version` has a file for each of `names`.
-    pub(crate) fn verify_files(
+    /// Yields those of `names` that have no accessible file in the store of the epoch that starts at `epoch_version`.
+    pub(crate) fn iter_missing_files(
         &self,
         epoch_version: u32,
         names: &[BlobName],
-    ) -> Result<(), StorageError> {
+    ) -> impl Iterator<Item = (BlobName, StorageError)> {
         let directory = self.config.select_version(epoch_version).data_directory;
-        names.iter().try_for_each(|&name| {
+        names.iter().filter_map(move |&name| {
             let (directory_name, digest) = split_name(name);
             let path = directory.join(directory_name).join(digest.to_string());
-            fs::metadata(&path).map(drop).with_path(&path)
+            Some((name, fs::metadata(&path).with_path(&path).err()?))
         })
     }
 

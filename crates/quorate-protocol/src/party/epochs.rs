@@ -225,6 +225,18 @@ impl Party {
         results.chain(inputs.map(BlobName::Content)).collect()
     }
 
+    /// Reads `name`, one of [`Self::list_share_files`], which starts its repair if the file is missing.
+    pub fn scrub_share_file(&mut self, now: Timestamp, name: BlobName) {
+        self.run_handler(now, |context, components| {
+            let resources = &mut components.resources;
+            match name {
+                BlobName::Result(plan) => resources.results.scrub_file(context, plan),
+                BlobName::Content(digest) => resources.content.scrub_blob(context, digest),
+                BlobName::Checkpoint(_) => {}
+            }
+        });
+    }
+
     /// Returns this party's own part of the memory budget.
     pub(crate) fn get_budgeted_bytes(&self) -> usize {
         let statistics = self.components.resources.engine.get_statistics();

@@ -200,11 +200,17 @@ impl ResultFiles {
         plan: PlanDigest,
         priority: u64,
     ) -> Option<&OutputShares> {
-        let has_file = self.is_stored(plan) || self.is_unchecked(plan);
-        if let Some((shares, used_at)) = self.cache.get_mut(&plan) {
-            *used_at = context.now;
-            return Some(shares);
+        if !self.cache.contains_key(&plan) {
+            self.start_read(context, plan, priority);
         }
+        let (shares, used_at) = self.cache.get_mut(&plan)?;
+        *used_at = context.now;
+        Some(shares)
+    }
+
+    /// Reads the file of `plan`, if there is one, even if its shares are in memory.
+    pub(super) fn start_read(&mut self, context: &mut Context, plan: PlanDigest, priority: u64) {
+        let has_file = self.is_stored(plan) || self.is_unchecked(plan);
         if has_file && !self.writes.contains_key(&plan) {
             let read = self.reads.entry(plan).or_insert_with(|| {
                 (context.outbox).push_action(Action::ReadBlob(BlobName::Result(plan)));
@@ -216,7 +222,6 @@ impl ResultFiles {
             });
             read.priority = read.priority.min(priority);
         }
-        None
     }
 
     /// Returns whether the read has left the party without a usable file.

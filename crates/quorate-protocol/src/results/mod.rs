@@ -270,6 +270,11 @@ impl Results {
         self.advance_window(context, has_quorum, paused_urgency);
     }
 
+    /// Reads the file of `plan`, which starts its repair if it is missing.
+    pub(crate) fn scrub_file(&mut self, context: &mut Context, plan: PlanDigest) {
+        (self.files).start_read(context, plan, Urgency::LOWEST.to_priority());
+    }
+
     /// Reads the next file if that is due, and returns its plan. Each start of the party begins at another file,
     /// so that frequent restarts skip none for good.
     pub(crate) fn poll_scrub(&mut self, context: &mut Context) -> Option<PlanDigest> {

@@ -476,6 +476,13 @@ impl Content {
         }
     }
 
+    /// Reads the file of `digest` as the scrub does, which starts its repair if it is missing.
+    pub fn scrub_blob(&mut self, context: &mut Context, digest: Digest) {
+        if let Some(entry) = (self.entries.get_mut(&digest)).filter(|entry| entry.is_durable()) {
+            entry.start_read(context, digest);
+        }
+    }
+
     /// Retries fetches and scrubs.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.cache.expire_blobs(context.now);

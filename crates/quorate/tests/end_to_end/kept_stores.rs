@@ -212,6 +212,40 @@ fn a_party_that_was_paused_at_the_retirement_keeps_its_store_while_a_result_is_m
 
 #[test]
 #[ignore = "second tier"]
+fn a_party_that_was_paused_at_the_retirement_repairs_missing_files_and_erases_its_store() {
+    let consortium = &mut start_with_two_results();
+    // The scrub reads one result per 10 s, and so cannot find all files during the observation.
+    let result_count = 20;
+    for index in 2..result_count {
+        create_job(consortium, &format!("other-{index}"));
+        finish_job(consortium, &format!("other-{index}"), 1);
+    }
+    archive_jobs(consortium);
+    rekey_bank_with_open_input(consortium);
+    for directory in ["alder", "birch", "state", "next"] {
+        wait_for_moved_results(consortium, directory, result_count);
+    }
+    // The party reads a provisional file by itself.
+    std::thread::sleep(OBSERVATION_TIME);
+    consortium.signal_party("alder", Signal::STOP);
+    std::thread::sleep(OBSERVATION_TIME);
+    (consortium.run_as(DESK, "job cancel open")).expect_success();
+    wait_for_erasure(consortium, &["birch", "state"]);
+    run_script(consortium, "alder", "rm data/epochs/1/results/*");
+    consortium.signal_party("alder", Signal::CONT);
+    let has_first_store = || consortium.get_path("alder/data/records.log").exists();
+    let started_at = Instant::now();
+    wait_until("the store is erased, or the observation ends", || {
+        !has_first_store() || started_at.elapsed() > 6 * OBSERVATION_TIME
+    });
+    assert!(!has_first_store(), "the store is kept");
+    let entries = fs::read_dir(consortium.get_path("alder/data/epochs/1/results")).unwrap();
+    let files = (entries.flatten()).filter(|entry| entry.path().extension().is_none());
+    assert_eq!(files.count(), result_count);
+}
+
+#[test]
+#[ignore = "second tier"]
 fn running_parties_complete_the_first_change_although_a_result_is_lost() {
     let consortium = &mut start_with_two_results();
     archive_jobs(consortium);
