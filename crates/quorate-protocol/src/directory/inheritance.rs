@@ -184,6 +184,7 @@ impl Directory {
         (entries.flat_map(|entry| Vec::from_iter(entry.iter_blobs())))
             .chain(job_blobs)
             .map(|id| id.digest)
+            .chain(self.jobs.values().filter_map(Job::get_record_digest))
             .chain(self.retained_blobs.iter_blobs())
             .collect()
     }

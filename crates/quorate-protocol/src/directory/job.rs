@@ -201,6 +201,11 @@ impl Job {
         }
     }
 
+    /// Returns the digest of the record that [`Self::store_record`] has referenced.
+    pub(super) fn get_record_digest(&self) -> Option<Digest> {
+        self.record_digest
+    }
+
     /// Returns the job of this set's report with `index`. If `previous` has the same definition and bank count, they
     /// share one decoded table.
     pub(super) fn derive_report(

@@ -38,3 +38,12 @@ fn a_bank_that_is_cut_off_during_a_change_delays_no_job() {
 fn rollbacks_during_a_change_reuse_no_mask() {
     run_seeds(3, |scenario| !scenario.rollbacks.is_empty());
 }
+
+/// In the seed, the disks of all new parties fail while they write the records of two inherited jobs, which are not archived.
+#[test]
+#[ignore = "second tier"]
+fn the_old_parties_retire_although_no_new_one_has_written_the_record_of_an_inherited_job() {
+    Scenario::from_seed(FIRST_EPOCH_SEED + 15_000_027)
+        .run_simulation()
+        .expect("the run keeps every promise");
+}
