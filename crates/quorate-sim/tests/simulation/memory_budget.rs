@@ -6,7 +6,10 @@ use std::time::Duration;
 use quorate_math::SharingParameters;
 use quorate_sim::checker::{Property, measure_job_times};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{ClusterConfig, FIRST_DEALT_SEED, FIRST_PROGRAM_SEED, JobScript, Scenario};
+use quorate_sim::{
+    ClusterConfig, FIRST_DEALT_SEED, FIRST_EPOCH_SEED, FIRST_PROGRAM_SEED, JobScript, RunError,
+    Scenario,
+};
 use quorate_types::ids::BankSet;
 
 use crate::common::{
@@ -177,6 +180,39 @@ fn the_last_of_three_dealt_sets_under_a_small_budget_advances_within_the_time_to
         Scenario::from_seed(SERIAL_REPORTS_SEED),
         Duration::from_secs(60),
     );
+}
+
+/// Runs a seed with 40 reports, which take 5 s each, and 6 parties that shrink to 3.
+fn run_series_with_restatements(budget_bytes: usize) {
+    let mut scenario = Scenario::from_seed(FIRST_EPOCH_SEED + 15_000_167);
+    scenario.config.engine.memory_budget_bytes = budget_bytes;
+    let mut violations = Vec::new();
+    let outcome = scenario.run_simulation_except(&mut |violation| {
+        let is_last_job = violation.property == Property::Resumption
+            && violation.description.starts_with("job series-fix-4 ")
+            && violation.description.ends_with("never ended");
+        violations.push(violation.to_string());
+        is_last_job || violation.is_late_resumption()
+    });
+    if let Err(RunError::Timeout("the clients finish")) = outcome {
+        assert!(violations.is_empty(), "late jobs: {violations:#?}");
+    }
+    outcome.expect("the run keeps every other promise");
+    assert!(violations.is_empty(), "violations={violations:#?}");
+}
+
+/// The budget admits one report at a time, so the last set still runs at the simulator's timeout for the clients.
+#[test]
+#[should_panic(expected = "late jobs")]
+#[ignore = "second tier"]
+fn ten_sets_under_a_small_budget_advance_within_the_time_to_resume() {
+    run_series_with_restatements(16 << 10);
+}
+
+#[test]
+#[ignore = "second tier"]
+fn ten_sets_within_the_budget_advance_within_the_time_to_resume() {
+    run_series_with_restatements(1 << 30);
 }
 
 /// The seed has memory for the preparation of one report. Its faults leave the second set with too few inputs.
