@@ -15,4 +15,4 @@ A page footer `Limits in EUR m` is still refused, as that title is, since `Loan 
 **Tests.** `the_date_of_something_related_to_the_exposures_is_ignored`, `a_comment_on_another_number_describes_that_number`, `the_caption_of_another_table_or_a_replaced_unit_states_none`,
 `the_heading_of_another_column_of_numbers_is_no_note`, `a_refusal_names_the_location_of_a_note`.
 
-**Cost.** The date of a title such as `Return for large exposures as of` is not checked.
+**Cost.** The date of a title such as `Submission for large exposures as of` is not checked.

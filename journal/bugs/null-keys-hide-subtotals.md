@@ -6,7 +6,7 @@
 
 **Cause.** Only an empty cell marked a row as a possible total.
 
-**Fix.** A placeholder is a mark of its own. Counting it as an empty cell would let the placeholders of ordinary rows hide the empty cells of subtotals. Beside another key column it takes three sums, since a key such as `collateral_id` is optional.
+**Fix.** A placeholder is a mark of its own. Counting it as an empty cell would let the placeholders of ordinary rows hide the empty cells of subtotals. Beside another key of the row, such as `facility_id`, it takes three sums, since a key such as `collateral_id` is optional.
 
 **Test.** `a_placeholder_marks_a_subtotal_as_an_empty_cell_does`.
 

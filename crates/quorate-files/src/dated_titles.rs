@@ -137,7 +137,10 @@ fn classify_subject(text: &str) -> Option<bool> {
     // In `Capital for large exposures`, unlike in `Report for large exposures`, the date is that of the first noun.
     if prefix.next().is_some_and(|word| {
         contains_word(OTHER_REPORTS, word)
-            || contains_word("to for", word) && prefix.next().is_some_and(|noun| !is_general(noun))
+            || contains_word("to for per", word)
+                && prefix
+                    .next()
+                    .is_some_and(|noun| !is_general(noun) && !contains_word("return extract", noun))
     }) {
         return None;
     }

@@ -33,8 +33,8 @@ const PREPOSITIONS: &str = "by in of to from with lump";
 const KEY_HEADINGS: &str =
     "id no number ref reference name facility trade deal account contract loan obligor";
 
-/// The words of the keys that identify a counterparty or its group, and no row.
-const PARTY_HEADINGS: &str = "name parent group obligor counterparty customer client";
+/// The words of the keys that identify a row, and not its counterparty or its branch.
+const ROW_KEY_WORDS: &str = "facility trade deal account contract loan position transaction";
 
 /// How clearly a cell says that its row is a total.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -156,32 +156,24 @@ impl MarkCollector {
                 .collect(),
         });
         // Either may mark the totals while ordinary rows have the other.
-        let empty_cells = iter_column_marks(rows, columns, |row| !row.filled_columns);
-        let placeholders = iter_column_marks(rows, columns, |row| row.placeholder_columns);
-        // Beside another key, one may be optional, as that of a collateral is.
-        let is_row_key = |column: &&OtherColumn| {
-            is_key_column(column)
-                && !iter_words(&column.heading.to_lowercase())
-                    .any(|word| contains_word(PARTY_HEADINGS, word))
-        };
-        let has_one_key = columns.iter().filter(is_row_key).count() <= 1;
-        let placeholders = placeholders.map(move |mark| Mark {
-            kind: if has_one_key {
-                mark.kind
-            } else {
-                MarkKind::Hint
-            },
-            ..mark
-        });
+        let empty_cells = iter_column_marks(rows, columns, |row| !row.filled_columns, |_, _| false);
+        let placeholders = iter_column_marks(
+            rows,
+            columns,
+            |row| row.placeholder_columns,
+            has_other_row_key,
+        );
         labels.chain(empty_cells).chain(placeholders)
     }
 }
 
 /// Returns a mark for each of `columns` that is among the `get_missing_columns` of some `rows`, and not of all.
+/// A key for which `is_optional` holds gives only a hint.
 fn iter_column_marks(
     rows: &[RowRecord],
     columns: &[OtherColumn],
     get_missing_columns: fn(&RowRecord) -> u64,
+    is_optional: fn(&OtherColumn, &[OtherColumn]) -> bool,
 ) -> impl Iterator<Item = Mark> {
     let row_bits = rows.iter().map(get_missing_columns);
     let missing_columns = row_bits.clone().fold(0, |bits, row| bits | row);
@@ -190,7 +182,7 @@ fn iter_column_marks(
         .zip((0..=LAST_COLUMN_INDEX).map(get_column_bit))
         .filter(move |(_, bit)| filled_columns & missing_columns & bit != 0)
         .map(move |(column, bit)| Mark {
-            kind: if is_key_column(column) {
+            kind: if is_key_column(column) && !is_optional(column, columns) {
                 MarkKind::EmptyKey
             } else {
                 MarkKind::Hint
@@ -199,7 +191,17 @@ fn iter_column_marks(
         })
 }
 
-fn is_key_column(column: &OtherColumn) -> bool {
+/// Returns whether another of `columns` identifies each row. Then `column` may be optional, as `collateral_id` is.
+fn has_other_row_key(column: &OtherColumn, columns: &[OtherColumn]) -> bool {
+    columns.iter().any(|other| {
+        other.heading != column.heading
+            && is_key_column(other)
+            && iter_words(&other.heading.to_lowercase())
+                .any(|word| contains_word(ROW_KEY_WORDS, word))
+    })
+}
+
+pub(super) fn is_key_column(column: &OtherColumn) -> bool {
     (iter_words(&column.heading.to_lowercase()).last())
         .is_some_and(|word| contains_word(KEY_HEADINGS, word))
 }

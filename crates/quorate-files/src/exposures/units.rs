@@ -4,6 +4,7 @@
 
 use foldhash::HashMap;
 
+use super::marks::is_key_column;
 use super::other_columns::{ColumnValue, OtherColumn};
 use super::statements::{PlainUnit, Scope, Statement};
 use super::subjects::{InputSubjects, Subject};
@@ -520,8 +521,11 @@ pub(super) fn list_own_currencies(
             && iter_words(&normalize_heading(&column.heading))
                 .any(|word| contains_word("amount amt", word))
     };
-    let has_numbers =
-        |column: &OtherColumn| column.values.iter().any(|value| is_numeric(&value.text));
+    let has_numbers = |column: &OtherColumn| {
+        !is_key_column(column)
+            && (column.values.iter())
+                .any(|value| is_numeric(value.text.trim_matches(['$', '€', '£', '¥', ' '])))
+    };
     // `amount_currency` describes the amounts, whatever their heading, unless it may be that of other numbers.
     let is_own = is_subject_currency_heading(&column.heading, subject)
         || is_general(column)

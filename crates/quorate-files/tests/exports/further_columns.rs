@@ -258,6 +258,14 @@ fn a_currency_column_that_is_named_after_the_amounts_describes_them() {
             "[A 1.00]",
         ),
         ("EAD,reporting_currency,amount_currency\nA,1,EUR,JPY", "JPY"),
+        (
+            "EAD,currency,trade_id,amount_currency\nA,1,EUR,1001,JPY",
+            "JPY",
+        ),
+        (
+            "EAD,currency,notional,amount_currency\nA,1,EUR,$2700,USD",
+            "[A 1.00]",
+        ),
         ("EAD,limit_ccy_code\nA,1,JPY", "[A 1.00]"),
         ("EAD,EAD_CCY\nA,1,GBp", "states the unit"),
         ("EAD,EAD_CCY\nA,1,eur\nB,2,", "[A 1.00, B 2.00]"),

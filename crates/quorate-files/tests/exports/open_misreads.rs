@@ -1,4 +1,4 @@
-//! A known issue: a file with a flaw is, byte for byte, another file without one.
+//! Known issues: nothing that the reader knows tells these files from others with another meaning.
 
 use super::*;
 
@@ -27,4 +27,29 @@ fn an_outdated_value_of_any_function_is_refused() {
     let bytes = build_workbook(&[&format!("counterparty_id|exposure|key\n{rows}")]);
     let amounts = read_amounts(bytes, json!({}));
     assert_ne!(amounts, "[A 5.00]", "the outdated value counts");
+}
+
+#[test]
+#[should_panic(expected = "a text about other numbers refuses the file")]
+fn a_text_about_other_numbers_refuses_no_file() {
+    let texts = [
+        "RWA by exposure as of 2026-12-31\ncounterparty_id,exposure\nA,5\n",
+        "counterparty_id,exposure,currency,notional,amount_currency\nA,5,EUR,2.7m,USD\n",
+    ];
+    for text in texts {
+        let options = json!({"column": "as_of=,currency="});
+        assert_eq!(read_amounts(text, options), "[A 5.00]");
+    }
+    assert!(
+        (texts.iter()).any(|text| read_amounts(text, json!({})) == "[A 5.00]"),
+        "a text about other numbers refuses the file"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the date is not checked")]
+fn a_date_after_unknown_words_is_checked() {
+    let text = "Acme Bank, as of 2027-01-05\ncounterparty_id,exposure\nA,5\n";
+    let outcome = read_amounts(text, json!({}));
+    assert_ne!(outcome, "[A 5.00]", "the date is not checked");
 }

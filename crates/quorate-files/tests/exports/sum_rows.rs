@@ -387,7 +387,13 @@ fn a_placeholder_marks_a_subtotal_as_an_empty_cell_does() {
             "facility_id,collateral_id,exposure\nA,F1,K1,1\nA,F2,K2,2\nA,F3,{placeholder},3\n"
         );
         assert_csv_cases(&[(&text, "[A 6.00]")]);
-        for heading in ["name", "parent_id"] {
+        for heading in ["customer_account_no,collateral_id", "facility_id,parent_id"] {
+            assert_csv_cases(&[(
+                &text.replace("facility_id,collateral_id", heading),
+                "[A 6.00]",
+            )]);
+        }
+        for heading in ["name", "parent_id", "branch_id"] {
             assert_csv_cases(&[(&text.replace("facility_id", heading), REFUSAL)]);
         }
     }

@@ -79,7 +79,7 @@ fn an_acronym_a_code_or_a_negation_is_no_unit() {
 fn the_date_of_a_title_is_found_beside_other_statements() {
     let titles = "Exposures in EUR as of DATE|Exposures as of DATE in EUR|As of DATE (EUR)|\
         As of date,DATE,Currency,EUR|Currency: EUR,As of: DATE|Currency,EUR,As of,DATE|Net exposures as of DATE|\
-        Counterparties by exposure as of DATE|\
+        Counterparties by exposure as of DATE|Return for large exposures as of DATE|Extract for exposures as of DATE|\
         Large exposures as of DATE|Exposure report (as of DATE)|Acme Bank Q4 exposures as at DATE|\
         Exposures by counterparty (EUR) as of DATE 17:00 CET|As of date,DATE,Bank,Acme|\
         As of DATE, amounts in EUR|Report of large exposures - as of DATE - final|Net balances as of DATE|\
@@ -92,6 +92,7 @@ fn the_date_of_a_title_is_found_beside_other_statements() {
     assert_titles(&titles.replace("DATE", "January 6, 2027"), AMOUNTS);
     let titles = "FX rates in EUR as of DATE|EUR/USD as of DATE|Exposures in EUR at ECB rates as of DATE|\
         Exposures in EUR, FX rates as of DATE|Ratings (as of DATE)|Ratings of exposures as of DATE|\
+        Tier 1 capital per large exposure as of DATE|\
         Previous exposures as of DATE|Includes exposures as of DATE|Compared with exposures as of DATE|\
         Exposure limits as of DATE|Collateral values as of DATE|As of DATE amounts are in EUR|\
         As of DATE, guarantees are included|Exposures as of DATE (previous day)|As of,DATE,2027-01-06|\

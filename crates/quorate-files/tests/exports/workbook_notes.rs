@@ -255,6 +255,7 @@ fn a_cell_format_does_not_divide_an_amount_saved_as_text() {
         sheet.write_with_format(3, 1, text, &format).unwrap();
         let bytes = workbook.save_to_buffer().unwrap();
         assert!(read_amounts(&bytes, json!({})).contains("states a unit"));
+        assert!(read_amounts(&bytes, json!({"scale": "1"})).starts_with("[A 2500000.00"));
         read_amounts(bytes, json!({"scale": "1000"}))
     });
 }
