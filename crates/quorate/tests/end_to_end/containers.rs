@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use quorate::cluster::allocate_addresses;
 
+use crate::command::wait_until;
 use crate::consortium::{BANKS, Consortium, DESK};
 
 const ALERT_RULES: &str = include_str!("../../../../deploy/quorate-alerts.yml");
@@ -134,7 +135,12 @@ fn parties_in_containers_report_the_samples_through_a_lost_volume() {
         fetch_text(&format!("http://127.0.0.9:{port}/healthz")),
         "ok\n"
     );
-    let metrics = fetch_text(&format!("http://127.0.0.9:{port}/metrics"));
+    // The result is released before every party has recorded its job's end, which creates the series' metrics.
+    let mut metrics = String::new();
+    wait_until("the monitored party has an outcome of the series", || {
+        metrics = fetch_text(&format!("http://127.0.0.9:{port}/metrics"));
+        metrics.contains("series=\"hourly\"")
+    });
     let words =
         ALERT_RULES.split(|character: char| !character.is_ascii_lowercase() && character != '_');
     // These have a sample only while a bank is affected.
