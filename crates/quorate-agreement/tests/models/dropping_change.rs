@@ -228,3 +228,15 @@ fn model_detects_a_retirement_that_an_incomplete_party_proposes() {
     };
     assert!(model.detects_violation(NO_LOSS));
 }
+
+/// An altered party proposes whether or not it is complete, and its peers accept the stored certificate.
+#[test]
+#[should_panic(expected = "the unapproved input is erased")]
+fn an_altered_party_gets_no_input_erased_after_a_withdrawal() {
+    let model = DroppingChangeModel {
+        proposes_if_complete: false,
+        ..RULES
+    };
+    let is_erased = model.detects_violation(NO_LOSS);
+    assert!(!is_erased, "the unapproved input is erased");
+}
