@@ -2,6 +2,7 @@
 
 pub mod bundle;
 mod client_frame;
+pub mod coded_input;
 pub mod content_id;
 pub mod dealt_bundle;
 pub mod input_shares;

@@ -14,7 +14,7 @@ use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use self::key_tree::KeyTree;
+pub(crate) use self::key_tree::KeyTree;
 pub use self::seed_lists::SealedSeedLists;
 
 /// Secret seeds, in the order of a list of subsets.
@@ -115,7 +115,7 @@ impl OpenSeeds for SealedSeeds {
     }
 }
 
-fn select_held<'a, T>(
+pub(crate) fn select_held<'a, T>(
     subsets: &[Subset],
     items: &'a [T],
     party: usize,

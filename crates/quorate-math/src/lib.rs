@@ -9,6 +9,7 @@
 pub mod allocator;
 mod binary;
 mod bit_planes;
+mod coded;
 mod dealing;
 mod error_location;
 mod field;
@@ -29,6 +30,7 @@ mod square_root;
 mod vector;
 
 pub use bit_planes::{join_bit_planes, split_bit_planes};
+pub use coded::{BlockLayout, CodedScheme, TagHashes};
 pub use dealing::{Dealing, SharingKind, extract_sharings};
 pub use error_location::{find_inconsistent_element, locate_errors, locate_wrong_shares};
 pub use field::{Field, MatrixShape};

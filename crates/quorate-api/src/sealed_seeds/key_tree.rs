@@ -23,7 +23,7 @@ use super::Seeds;
 const SPLIT_MASKS: [u16; 4] = [0x5555, 0x3333, 0x0f0f, 0x00ff];
 
 /// The groups that a list of subsets needs.
-pub(super) struct KeyTree {
+pub(crate) struct KeyTree {
     context: Digest,
     party_count: usize,
     /// The parties of each node: the single parties, the inner groups, and the holders of each seed.
@@ -34,7 +34,7 @@ pub(super) struct KeyTree {
 
 impl KeyTree {
     /// Each of `subsets` must exclude at least two parties.
-    pub(super) fn new(party_count: usize, subsets: &[Subset], context: Digest) -> Self {
+    pub(crate) fn new(party_count: usize, subsets: &[Subset], context: Digest) -> Self {
         let parties = Subset::from_members(0..party_count);
         let holders = subsets.iter().map(|subset| parties.0 & !subset.0);
         let mut inner_groups = BTreeSet::new();
@@ -59,7 +59,7 @@ impl KeyTree {
     }
 
     /// Returns the seeds and the corrections that follow from the key of each party.
-    pub(super) fn build_seeds(&self, party_keys: &[PrssSeed]) -> (Seeds, Vec<PrssSeed>) {
+    pub(crate) fn build_seeds(&self, party_keys: &[PrssSeed]) -> (Seeds, Vec<PrssSeed>) {
         let mut keys: Seeds = Zeroizing::new(Vec::with_capacity(self.groups.len()));
         keys.extend(party_keys);
         let mut corrections = Vec::new();
@@ -73,7 +73,7 @@ impl KeyTree {
     }
 
     /// Returns the seeds that `party` holds, or `None` if the number of `corrections` is wrong.
-    pub(super) fn derive_seeds(
+    pub(crate) fn derive_seeds(
         &self,
         party: usize,
         party_key: &PrssSeed,

@@ -17,5 +17,6 @@ mod subset;
 mod zero_family;
 
 pub use keys::{PrssDealer, PrssError, PrssKeys, PrssSeed};
+pub(crate) use prime_sum::PrimeSum;
 pub use subset::{Subset, list_held_subsets, list_subsets};
 pub use zero_family::list_zero_subsets;

@@ -16,7 +16,7 @@ const MAX_BATCH_WEIGHT: u64 = 1 << 31;
 /// Sums start at this multiple of the modulus, near 2^63, so that they stay in the range of `u64`.
 const SUM_BIAS: u64 = 4 * PRIME_MODULUS;
 
-pub(super) struct PrimeSum {
+pub(crate) struct PrimeSum {
     keys: Vec<AesKey>,
     weights: Vec<i32>,
     batches: Vec<Range<usize>>,
@@ -27,7 +27,7 @@ pub(super) struct PrimeSum {
 impl PrimeSum {
     /// Each of `coefficients` must be `common_factor` times an integer that fits `i32`. With 13
     /// parties that integer is at most 12!.
-    pub(super) fn new(seeds: &[PrssSeed], coefficients: &[u64], common_factor: u64) -> Self {
+    pub(crate) fn new(seeds: &[PrssSeed], coefficients: &[u64], common_factor: u64) -> Self {
         let field = Field::Prime;
         let inverse_factor = field.invert_element(common_factor);
         let mut weights = Vec::new();
@@ -63,7 +63,7 @@ impl PrimeSum {
         }
     }
 
-    pub(super) fn add_elements(&self, stream: u64, offset: usize, output: &mut [u8]) {
+    pub(crate) fn add_elements(&self, stream: u64, offset: usize, output: &mut [u8]) {
         let mut buffer = KeystreamBuffer([0; 2 * CHUNK_BYTES]);
         for chunk in split_into_chunks::<CHUNK_BYTES>(stream, 8 * offset, output.len()) {
             let sums = &mut buffer.0[..2 * chunk.generated_bytes];
