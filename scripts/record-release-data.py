@@ -226,8 +226,8 @@ class Recorder:
             link = f"--party {party} --peer {peer}"
             self.run_command(f"cluster link cluster {link} --latency-ms {latency_ms}")
 
-    def count_state_files(self, name: str) -> int:
-        """Returns the number of parties that have the state file `name`."""
+    def count_party_files(self, name: str) -> int:
+        """Returns the number of parties that have the file `name`."""
         return sum((self.directory / "cluster" / bank / name).exists() for bank in BANKS)
 
     def record_party_change(self) -> None:
@@ -243,7 +243,7 @@ class Recorder:
         change = f"cluster change cluster --rekey {BANKS[-1]}"
         self.set_latency(SLOW_LATENCY_MS)
         with subprocess.Popen([self.executable, *change.split()], cwd=self.directory) as process:
-            while self.count_state_files("party.state.1") < len(BANKS) - 1:
+            while self.count_party_files("data/epochs/1/records.log") < len(BANKS) - 1:
                 time.sleep(0.01)
             self.save_snapshot("decided")
             process.kill()
@@ -251,10 +251,10 @@ class Recorder:
         self.set_latency(SLOW_LATENCY_MS)
         self.run_command(change)
         self.save_snapshot("sealed")
-        if self.count_state_files("party.state") < len(BANKS):
+        if self.count_party_files("data/records.log") < len(BANKS):
             raise SystemExit("the first epoch retired before the kill; run the script again")
         self.run_command("cluster up cluster")
-        while self.count_state_files("party.state") > 0:
+        while self.count_party_files("data/records.log") > 0:
             time.sleep(0.1)
         self.finish_report("later")
         self.save_snapshot("retired")

@@ -227,8 +227,10 @@ mod tests {
         assert!(old_outcome.is_err());
         for error in [dialed.err(), accepted.err()] {
             let reason = error.unwrap().get_refusal_reason().unwrap();
-            let expected = "has wire version 1, and this program has wire version 5";
-            assert!(reason.contains(expected), "{reason}");
+            let version = crate::tls::WIRE_VERSION;
+            let expected =
+                format!("has wire version 1, and this program has wire version {version}");
+            assert!(reason.contains(&expected), "{reason}");
         }
     }
 }

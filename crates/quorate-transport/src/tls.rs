@@ -23,7 +23,7 @@ use crate::config::TransportConfig;
 use crate::error::ConnectionError;
 
 /// The version of the hello, of the frames and of the messages in them.
-const MESSAGE_VERSION: u32 = 4;
+const MESSAGE_VERSION: u32 = 5;
 /// It rises with either version, because all parties must also build identical stages.
 pub(crate) const WIRE_VERSION: u32 = MESSAGE_VERSION + quorate_circuit::COMPILER_VERSION;
 
@@ -200,7 +200,7 @@ mod tests {
         let hellos =
             ConnectionKind::ALL.map(|kind| kind.encode_hello(WIRE_VERSION, Digest([0xab; 32])));
         let expected = ["control", "bulk", "client", "probe", "fenced"]
-            .map(|name| format!("quorate/5/{}/{name}", "ab".repeat(32)).into_bytes());
+            .map(|name| format!("quorate/{WIRE_VERSION}/{}/{name}", "ab".repeat(32)).into_bytes());
         assert_eq!(hellos, expected);
     }
 }

@@ -584,3 +584,15 @@ mod from_0_4_0_dealt {
 
     define_0_2_0_tests!("0.4.0-dealt");
 }
+
+mod from_0_5_0_prss {
+    use super::*;
+
+    define_0_2_0_tests!("0.5.0-prss");
+}
+
+mod from_0_5_0_dealt {
+    use super::*;
+
+    define_0_2_0_tests!("0.5.0-dealt");
+}
