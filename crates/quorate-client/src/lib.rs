@@ -42,7 +42,7 @@ pub use input::late::{SubmitOptions, ValueReader};
 pub use input::parsing_turn::ParsingTurn;
 pub use input::submission::{InputValues, StoredInput};
 pub use input::submission_turn::{SubmissionQueue, SubmissionTurn};
-pub use network::{NetworkChannel, NetworkClient, NetworkEnvironment};
+pub use network::{ClientSetup, NetworkChannel, NetworkClient, NetworkEnvironment};
 pub use output::audit::{
     AuditDocument, AuditError, AuditFormat, InputSummary, InputUsage, MAX_AUDIT_DOCUMENT_BYTES,
     PlanSummary,

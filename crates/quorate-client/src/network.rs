@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
+use quorate_api::policy::Policy;
 use quorate_api::request::{Request, RequestBody, Response, ResponseBody};
 use quorate_transport::membership::{ConfigError, Membership, read_toml_file};
 use quorate_transport::{ClientEndpoint, ClientEvent, Dialing, WRONG_PARTY_REASON};
@@ -25,6 +26,7 @@ use crate::error::ClientError;
 use crate::host::config_files::{ClientConfig, ConfigFiles};
 use crate::host::disk_cache::find_cache_directory;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
+use crate::input::submission_turn::{SubmissionTurn, count_turns};
 use crate::roster::fetcher::ChainFetcher;
 use crate::roster::own_chain::{find_own_chain, load_own_chain};
 
@@ -36,24 +38,58 @@ const DEALT_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A client with one persistent connection to each party. Clones share the connections.
 pub type NetworkClient = Client<NetworkEnvironment>;
 
-pub(crate) fn connect_client(path: &Path, dialing: Dialing) -> Result<NetworkClient, ClientError> {
-    let config: ClientConfig = read_toml_file(path)?;
-    let loaded = (config.membership).load_files(path.parent().unwrap_or(path))?;
-    let membership = loaded.build_membership(&load_own_chain(&loaded))?;
-    let files = ConfigFiles::new(path, &config, &loaded, membership.member)?;
-    let mut policy = files.generalize_policy(config.policy);
-    policy.recipients = (config.consent).select_recipients(&membership.roster, policy.recipients);
-    let environment = NetworkEnvironment::start_dialing(&membership, dialing, files.into())?;
-    if *membership.roster != loaded.roster_file.roster {
-        environment.store_chain(&membership.roster);
+/// The files of a client that has not connected yet.
+pub struct ClientSetup {
+    membership: Membership,
+    files: ConfigFiles,
+    policy: Policy,
+    is_roster_file_outdated: bool,
+}
+
+impl ClientSetup {
+    /// Reads the `client.toml` at `path`, and the files that it names.
+    pub fn load_files(path: &Path) -> Result<Self, ClientError> {
+        let config: ClientConfig = read_toml_file(path)?;
+        let loaded = (config.membership).load_files(path.parent().unwrap_or(path))?;
+        let membership = loaded.build_membership(&load_own_chain(&loaded))?;
+        let files = ConfigFiles::new(path, &config, &loaded, membership.member)?;
+        let mut policy = files.generalize_policy(config.policy);
+        policy.recipients =
+            (config.consent).select_recipients(&membership.roster, policy.recipients);
+        Ok(Self {
+            is_roster_file_outdated: *membership.roster != loaded.roster_file.roster,
+            membership,
+            files,
+            policy,
+        })
     }
-    let mut client =
-        NetworkClient::new(environment, membership.roster, membership.identity, policy)?;
-    tokio::spawn(client.start_following());
-    Ok(match find_cache_directory() {
-        Some(directory) => client.with_cache_directory(&directory),
-        None => client,
-    })
+
+    /// Blocks until few processes of this user submit an input, but at most for about `max_wait`.
+    pub fn wait_for_turn(&self, max_wait: Duration) -> SubmissionTurn {
+        let turn_count = count_turns(&self.membership.roster, self.membership.member);
+        SubmissionTurn::wait_for_turn(turn_count, max_wait)
+    }
+
+    /// Starts to connect for submissions, through the bank's own party or the nearest one. Needs a tokio runtime.
+    pub fn connect_for_submission(self) -> Result<NetworkClient, ClientError> {
+        self.connect_client(Dialing::Nearest)
+    }
+
+    pub(crate) fn connect_client(self, dialing: Dialing) -> Result<NetworkClient, ClientError> {
+        let membership = self.membership;
+        let environment =
+            NetworkEnvironment::start_dialing(&membership, dialing, self.files.into())?;
+        if self.is_roster_file_outdated {
+            environment.store_chain(&membership.roster);
+        }
+        let (roster, identity) = (membership.roster, membership.identity);
+        let mut client = NetworkClient::new(environment, roster, identity, self.policy)?;
+        tokio::spawn(client.start_following());
+        Ok(match find_cache_directory() {
+            Some(directory) => client.with_cache_directory(&directory),
+            None => client,
+        })
+    }
 }
 
 pub(crate) async fn drain_uploads(client: &NetworkClient) {
@@ -155,6 +191,9 @@ async fn route_events(
                     channels.deliver_event(None, ChannelEvent::Refused(party, reason))
                 })
             }
+            ClientEvent::Full { has_progressed, .. } => {
+                channels.deliver_event(None, ChannelEvent::Full { has_progressed })
+            }
             ClientEvent::Disconnected(party) => {
                 let mut parties = channels.connected_parties.lock();
                 *parties = parties.without_party(party);
@@ -198,6 +237,10 @@ impl Environment for NetworkEnvironment {
 
     fn is_dialing_deferred(&self) -> bool {
         self.endpoint.is_dialing_deferred()
+    }
+
+    fn add_gateway(&self) {
+        self.endpoint.add_gateway();
     }
 
     fn dial_all_parties(&self) {

@@ -1,28 +1,26 @@
-//! The endpoint of a client: one reconnecting connection to each party.
+//! The endpoint of a client: reconnecting connections to all parties, or to a few gateways.
 
-use std::convert::Infallible;
-use std::net::SocketAddr;
+mod dialer;
+mod gateways;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use quorate_types::delivery::{Delivery, SendTag, TrafficClass};
 use quorate_types::ids::{PartyId, PartySet};
+use tokio::sync::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::dialer::Dialer;
+use self::gateways::Gateways;
 use crate::channel::{Channel, Traffic, TrafficCounters};
 use crate::config::TransportConfig;
-use crate::connection::Connection;
-use crate::connector::{ConnectedSocket, Connector, RedialBackoff, SocketFactory, Stream};
-use crate::error::{ConnectionError, TransportError};
+use crate::connector::{Connector, SocketFactory};
+use crate::error::TransportError;
 use crate::inbound::{InboundBudget, InboundFrame};
 use crate::listener::Listener;
-use crate::tls::ConnectionKind;
-
-const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
 
 /// An event of a [`ClientEndpoint`].
 #[derive(Debug)]
@@ -38,6 +36,13 @@ pub enum ClientEvent {
         /// The cause, for the user.
         reason: String,
     },
+    /// The party has no capacity for a further client. The endpoint returns at the time that the party has named.
+    Full {
+        /// The party that was dialed.
+        party: PartyId,
+        /// Whether it has admitted other clients since its last refusal, or this is its first.
+        has_progressed: bool,
+    },
     /// A party sent a message.
     Response {
         /// The sender.
@@ -52,12 +57,14 @@ pub enum ClientEvent {
 pub enum Dialing {
     /// All of them.
     AllParties,
-    /// The bank's own party, or the nearest one if it has none. The others follow once that connection
+    /// The bank's own party, or the nearest one if it has none. One other follows if that connection
     /// fails, or on request.
-    OwnPartyFirst,
+    Nearest,
+    /// Like `Nearest`, but a bank without a party starts at this index, modulo the number of parties.
+    Spread(usize),
 }
 
-/// Connections from a client to all parties. Dropping the endpoint closes them.
+/// Connections from a client to the parties. Dropping the endpoint closes them.
 pub struct ClientEndpoint {
     shared: Arc<ClientState>,
     shutdown: DropGuard,
@@ -65,7 +72,10 @@ pub struct ClientEndpoint {
 
 struct ClientState {
     connector: Connector,
+    own_party: Option<PartyId>,
     channels: Vec<Channel>,
+    dialers: Vec<Arc<Mutex<Dialer>>>,
+    gateways: Gateways,
     counters: TrafficCounters,
     budget: InboundBudget,
     events: UnboundedSender<ClientEvent>,
@@ -104,27 +114,34 @@ impl ClientEndpoint {
                 .get_parties()
                 .map(|_| Channel::default())
                 .collect(),
+            dialers: (connector.get_parties())
+                .map(|party| Arc::new(Mutex::new(Dialer::new(party))))
+                .collect(),
+            gateways: Gateways::default(),
+            own_party: connector.find_party(connector.member),
             connector,
             counters: TrafficCounters::default(),
             budget: InboundBudget::default(),
             events,
             deferral: CancellationToken::new(),
         });
-        let own_party = shared.connector.find_party(shared.connector.member);
         if dialing == Dialing::AllParties {
             shared.deferral.cancel();
-        }
-        if dialing == Dialing::OwnPartyFirst && own_party.is_none() {
-            shared
-                .connector
-                .spawn_task(shared.clone().start_with_nearest_party());
         } else {
-            shared.start_connections(own_party, None);
+            if shared.own_party.is_none() {
+                shared.gateways.request_gateway();
+            }
+            let task = shared.clone().maintain_gateways(dialing);
+            let task = shared.deferral.clone().run_until_cancelled_owned(task);
+            (shared.connector).spawn_task(async { task.await.unwrap_or_default() });
+        }
+        for party in shared.connector.get_parties() {
+            (shared.connector).spawn_task(shared.clone().maintain_connection(party));
         }
         Ok((Self { shared, shutdown }, receiver))
     }
 
-    /// Returns whether only one party has been dialed.
+    /// Returns whether the endpoint keeps only its gateways, in place of a connection to each party.
     pub fn is_dialing_deferred(&self) -> bool {
         !self.shared.deferral.is_cancelled()
     }
@@ -132,6 +149,12 @@ impl ClientEndpoint {
     /// Closes the connections and stops dialing, as dropping the endpoint does.
     pub fn close_connections(&self) {
         self.shutdown.token().cancel();
+    }
+
+    /// Connects to one further party, because those that are connected do not suffice. At the limit of gateways,
+    /// it replaces an idle one. A request during or just after another one has no effect.
+    pub fn add_gateway(&self) {
+        self.shared.gateways.request_gateway();
     }
 
     /// Starts the deferred dials.
@@ -193,135 +216,13 @@ impl ClientEndpoint {
 }
 
 impl ClientState {
-    /// Keeps the first TCP connection that any party completes. That costs the others no TLS handshake,
-    /// and needs no timeout for those that are down or cut off.
-    async fn start_with_nearest_party(self: Arc<Self>) {
-        let connector = &self.connector;
-        let mut parties = Vec::from_iter(connector.get_parties());
-        // Among equally near parties the first dial wins, so the members start at different ones.
-        let first_index = usize::from(connector.member.0) % parties.len().max(1);
-        parties.rotate_left(first_index);
-        let connect_party = |party| async move {
-            let addresses = connector.resolve_party(party).await.ok()?;
-            Some((
-                party,
-                connector.connect_socket(party, &addresses).await.ok()?,
-            ))
-        };
-        let find_nearest = async {
-            let dials = FuturesUnordered::from_iter(parties.into_iter().map(connect_party));
-            dials.filter_map(std::future::ready).next().await
-        };
-        let (party, socket) = self
-            .deferral
-            .run_until_cancelled(find_nearest)
-            .await
-            .flatten()
-            .unzip();
-        if party.is_none() {
-            self.deferral.cancel();
-        }
-        self.start_connections(party, socket);
-    }
-
-    /// Connects to `first_party`, over `socket` if there is one, and to the others after the deferral.
-    fn start_connections(
-        self: &Arc<Self>,
-        first_party: Option<PartyId>,
-        mut socket: Option<ConnectedSocket>,
-    ) {
-        for party in self.connector.get_parties() {
-            let is_first = Some(party) == first_party;
-            let task =
-                self.clone()
-                    .maintain_connection(party, is_first, socket.take_if(|_| is_first));
-            self.connector.spawn_task(task);
-        }
-    }
-
-    async fn maintain_connection(
-        self: Arc<Self>,
-        party: PartyId,
-        is_first: bool,
-        mut socket: Option<ConnectedSocket>,
-    ) {
-        if !is_first {
+    /// Connects to the bank's own party at once, and to any other `party` once all are dialed.
+    async fn maintain_connection(self: Arc<Self>, party: PartyId) {
+        if Some(party) != self.own_party {
             self.deferral.cancelled().await;
         }
-        let mut backoff = RedialBackoff::new(MAX_REDIAL_DELAY);
-        let mut fenced_addresses = Vec::new();
-        loop {
-            backoff.wait_for_dial().await;
-            let Err(error) = self
-                .dial_party(party, socket.take(), &mut fenced_addresses)
-                .await;
-            tracing::debug!(%party, %error, "no connection");
-            self.deferral.cancel();
-            // A fenced process does not speak for its party, which may still take part in the request.
-            if !matches!(error, ConnectionError::Duplicate)
-                && let Some(reason) = error.get_refusal_reason()
-            {
-                self.emit_event(ClientEvent::Refused { party, reason });
-            }
-        }
-    }
-
-    /// Runs one connection, over `socket` or a new one. `fenced_addresses` holds those at which the preceding dials
-    /// reached a fenced process. They are skipped if the host name has another.
-    async fn dial_party(
-        &self,
-        party: PartyId,
-        socket: Option<ConnectedSocket>,
-        fenced_addresses: &mut Vec<SocketAddr>,
-    ) -> Result<Infallible, ConnectionError> {
-        let mut skipped_addresses = std::mem::take(fenced_addresses);
-        let mut addresses = match socket {
-            Some(_) => Vec::new(),
-            None => self.connector.resolve_party(party).await?,
-        };
-        if addresses
-            .iter()
-            .all(|address| skipped_addresses.contains(address))
-        {
-            skipped_addresses.clear();
-        }
-        addresses.retain(|address| !skipped_addresses.contains(address));
-        let (connector, kind) = (&self.connector, ConnectionKind::Client);
-        let (stream, address) = match socket {
-            Some(socket) => {
-                connector
-                    .secure_socket(party, async { Ok(socket) }, kind)
-                    .await?
-            }
-            None => connector.dial_addresses(party, &addresses, kind).await?,
-        };
-        let error = self.serve_connection(party, stream).await;
-        if matches!(error, ConnectionError::Duplicate) {
-            skipped_addresses.push(address);
-            *fenced_addresses = skipped_addresses;
-        }
-        Err(error)
-    }
-
-    async fn serve_connection(&self, party: PartyId, stream: Stream) -> ConnectionError {
-        let channel = &self.channels[party.to_index()];
-        let connection = Connection {
-            channel,
-            reserved_channel: None,
-            remote_process: None,
-            datagrams: None,
-            socket: None,
-            writer: &channel.attach_writer(),
-            counters: &self.counters,
-            budget: &self.budget,
-        };
-        self.emit_event(ClientEvent::Connected(party));
-        let handle_frame = |frame| self.emit_event(ClientEvent::Response { party, frame });
-        let error = connection.exchange_messages(stream, handle_frame).await;
-        channel.close_queue();
-        channel.is_receiving.store(false, Ordering::Relaxed);
-        self.emit_event(ClientEvent::Disconnected(party));
-        error
+        let mut dialer = self.dialers[party.to_index()].lock().await;
+        dialer.maintain_connection(&self).await;
     }
 
     fn emit_event(&self, event: ClientEvent) {

@@ -13,7 +13,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_types::entropy::Entropy;
 use quorate_types::ids::{DisplayNames, MemberId, PartyId};
+use rand::Rng;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::net::lookup_host;
@@ -211,6 +213,11 @@ pub(crate) async fn apply_handshake_timeout<T>(
     outcome.unwrap_or(Err(ConnectionError::HandshakeTimeout))
 }
 
+/// Returns 75% to 125% of `delay`, so that the clients that start together do not repeat together.
+pub(crate) fn add_jitter(delay: Duration) -> Duration {
+    delay.mul_f64(Entropy::System.random_range(0.75..1.25))
+}
+
 /// Exponential backoff between dials.
 pub(crate) struct RedialBackoff {
     delay: Duration,
@@ -225,6 +232,15 @@ impl RedialBackoff {
             max_delay,
             next_dial_at: Instant::now(),
         }
+    }
+
+    pub(crate) fn get_next_dial_time(&self) -> Instant {
+        self.next_dial_at
+    }
+
+    /// Lets the next dial wait for `delay` from now.
+    pub(crate) fn postpone_dial(&mut self, delay: Duration) {
+        self.next_dial_at = Instant::now() + delay;
     }
 
     /// Waits until the next dial is due. The delay counts from the start of the previous dial, and

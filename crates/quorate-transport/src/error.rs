@@ -52,6 +52,17 @@ pub(crate) enum ConnectionError {
     /// The party has too many connections from this organization.
     #[error("too many client connections")]
     ConnectionLimit,
+    /// The party has no descriptor for a further client.
+    #[error("the party has no capacity for a further client for {retry_delay:?}")]
+    Full {
+        /// When the client may return.
+        retry_delay: std::time::Duration,
+        /// The number of client connections that the party has admitted so far, which wraps.
+        admitted_count: u32,
+    },
+    /// The client has replaced this gateway.
+    #[error("the connection is idle")]
+    Idle,
     /// One end is a duplicate of the process that is admitted for its party.
     #[error("another process with this party's identity key is running")]
     Duplicate,

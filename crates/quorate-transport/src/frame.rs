@@ -32,6 +32,11 @@ pub(crate) enum Header {
     Keepalive(Keepalive),
     /// The party closes this client connection, because its organization has too many.
     ConnectionLimit,
+    /// The party closes this client connection, because it has too many. The client may return after `retry_delay_ms`.
+    Full {
+        retry_delay_ms: u16,
+        admitted_count: u32,
+    },
     /// Names the sending process, before the first message between two parties.
     Process(ProcessId),
     /// The accepting party still checks whether the dialer is a duplicate.
@@ -71,6 +76,10 @@ impl Header {
             } => (1, [message_id, message_bytes, chunk_bytes]),
             Self::Abort { message_id } => (2, [message_id, 0, 0]),
             Self::ConnectionLimit => (4, [0; 3]),
+            Self::Full {
+                retry_delay_ms,
+                admitted_count,
+            } => (10, [retry_delay_ms.into(), admitted_count, 0]),
             Self::Process(process) => (5, process.0),
             Self::AdmissionPending => (6, [0; 3]),
             Self::Duplicate => (7, [0; 3]),
@@ -122,6 +131,10 @@ impl Header {
                 sequence: u64::from(high) << 32 | u64::from(low),
                 size_bytes,
             }),
+            (10, [retry_delay_ms @ ..=0xffff, admitted_count, 0]) => Ok(Self::Full {
+                retry_delay_ms: retry_delay_ms as u16,
+                admitted_count,
+            }),
             _ => Err(ConnectionError::Violation("unknown frame header")),
         }
     }
@@ -172,6 +185,13 @@ mod tests {
                     size_bytes: 3,
                 },
                 [9, 1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0],
+            ),
+            (
+                Header::Full {
+                    retry_delay_ms: 0x0102,
+                    admitted_count: 3,
+                },
+                [10, 2, 1, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0],
             ),
             (keepalive, [3, 5, 0, 0, 0, 3, 0, 0, 0, 9, 0, 0, 0]),
         ] {

@@ -67,6 +67,13 @@ impl Reassembler {
         match Header::from_bytes(&header)? {
             Header::Keepalive(keepalive) => Ok((Received::Keepalive(keepalive), HEADER_BYTES)),
             Header::ConnectionLimit => Err(ConnectionError::ConnectionLimit),
+            Header::Full {
+                retry_delay_ms,
+                admitted_count,
+            } => Err(ConnectionError::Full {
+                retry_delay: std::time::Duration::from_millis(retry_delay_ms.into()),
+                admitted_count,
+            }),
             Header::Process(process) => Ok((Received::Process(process), HEADER_BYTES)),
             Header::AdmissionPending => Ok((Received::Partial, HEADER_BYTES)),
             Header::Duplicate => Err(ConnectionError::Duplicate),

@@ -33,6 +33,7 @@ fn main() -> ExitCode {
     let exit_code = match outcome.and_then(|()| command.run_command()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
+            commands::end_progress();
             commands::print_progress(format_args!("error: {error}"));
             ExitCode::from(commands::get_exit_status(&error))
         }

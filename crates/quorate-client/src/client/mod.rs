@@ -38,7 +38,7 @@ use crate::host::list_cache::ListCache;
 use crate::host::progress::Progress;
 use crate::input::submission::UploadBuilder;
 use crate::input::upload_seeds::UploadSeeds;
-use crate::network::{NetworkClient, connect_client, drain_uploads};
+use crate::network::{ClientSetup, NetworkClient, drain_uploads};
 use crate::state::job::Job;
 
 /// Acts for one organization. It serves any number of concurrent operations.
@@ -153,6 +153,15 @@ impl<E: Environment> Client<E> {
         self
     }
 
+    /// Calls `observer` whenever an operation starts to wait, with a phrase such as "reading the job".
+    pub fn with_wait_observer(
+        mut self,
+        observer: impl Fn(&'static str) + Send + Sync + 'static,
+    ) -> Self {
+        self.progress.set_wait_observer(Arc::new(observer));
+        self
+    }
+
     /// Returns the monotonic time that is `timeout` from now. Several operations can share it.
     pub fn compute_deadline(&self, timeout: Duration) -> Timestamp {
         self.environment.get_time() + timeout
@@ -244,7 +253,7 @@ impl<E: Environment> Client<E> {
     }
 
     /// Returns when a client stops relying on its bank's own party, which takes `timeout` in a small
-    /// cluster. If all banks' clients do so, the connections grow with the square of its size.
+    /// cluster.
     /// A bank without a party needs a wide-area hop more, and each party serves many such banks.
     pub(crate) fn compute_fallback_deadline(&self, timeout: Duration) -> Timestamp {
         const MAX_TIMEOUT: Duration = Duration::from_secs(15);
@@ -270,13 +279,13 @@ impl<E: Environment> Client<E> {
 impl NetworkClient {
     /// Starts to connect as the `client.toml` at `path` describes. Needs a tokio runtime.
     pub fn connect_from_file(path: &Path) -> Result<Self, ClientError> {
-        connect_client(path, Dialing::AllParties)
+        ClientSetup::load_files(path)?.connect_client(Dialing::AllParties)
     }
 
     /// Like [`Self::connect_from_file`], for a process that makes one submission. It uses the open
-    /// connections of the bank's own party or of the nearest one, and dials the others only if that fails it.
+    /// connections of the bank's own party or of the nearest one, and dials another only if that fails it.
     pub fn connect_for_submission(path: &Path) -> Result<Self, ClientError> {
-        connect_client(path, Dialing::OwnPartyFirst)
+        ClientSetup::load_files(path)?.connect_for_submission()
     }
 
     /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.

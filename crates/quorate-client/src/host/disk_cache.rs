@@ -112,11 +112,19 @@ impl DiskCache {
 
     /// Takes the lock for `name`, which lasts until the file is dropped or its process ends.
     pub(crate) fn try_lock(&self, name: &str) -> Result<File, TryLockError> {
-        let path = self.get_lock_path(name);
-        let create_file = |_| self.create_directory().and_then(|()| File::create(&path));
-        let file = File::open(&path).or_else(create_file);
-        let file = file.map_err(TryLockError::Error)?;
+        let file = self.open_lock_file(name).map_err(TryLockError::Error)?;
         file.try_lock().map(|()| file)
+    }
+
+    /// Like [`Self::try_lock`], but blocks while another process has the lock.
+    pub(crate) fn wait_for_lock(&self, name: &str) -> io::Result<File> {
+        let file = self.open_lock_file(name)?;
+        file.lock().map(|()| file)
+    }
+
+    fn open_lock_file(&self, name: &str) -> io::Result<File> {
+        let path = self.get_lock_path(name);
+        File::open(&path).or_else(|_| self.create_directory().and_then(|()| File::create(&path)))
     }
 
     /// Marks `file` as used. For a lock, that shows the waiting processes that its holder makes progress.

@@ -28,12 +28,15 @@ pub trait Environment: Sized + Send + Sync {
         PartySet::default()
     }
 
-    /// Returns whether only the bank's own party has been dialed, which then relays to the others.
+    /// Returns whether the client keeps only a few connections, whose parties relay to the others.
     fn is_dialing_deferred(&self) -> bool {
         false
     }
 
-    /// Dials the parties whose dial was deferred.
+    /// Connects to one further party within a fixed budget, because the connected ones do not suffice.
+    fn add_gateway(&self) {}
+
+    /// Dials the parties whose dial was deferred. Slowness is no reason for that.
     fn dial_all_parties(&self) {}
 
     /// Keeps a later `chain` of rosters for the next client.
@@ -132,4 +135,9 @@ pub enum ChannelEvent {
     Connected(PartyId),
     /// The party rejected the client's key, roster or version, or the reverse, for this reason.
     Refused(PartyId, String),
+    /// A party has no capacity for the client, which returns at the time that it has named.
+    Full {
+        /// Whether the party has served other clients meanwhile.
+        has_progressed: bool,
+    },
 }

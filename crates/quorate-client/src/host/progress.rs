@@ -7,12 +7,14 @@ use std::time::Duration;
 use quorate_types::time::Timestamp;
 
 type Observer = Arc<dyn Fn(f64) + Send + Sync>;
+type WaitObserver = Arc<dyn Fn(&'static str) + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
     /// The time that progress adds, and the deadline that the last progress has set.
     extension: Option<(Duration, Arc<AtomicU64>)>,
     observer: Option<Observer>,
+    wait_observer: Option<WaitObserver>,
     /// When a party last confirmed new bytes of any upload. All clones of a client share it.
     uploaded_at: Arc<AtomicU64>,
 }
@@ -28,6 +30,17 @@ impl Progress {
 
     pub(crate) fn set_observer(&mut self, observer: Observer) {
         self.observer = Some(observer);
+    }
+
+    pub(crate) fn set_wait_observer(&mut self, observer: WaitObserver) {
+        self.wait_observer = Some(observer);
+    }
+
+    /// Tells the user what the operation waits for. `activity` completes "timeout while".
+    pub(crate) fn report_wait(&self, activity: &'static str) {
+        if let Some(observer) = &self.wait_observer {
+            observer(activity);
+        }
     }
 
     pub(crate) fn record_activity(&self, now: Timestamp) {

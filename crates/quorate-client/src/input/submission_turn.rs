@@ -1,13 +1,14 @@
-//! Limits how many of a host's submissions are connected to the cluster at a time.
+//! Limits how many of a host's submissions are in progress at a time.
 //!
-//! A connected process runs timers, and dials all parties once its own is slow. On a saturated host
-//! that slows the party further, until no submission ends (`journal/overload.md`).
+//! The others have no connection and no parsed file, so their wait costs neither the parties nor the host anything.
 
 use std::fs::{File, TryLockError};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use quorate_api::statement::InputReceipt;
+use quorate_types::ids::MemberId;
+use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use tokio::sync::Semaphore;
 
@@ -19,7 +20,10 @@ use crate::input::submission::InputValues;
 use crate::network::NetworkClient;
 use crate::state::job::Job;
 
-const TURN_COUNT: usize = 64;
+const MAX_TURN_COUNT: usize = 64;
+const MIN_TURN_COUNT: usize = 4;
+/// The banks without a party share this many turns. A link of 1 Gbit/s carries their inputs of 40,000 rows in 5 s.
+const CLUSTER_TURN_COUNT: usize = 2048;
 /// The further turns are taken only while the host has spare CPU time.
 const SATURATED_TURN_COUNT: usize = 6;
 /// The processes that have the turns may be frozen, so a wait of this length adds one turn.
@@ -27,10 +31,22 @@ const EXTRA_TURN_INTERVAL: Duration = Duration::from_secs(15);
 /// This many yields take longer than [`MAX_YIELD_DURATION`] if several threads wait for each core.
 const YIELD_COUNT: usize = 4;
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(25);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The first waiting process tries the turns at this interval.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// So do the others at this one, because the first may be frozen.
+const QUEUED_POLL_INTERVAL: Duration = Duration::from_secs(5);
+const QUEUE_LOCK_NAME: &str = "queue";
 /// The shares of an input take memory in proportion to its values, so a larger one counts as several.
 const VALUES_PER_PERMIT: usize = 40_000;
+
+/// Returns how many inputs `member` may have in progress.
+pub(crate) fn count_turns(roster: &Roster, member: MemberId) -> usize {
+    match roster.get_party(member) {
+        Some(_) => MAX_TURN_COUNT,
+        None => (CLUSTER_TURN_COUNT / roster.get_bank_count().max(1))
+            .clamp(MIN_TURN_COUNT, MAX_TURN_COUNT),
+    }
+}
 
 /// Lets a process submit an input until it is dropped.
 pub struct SubmissionTurn {
@@ -38,41 +54,71 @@ pub struct SubmissionTurn {
 }
 
 impl SubmissionTurn {
-    /// Blocks until few processes of this user have a turn, but at most for about `max_wait`.
-    pub fn wait_for_turn(max_wait: Duration) -> Self {
+    /// Blocks until fewer than `turn_count` processes of this user have a turn, but at most for about `max_wait`.
+    pub(crate) fn wait_for_turn(turn_count: usize, max_wait: Duration) -> Self {
+        match open_cache() {
+            Some(cache) => Self::wait_in_queue(&cache, turn_count, max_wait),
+            None => Self { lock: None },
+        }
+    }
+
+    /// The processes queue for one lock in the kernel, and so start about in the order of their arrival.
+    fn wait_in_queue(cache: &DiskCache, turn_count: usize, max_wait: Duration) -> Self {
         let started_at = Instant::now();
+        let poll_turn = || Self::poll_turn(cache, turn_count, started_at.elapsed(), max_wait);
+        if let Some(turn) = poll_turn() {
+            return turn;
+        }
+        let ((sender, receiver), queue) = (mpsc::channel(), cache.clone());
+        // After a failure to start the thread, the process polls as if it were the first.
+        let _ = std::thread::Builder::new()
+            .spawn(move || sender.send(queue.wait_for_lock(QUEUE_LOCK_NAME)));
+        let mut _queue_lock = None;
         loop {
-            match Self::poll_turn(started_at, max_wait) {
-                Ok(turn) => return turn,
-                Err(interval) => std::thread::sleep(interval),
+            let timeout = QUEUED_POLL_INTERVAL.min(max_wait.saturating_sub(started_at.elapsed()));
+            match receiver.recv_timeout(timeout) {
+                Ok(lock) => _queue_lock = Some(lock),
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => std::thread::sleep(POLL_INTERVAL),
+            }
+            if let Some(turn) = poll_turn() {
+                return turn;
             }
         }
     }
 
-    /// Returns a turn, or the time until the next attempt.
-    fn poll_turn(started_at: Instant, max_wait: Duration) -> Result<Self, Duration> {
-        let elapsed = started_at.elapsed();
-        let Some(directory) = find_cache_directory().filter(|_| elapsed < max_wait) else {
-            return Ok(Self { lock: None });
-        };
-        let cache = DiskCache::new(directory.join("submissions"), TURN_COUNT);
-        Self::take_turn(&cache, elapsed, is_host_saturated)
-            .ok_or((elapsed / 10).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+    /// Returns a free turn, or one that limits nothing once `elapsed` reaches `max_wait`.
+    fn poll_turn(
+        cache: &DiskCache,
+        turn_count: usize,
+        elapsed: Duration,
+        max_wait: Duration,
+    ) -> Option<Self> {
+        match elapsed < max_wait {
+            true => Self::take_turn(cache, turn_count, elapsed, is_host_saturated),
+            false => Some(Self { lock: None }),
+        }
     }
 
     /// Takes the first free turn. A cache without locks limits nothing.
     fn take_turn(
         cache: &DiskCache,
+        turn_count: usize,
         elapsed: Duration,
         is_saturated: impl Fn() -> bool,
     ) -> Option<Self> {
         let extra_count = elapsed.div_duration_f32(EXTRA_TURN_INTERVAL) as usize;
-        (0..TURN_COUNT + extra_count)
+        (0..turn_count + extra_count)
             .take_while(|&index| index != SATURATED_TURN_COUNT + extra_count || !is_saturated())
             .map(|index| cache.try_lock(&index.to_string()))
             .find(|outcome| !matches!(outcome, Err(TryLockError::WouldBlock)))
             .map(|outcome| Self { lock: outcome.ok() })
     }
+}
+
+fn open_cache() -> Option<DiskCache> {
+    let directory = find_cache_directory()?.join("submissions");
+    Some(DiskCache::new(directory, MAX_TURN_COUNT))
 }
 
 impl Drop for SubmissionTurn {
@@ -88,7 +134,7 @@ pub struct SubmissionQueue(Arc<Semaphore>);
 
 impl Default for SubmissionQueue {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(TURN_COUNT)))
+        Self(Arc::new(Semaphore::new(MAX_TURN_COUNT)))
     }
 }
 
@@ -108,21 +154,35 @@ impl SubmissionQueue {
             false => deadline,
         };
         let max_wait = client.compute_remaining_time(turn_deadline) / 2;
-        let turn = self.wait_for_turn(values.values.len(), max_wait);
-        let _turn =
-            (client.run_local_step("waiting for earlier submissions", turn_deadline, turn)).await?;
+        let turn_count = count_turns(client.get_roster(), client.member);
+        let turn = self.wait_for_turn(values.values.len(), turn_count, max_wait);
+        let activity = "waiting for earlier submissions";
+        client.progress.report_wait(activity);
+        let _turn = (client.run_local_step(activity, turn_deadline, turn)).await?;
         client.submit_input(job, values, options, deadline).await
     }
 
     /// `max_wait` bounds only the wait for other processes, which may be frozen.
-    async fn wait_for_turn(&self, value_count: usize, max_wait: Duration) -> impl Sized {
+    async fn wait_for_turn(
+        &self,
+        value_count: usize,
+        turn_count: usize,
+        max_wait: Duration,
+    ) -> impl Sized {
         let started_at = Instant::now();
-        let permit_count = value_count.div_ceil(VALUES_PER_PERMIT).clamp(1, TURN_COUNT);
+        let permit_count = (value_count.div_ceil(VALUES_PER_PERMIT))
+            .clamp(MAX_TURN_COUNT / turn_count, MAX_TURN_COUNT);
         let permits = self.0.acquire_many(permit_count as u32).await;
+        let poll_turn = move || match open_cache() {
+            Some(cache) => {
+                SubmissionTurn::poll_turn(&cache, turn_count, started_at.elapsed(), max_wait)
+            }
+            None => Some(SubmissionTurn { lock: None }),
+        };
         loop {
-            match run_blocking(move || SubmissionTurn::poll_turn(started_at, max_wait)).await {
-                Ok(turn) => return (turn, permits),
-                Err(interval) => tokio::time::sleep(interval).await,
+            match run_blocking(poll_turn).await {
+                Some(turn) => return (turn, permits),
+                None => tokio::time::sleep(POLL_INTERVAL.max(started_at.elapsed() / 50)).await,
             }
         }
     }
@@ -144,14 +204,15 @@ mod tests {
     #[tokio::test]
     async fn a_queue_admits_fewer_large_inputs() {
         let queue = SubmissionQueue::default();
-        let wait_for_turn = |value_count| queue.wait_for_turn(value_count, Duration::ZERO);
+        let wait_for_turn =
+            |value_count| queue.wait_for_turn(value_count, MAX_TURN_COUNT, Duration::ZERO);
         let turns = [
             wait_for_turn(1_000_000).await,
             wait_for_turn(1_000_000).await,
         ];
         let mut third = std::pin::pin!(wait_for_turn(1_000_000));
         assert!(
-            tokio::time::timeout(MIN_POLL_INTERVAL, &mut third)
+            tokio::time::timeout(POLL_INTERVAL, &mut third)
                 .await
                 .is_err()
         );
@@ -161,12 +222,30 @@ mod tests {
     }
 
     #[test]
+    fn queued_processes_never_exceed_the_turn_count() -> std::io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let cache = DiskCache::new(directory.path().join("submissions"), MAX_TURN_COUNT);
+        let permits = Semaphore::new(2);
+        std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| {
+                    let _turn = SubmissionTurn::wait_in_queue(&cache, 2, Duration::MAX);
+                    let permit = permits.try_acquire();
+                    assert!(permit.is_ok(), "a third process has a turn");
+                    std::thread::sleep(POLL_INTERVAL);
+                });
+            }
+        });
+        Ok(())
+    }
+
+    #[test]
     fn saturated_host_has_few_turns_and_a_long_wait_adds_one() -> std::io::Result<()> {
         let directory = tempfile::tempdir()?;
-        let cache = DiskCache::new(directory.path().join("submissions"), TURN_COUNT);
+        let cache = DiskCache::new(directory.path().join("submissions"), MAX_TURN_COUNT);
         let take_turns = |elapsed, is_saturated| {
             Vec::from_iter(std::iter::from_fn(|| {
-                SubmissionTurn::take_turn(&cache, elapsed, || is_saturated)
+                SubmissionTurn::take_turn(&cache, MAX_TURN_COUNT, elapsed, || is_saturated)
             }))
         };
         let turns = [

@@ -24,10 +24,13 @@ const RESEND_INTERVAL: Duration = Duration::from_secs(10);
 /// While a response is arriving, an overdue repetition is postponed by this time.
 const RESEND_POSTPONEMENT: Duration = Duration::from_secs(1);
 const SLOW_LINK_BYTES_PER_MILLISECOND: u64 = 2_000;
-/// The other parties are dialed or used once the bank's own party has not answered for this long.
+/// Another party is dialed or used once the bank's own party has not answered for this long.
 pub(crate) const OWN_PARTY_TIMEOUT: Duration = Duration::from_millis(600);
-/// They are also dialed once a request that it has relayed takes this long.
+/// One is also dialed once a request that it has relayed takes this long.
 const RELAYED_REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
+/// A request asks for a further gateway whenever its age has doubled, and at least at this interval.
+const MAX_GATEWAY_INTERVAL: Duration = Duration::from_secs(8);
+const FULL_PARTIES_ACTIVITY: &str = "waiting for a party that has capacity for a further client";
 
 pub(crate) struct Exchange<'a, E: Environment> {
     client: &'a Client<E>,
@@ -51,8 +54,11 @@ pub(crate) struct Exchange<'a, E: Environment> {
     refusals: BTreeMap<PartyId, Refusal>,
     unreachable_parties: PartySet,
     relay: Relay,
-    /// When the parties are dialed whose dial was deferred.
+    /// When a further gateway is requested, unless all parties are dialed.
     dial_at: Option<Timestamp>,
+    started_at: Timestamp,
+    /// Whether a party has refused the connection for lack of capacity, and none has answered since.
+    is_party_full: bool,
     /// When the request is relayed once its timeouts have started.
     deferred_relay_at: Option<Timestamp>,
 }
@@ -65,8 +71,11 @@ impl<'a, E: Environment> Exchange<'a, E> {
         body: RequestBody,
         deadline: Timestamp,
     ) -> Self {
+        client.progress.report_wait(activity);
         Self {
             client,
+            started_at: client.environment.get_time(),
+            is_party_full: false,
             channel: client.environment.open_channel(),
             body,
             offer: None,
@@ -130,11 +139,13 @@ impl<'a, E: Environment> Exchange<'a, E> {
         exchange
     }
 
-    /// Sets the `deadline`, and starts to relay the request again and to dial the other parties in time.
+    /// Sets the `deadline`, and starts to relay the request again and to add gateways in time.
     pub(crate) fn start_timeouts(&mut self, deadline: Timestamp) {
         if let Some(time) = self.deferred_relay_at.take() {
             self.deadline = self.client.progress.extend_deadline(deadline);
             self.relay.next_attempt_at = time;
+            self.started_at = self.client.environment.get_time();
+            self.client.progress.report_wait(self.activity);
             self.dial_at = (self.client.environment.is_dialing_deferred()).then(|| {
                 self.client
                     .compute_fallback_deadline(RELAYED_REQUEST_TIMEOUT)
@@ -227,13 +238,30 @@ impl<'a, E: Environment> Exchange<'a, E> {
         self.resend_times.remove(&party);
     }
 
-    fn dial_all_parties(&mut self) {
-        self.dial_at = None;
-        self.client.environment.dial_all_parties();
+    fn add_gateway(&mut self) {
+        let environment = &self.client.environment;
+        environment.add_gateway();
+        let interval = (environment.get_time() - self.started_at).min(MAX_GATEWAY_INTERVAL);
+        self.dial_at =
+            (environment.is_dialing_deferred()).then(|| self.client.compute_deadline(interval));
+    }
+
+    /// Lets the new gateway `party` pass the request on, because the previous one may have failed.
+    fn relay_through_gateway(&mut self, party: PartyId) {
+        if self.client.environment.is_dialing_deferred() && self.relay.select_relay(party) {
+            let next_attempt_at = self.relay.next_attempt_at;
+            self.relay_request();
+            if self.deferred_relay_at.is_some() {
+                self.relay.next_attempt_at = next_attempt_at;
+            }
+        }
     }
 
     /// Discards the answer of `party`, and asks it again after `delay`.
     pub(crate) fn repeat_request(&mut self, party: PartyId, delay: Duration) {
+        if self.dial_at.is_some() {
+            self.relay.reset_backoff();
+        }
         self.retried_parties.insert(party);
         self.answered_parties = self.answered_parties.without_party(party);
         self.resend_times
@@ -242,7 +270,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
 
     /// Returns the next answer. Fails at the deadline, or when the refusals are conclusive.
     pub(crate) async fn receive_answer(&mut self) -> Result<(PartyId, ResponseBody), ClientError> {
-        let answer = self.receive_answer_before(self.deadline).await?;
+        let answer = self.receive_answer_before(Timestamp(u64::MAX)).await?;
         answer.ok_or_else(|| self.build_timeout_error())
     }
 
@@ -251,8 +279,9 @@ impl<'a, E: Environment> Exchange<'a, E> {
         &mut self,
         time: Timestamp,
     ) -> Result<Option<(PartyId, ResponseBody)>, ClientError> {
-        let time = time.min(self.deadline);
+        let until = time;
         loop {
+            let time = until.min(self.deadline);
             let wake_at = self
                 .resend_times
                 .values()
@@ -268,7 +297,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                     }
                 }
                 None if wake_at == time => return Ok(None),
-                None if Some(wake_at) == self.dial_at => self.dial_all_parties(),
+                None if Some(wake_at) == self.dial_at => self.add_gateway(),
                 None if wake_at == self.relay.next_attempt_at => self.relay_request(),
                 None => self.resend_overdue_requests(wake_at),
             }
@@ -334,10 +363,14 @@ impl<'a, E: Environment> Exchange<'a, E> {
 
     pub(crate) fn build_timeout_error(&self) -> ClientError {
         ClientError::Timeout {
-            activity: self.activity,
+            activity: match self.is_party_full {
+                true => FULL_PARTIES_ACTIVITY,
+                false => self.activity,
+            },
             answer_count: self.answered_parties.len(),
             refusal: find_common_refusal(&self.refusals),
             is_disconnected: self.answered_parties.is_empty()
+                && !self.is_party_full
                 && self.client.environment.get_connected_parties().is_empty(),
         }
     }
@@ -365,19 +398,33 @@ impl<'a, E: Environment> Exchange<'a, E> {
     ) -> Result<Option<(PartyId, ResponseBody)>, ClientError> {
         let quorum_size = self.client.get_quorum_size();
         let blocking_count = self.client.roster.get_parties().len() + 1 - quorum_size;
+        if matches!(event, ChannelEvent::Response(..)) && std::mem::take(&mut self.is_party_full) {
+            self.client.progress.report_wait(self.activity);
+        }
         match event {
+            ChannelEvent::Full { has_progressed } => {
+                if self.client.environment.get_connected_parties().is_empty() {
+                    self.is_party_full = true;
+                    self.client.progress.report_wait(FULL_PARTIES_ACTIVITY);
+                    if has_progressed {
+                        self.record_progress();
+                    }
+                }
+            }
             ChannelEvent::Refused(party, reason) => {
                 self.unreachable_parties.insert(party);
                 if self.unreachable_parties.len() >= blocking_count {
                     return Err(ClientError::ConnectionRefused(reason));
                 }
             }
-            ChannelEvent::Connected(party) | ChannelEvent::Response(party, _)
-                if !self.resend_times.contains_key(&party) => {}
             ChannelEvent::Connected(party) => {
-                self.unreachable_parties = self.unreachable_parties.without_party(party);
-                self.send_request(PartySet::from_iter([party]));
+                if self.resend_times.contains_key(&party) {
+                    self.unreachable_parties = self.unreachable_parties.without_party(party);
+                    self.send_request(PartySet::from_iter([party]));
+                }
+                self.relay_through_gateway(party);
             }
+            ChannelEvent::Response(party, _) if !self.resend_times.contains_key(&party) => {}
             ChannelEvent::Response(party, ResponseBody::Busy | ResponseBody::Moved) => {
                 let delay = BUSY_RETRY_DELAY
                     + estimate_transfer_time(self.body.get_upload_size_bytes() as u64) / 10;
@@ -413,7 +460,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 return Err(refusal.into());
             }
             ChannelEvent::Response(party, ResponseBody::Refused(refusal)) => {
-                self.dial_all_parties();
+                self.relay_to_undialed_parties();
                 // A quorum may need the party's answer once the cause has passed.
                 if refusal.is_transient() {
                     let delay = match refusal {

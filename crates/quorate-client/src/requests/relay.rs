@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_api::request::{RelayedRequest, RelayedResponse, RequestBody, ResponseBody};
-use quorate_types::ids::{Digest, PartySet, encode_value};
+use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
@@ -12,7 +12,7 @@ use crate::host::environment::{Channel, ChannelEvent, Environment};
 use crate::requests::exchange::{estimate_transfer_time, estimate_upload_time};
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
-/// With 2t+1 usable connections the interval doubles up to this. A party keeps a relayed request for 10 s.
+/// With 2t+1 usable connections, or with gateways, the interval doubles up to this. A party keeps a relayed request for 10 s.
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The relaying of one request.
@@ -21,6 +21,10 @@ pub(crate) struct Relay {
     started_at: Timestamp,
     attempt_count: usize,
     nonce: Option<u64>,
+    /// When the last attempt was due, also if no party was connected.
+    attempted_at: Option<Timestamp>,
+    /// The relay of the next attempt.
+    selected_relay: Option<PartyId>,
 }
 
 impl Relay {
@@ -30,11 +34,26 @@ impl Relay {
             started_at: now,
             attempt_count: 0,
             nonce: None,
+            attempted_at: None,
+            selected_relay: None,
         }
     }
 
     pub(crate) fn has_started(&self) -> bool {
         self.attempt_count > 0
+    }
+
+    /// Selects `party` for the next attempt, and returns whether one has been due before.
+    pub(crate) fn select_relay(&mut self, party: PartyId) -> bool {
+        self.selected_relay = Some(party);
+        self.attempted_at.is_some()
+    }
+
+    /// Lets the next attempt follow at the shortest interval, because a party has asked for a repetition.
+    pub(crate) fn reset_backoff(&mut self) {
+        if let Some(time) = self.attempted_at {
+            self.next_attempt_at = self.next_attempt_at.min(time + ATTEMPT_INTERVAL);
+        }
     }
 
     /// Relays `body` to the unconnected ones of `parties`, which owe an answer. A connection does not
@@ -47,6 +66,7 @@ impl Relay {
         body: &RequestBody,
     ) {
         self.next_attempt_at = client.compute_deadline(ATTEMPT_INTERVAL);
+        self.attempted_at = Some(client.environment.get_time());
         let connected = client.environment.get_connected_parties();
         let targets = parties - connected;
         let has_quorum = (connected - refusing_parties).len() >= client.get_quorum_size();
@@ -56,7 +76,7 @@ impl Relay {
             return;
         }
         let size_bytes = self.forward_request(client, channel, (parties, targets), body);
-        let interval = match has_quorum {
+        let interval = match has_quorum || client.environment.is_dialing_deferred() {
             true => elapsed.clamp(ATTEMPT_INTERVAL, MAX_ATTEMPT_INTERVAL),
             false => ATTEMPT_INTERVAL,
         };
@@ -81,7 +101,9 @@ impl Relay {
         let mut relays = (connected - parties)
             .iter()
             .chain((connected & parties).iter());
-        let relay = relays.nth(self.attempt_count % connected.len().max(1));
+        let relay = (self.selected_relay.take())
+            .filter(|&party| connected.contains(party))
+            .or_else(|| relays.nth(self.attempt_count % connected.len().max(1)));
         self.attempt_count += 1;
         let Some(relay) = relay else {
             return 0;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,16 +20,73 @@ use crate::error::ConnectionError;
 use crate::frame::Header;
 use crate::inbound::InboundBudget;
 
-/// Why a client is not served.
-enum Shortage {
-    MemberLimit,
-    Descriptors,
+/// The refused clients return at this interval, so their handshakes take at most a tenth of a core.
+const RETURN_INTERVAL: Duration = Duration::from_millis(3);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// It is below the clients' default timeout without progress.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct ClientTable {
+    /// By member, then by connection number.
+    channels: HashMap<MemberId, HashMap<u64, Arc<Channel>>>,
+    /// The number of entries in `channels`.
+    open_count: usize,
+    admitted_count: u64,
+    /// When the client that was refused last returns.
+    last_return_at: Option<Instant>,
+}
+
+impl ClientTable {
+    /// Returns the new connection, or the frame that refuses it. Any member may use `shared_count` descriptors.
+    /// As many again are divided evenly, so that no member can lock out another.
+    fn register_client(
+        &mut self,
+        member: MemberId,
+        party_count: usize,
+        shared_count: usize,
+    ) -> Result<(ClientId, Arc<Channel>), Header> {
+        let member_count = self.channels.len().max(party_count).max(1);
+        let channels = self.channels.entry(member).or_default();
+        if channels.len() >= MAX_CLIENT_CONNECTIONS_PER_MEMBER {
+            tracing::warn!(
+                member = member.0,
+                MAX_CLIENT_CONNECTIONS_PER_MEMBER,
+                "refused a client"
+            );
+            return Err(Header::ConnectionLimit);
+        }
+        let has_own_descriptor = channels.len() < shared_count.div_ceil(member_count)
+            && self.open_count < 2 * shared_count;
+        if self.open_count >= shared_count && !has_own_descriptor {
+            return Err(Header::Full {
+                retry_delay_ms: self.schedule_return(Instant::now()).as_millis() as u16,
+                admitted_count: self.admitted_count as u32,
+            });
+        }
+        let connection = self.admitted_count;
+        self.admitted_count += 1;
+        self.open_count += 1;
+        let channel = channels.entry(connection).or_default().clone();
+        Ok((ClientId { member, connection }, channel))
+    }
+
+    fn remove_client(&mut self, client: ClientId) {
+        (self.channels.entry(client.member).or_default()).remove(&client.connection);
+        self.open_count -= 1;
+    }
+
+    /// Returns the delay of a client that is refused at `now`. It follows all that were refused before.
+    fn schedule_return(&mut self, now: Instant) -> Duration {
+        let next_at = (self.last_return_at).map_or(now, |time| time + RETURN_INTERVAL);
+        let delay = (next_at - now).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.last_return_at = Some(now + delay);
+        delay
+    }
 }
 
 pub(super) struct Clients {
-    /// By member, then by connection number.
-    channels: Mutex<HashMap<MemberId, HashMap<u64, Arc<Channel>>>>,
-    connection_count: AtomicU64,
+    table: Mutex<ClientTable>,
     counters: TrafficCounters,
     budget: InboundBudget,
 }
@@ -37,15 +94,14 @@ pub(super) struct Clients {
 impl Clients {
     pub(super) fn new() -> Self {
         Self {
-            channels: Mutex::default(),
-            connection_count: AtomicU64::default(),
+            table: Mutex::default(),
             counters: TrafficCounters::default(),
             budget: InboundBudget::create_for_uploads(),
         }
     }
 
     pub(super) fn send_response(&self, client: ClientId, pieces: Vec<Bytes>) {
-        let channel = (self.channels.lock().get(&client.member))
+        let channel = (self.table.lock().channels.get(&client.member))
             .and_then(|channels| channels.get(&client.connection).cloned());
         if let Some(channel) = channel {
             channel.push_message(pieces, Delivery::Control);
@@ -56,7 +112,7 @@ impl Clients {
         self.counters.get_traffic()
     }
 
-    /// Runs a connection of `member`, or closes it if the member has too many or this process is fenced.
+    /// Runs a connection of `member`, or refuses it if there are too many or this process is fenced.
     pub(super) async fn serve_connection(
         &self,
         state: &PartyState,
@@ -66,20 +122,12 @@ impl Clients {
         if state.fence.is_fenced() {
             return send_last_frame(stream, Header::Duplicate).await;
         }
-        let (client, channel) = match self.register_client(member, state.peers.len()) {
+        let shared_count = compute_descriptor_share(4);
+        let registration =
+            (self.table.lock()).register_client(member, state.peers.len(), shared_count);
+        let (client, channel) = match registration {
             Ok(registration) => registration,
-            // The client redials, and so waits for a descriptor.
-            Err(Shortage::Descriptors) => {
-                return tracing::debug!(member = member.0, "no descriptor for a client");
-            }
-            Err(Shortage::MemberLimit) => {
-                tracing::warn!(
-                    member = member.0,
-                    MAX_CLIENT_CONNECTIONS_PER_MEMBER,
-                    "refused a client"
-                );
-                return send_last_frame(stream, Header::ConnectionLimit).await;
-            }
+            Err(refusal) => return send_last_frame(stream, refusal).await,
         };
         let connection = Connection {
             channel: &channel,
@@ -100,38 +148,31 @@ impl Clients {
             () = state.fence.wait_for_state(true) => ConnectionError::Fenced,
         };
         tracing::debug!(?client, %error, "client closed");
-        self.channels
-            .lock()
-            .entry(member)
-            .or_default()
-            .remove(&client.connection);
+        self.table.lock().remove_client(client);
         (state.handle_event)(PartyEvent::ClientClosed(client));
     }
+}
 
-    /// Any member may use one quarter of the file descriptors. A second quarter is divided evenly,
-    /// so that no member can lock out another.
-    fn register_client(
-        &self,
-        member: MemberId,
-        party_count: usize,
-    ) -> Result<(ClientId, Arc<Channel>), Shortage> {
-        let mut channels = self.channels.lock();
-        let total_count: usize = channels.values().map(HashMap::len).sum();
-        let member_count = channels.len().max(party_count).max(1);
-        let channels = channels.entry(member).or_default();
-        let shared_count = compute_descriptor_share(4);
-        if channels.len() >= MAX_CLIENT_CONNECTIONS_PER_MEMBER {
-            return Err(Shortage::MemberLimit);
-        }
-        let has_own_descriptor =
-            channels.len() < shared_count.div_ceil(member_count) && total_count < 2 * shared_count;
-        if total_count >= shared_count && !has_own_descriptor {
-            return Err(Shortage::Descriptors);
-        }
-        let connection = self.connection_count.fetch_add(1, Ordering::Relaxed);
-        Ok((
-            ClientId { member, connection },
-            channels.entry(connection).or_default().clone(),
-        ))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_party_spaces_the_returns_and_still_admits_another_member() {
+        let mut table = ClientTable::default();
+        let mut register_client = |member| table.register_client(MemberId(member), 2, 4);
+        let clients = [0; 4].map(|member| register_client(member).unwrap().0);
+        let delays_ms = Vec::from_iter((0..1000).map(|_| match register_client(0).err() {
+            Some(Header::Full { retry_delay_ms, .. }) => retry_delay_ms,
+            refusal => panic!("expected Full, got {refusal:?}"),
+        }));
+        assert!(
+            delays_ms[0] >= 500 && delays_ms[999] > 1000,
+            "{delays_ms:?}"
+        );
+        let other_client = register_client(1).unwrap().0;
+        table.remove_client(other_client);
+        table.remove_client(clients[0]);
+        assert!(table.register_client(MemberId(0), 2, 4).is_ok());
     }
 }

@@ -11,7 +11,7 @@ use quorate_types::ids::{ClientId, Digest, MemberId, PartyId};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::harness::{Cluster, Party, create_key, wait_for_event};
+use crate::harness::{Cluster, Party, bind_listener, create_key, wait_for_event};
 
 async fn wait_for_connection(events: &mut UnboundedReceiver<ClientEvent>) {
     wait_for_event(events, |event| {
@@ -49,20 +49,85 @@ async fn a_member_without_a_party_connects_to_one_reachable_party_until_it_dials
     cluster.change_links(0, false, LinkChange::Cut);
     let mut parties = [0, 1, 2].map(|party| cluster.start_party(party));
     let (client, mut events) =
-        ClientEndpoint::start_dialing(cluster.build_config(3), Dialing::OwnPartyFirst).unwrap();
-    let find_party = |event| match event {
-        ClientEvent::Connected(party) => Some(party),
-        _ => None,
-    };
-    let first_party = wait_for_event(&mut events, find_party).await;
+        ClientEndpoint::start_dialing(cluster.build_config(3), Dialing::Nearest).unwrap();
+    let first_party = wait_for_event(&mut events, find_connected_party).await;
     client.send_request(first_party, vec!["request".into()]);
     receive_request(&mut parties[first_party.to_index()]).await;
     assert!(client.is_dialing_deferred() && events.is_empty());
     client.dial_all_parties();
     assert_eq!(
-        wait_for_event(&mut events, find_party).await.0,
+        wait_for_event(&mut events, find_connected_party).await.0,
         3 - first_party.0
     );
+}
+
+fn find_connected_party(event: ClientEvent) -> Option<PartyId> {
+    match event {
+        ClientEvent::Connected(party) => Some(party),
+        _ => None,
+    }
+}
+
+#[tokio::test]
+async fn a_client_moves_to_one_other_party_when_its_party_stops() {
+    let cluster = Cluster::new(5);
+    let mut parties = [0, 1, 2, 3, 4].map(|party| Some(cluster.start_party(party)));
+    let (client, mut events) =
+        ClientEndpoint::start_dialing(cluster.build_config(0), Dialing::Nearest).unwrap();
+    for _ in 0..3 {
+        let party = wait_for_event(&mut events, find_connected_party).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert!(client.is_dialing_deferred() && events.is_empty());
+        parties[party.to_index()] = None;
+    }
+}
+
+#[tokio::test]
+async fn a_client_passes_over_frozen_parties() {
+    // The listeners of the other parties complete TCP handshakes, and accept nothing.
+    let cluster = Cluster::new(3);
+    let _party = cluster.start_party(2);
+    let mut config = cluster.build_config(3);
+    let frozen_listeners = [0, 1].map(|_| bind_listener());
+    for (address, listener) in config.party_addresses.iter_mut().zip(&frozen_listeners) {
+        *address = listener.local_addr().unwrap().to_string();
+    }
+    let (client, mut events) = ClientEndpoint::start_dialing(config, Dialing::Spread(0)).unwrap();
+    let connection = wait_for_event(&mut events, find_connected_party);
+    // A handshake times out after 5 s.
+    let party = tokio::time::timeout(Duration::from_secs(4), connection).await;
+    assert_eq!(party, Ok(PartyId(2)));
+    assert!(client.is_dialing_deferred());
+}
+
+#[tokio::test]
+async fn requests_for_further_gateways_stay_within_the_budget() {
+    let cluster = Cluster::new(6);
+    let _parties = [0, 1, 2, 3, 4, 5].map(|party| cluster.start_party(party));
+    let (client, mut events) =
+        ClientEndpoint::start_dialing(cluster.build_config(6), Dialing::Nearest).unwrap();
+    let (mut connected_count, mut dial_count) = (0, 0);
+    let request_gateways = async {
+        loop {
+            client.add_gateway();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let count_connections = wait_for_event(&mut events, |event| {
+        match event {
+            ClientEvent::Connected(_) => {
+                (connected_count, dial_count) = (connected_count + 1, dial_count + 1)
+            }
+            ClientEvent::Disconnected(_) => connected_count -= 1,
+            _ => {}
+        }
+        assert!(connected_count <= 2);
+        (dial_count == 3).then_some(())
+    });
+    tokio::select! {
+        () = count_connections => {}
+        () = request_gateways => {}
+    }
 }
 
 #[tokio::test]

@@ -63,7 +63,7 @@ async fn a_second_process_is_fenced_until_the_one_at_the_address_stops() {
     assert!(!original.endpoint.is_fenced());
 
     let (client, mut events) =
-        ClientEndpoint::start_dialing(client_config, Dialing::OwnPartyFirst).unwrap();
+        ClientEndpoint::start_dialing(client_config, Dialing::Nearest).unwrap();
     // A refusal would fail a command that the admitted process may still complete.
     for _ in 0..2 {
         let wait_for_disconnection = wait_for_event(&mut events, |event| match event {

@@ -1,13 +1,12 @@
 //! What all commands that talk to the cluster share.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_client::{ClientError, NetworkClient};
+use quorate_client::{ClientError, ClientSetup, NetworkClient};
 use quorate_types::time::Timestamp;
 
-use super::progress_line::ProgressLine;
+use super::progress_line::{end_progress, show_activity, show_fraction};
 
 /// The timeout of [`SubmissionOptions`] without `--timeout`, which progress restarts.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -48,25 +47,34 @@ pub struct SubmissionOptions {
 }
 
 impl SubmissionOptions {
-    /// Runs `operation` with a client and the deadline, then closes the client.
+    /// Returns what is left of `--timeout`.
+    pub fn compute_remaining_time(&self) -> Duration {
+        (self.timeout).map_or(Duration::MAX, |timeout| {
+            timeout.saturating_sub(crate::STARTED_AT.elapsed())
+        })
+    }
+
+    /// Runs `operation` with the client of `setup` and the deadline, then closes the client.
     pub fn run_with_client<T>(
         &self,
+        setup: ClientSetup,
         operation: impl AsyncFnOnce(&NetworkClient, Timestamp) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let line = ProgressLine::new().map(Arc::new);
         let connect = || {
-            let mut client = NetworkClient::connect_for_submission(&self.config)?;
-            if self.timeout.is_none() {
-                client = client.with_progress_timeout(PROGRESS_TIMEOUT);
-            }
-            if let Some(line) = line.clone() {
-                client = client.with_upload_observer(move |fraction| line.show_fraction(fraction));
-            }
-            Ok(client)
+            let client = (setup.connect_for_submission()?)
+                .with_upload_observer(show_fraction)
+                .with_wait_observer(show_activity);
+            Ok(match self.timeout {
+                Some(_) => client,
+                None => client.with_progress_timeout(PROGRESS_TIMEOUT),
+            })
         };
-        let result = run_with_client(connect, self.timeout.unwrap_or(PROGRESS_TIMEOUT), operation);
-        line.inspect(|line| line.erase_line());
-        result
+        let timeout = (self.timeout).map_or(PROGRESS_TIMEOUT, |_| self.compute_remaining_time());
+        run_with_client(connect, timeout, async |client, deadline| {
+            let outcome = operation(client, deadline).await;
+            end_progress();
+            outcome
+        })
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use quorate_api::job_id::JobId;
 use quorate_client::{
-    InputValues, Job, NetworkClient, ParsingTurn, SubmissionTurn, SubmitOptions, ValueReader,
+    ClientSetup, InputValues, Job, NetworkClient, ParsingTurn, SubmitOptions, ValueReader,
     format_time,
 };
 use quorate_files::{
@@ -23,6 +23,7 @@ use super::exit_status::UnsavedReceiptError;
 use super::file_options::InputArguments;
 use super::file_reading::{read_with_progress_timeout, read_within_timeout};
 use super::output::{print_progress, print_result};
+use super::progress_line::show_activity;
 use super::table::format_record;
 
 /// A command of the `input` group.
@@ -237,28 +238,24 @@ fn run_with_input<T>(
     operation: impl AsyncFnOnce(&NetworkClient, Job, InputFile, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     quorate_node::disable_huge_pages();
-    let (started_at, file_name, path) =
-        (Instant::now(), path.display().to_string(), path.to_owned());
+    let (file_name, path) = (path.display().to_string(), path.to_owned());
     let bytes = match connection.timeout {
         Some(mut timeout) => read_within_timeout(&mut timeout, move || Ok(read_file_bytes(&path)?)),
         None => read_with_progress_timeout(PROGRESS_TIMEOUT, move |on_progress| {
             Ok(read_file_with_progress(&path, on_progress)?)
         }),
     }?;
-    let compute_timeout =
-        || (connection.timeout).map(|timeout| timeout.saturating_sub(started_at.elapsed()));
-    let _turn = SubmissionTurn::wait_for_turn(compute_timeout().unwrap_or(Duration::MAX) / 2);
+    let setup = ClientSetup::load_files(&connection.config)?;
+    show_activity("waiting for the bank's other submissions");
+    let _turn = setup.wait_for_turn(connection.compute_remaining_time() / 2);
+    show_activity("parsing the file");
     let parse_file = move |_: &dyn Fn()| {
         let _turn = ParsingTurn::wait_for_turn();
         Ok(InputFile::parse_bytes(&file_name, bytes, options)?)
     };
     // Parsing waits for nothing, so all of its time is progress.
-    let file = read_with_progress_timeout(compute_timeout().unwrap_or(Duration::MAX), parse_file)?;
-    let connection = SubmissionOptions {
-        config: connection.config.clone(),
-        timeout: compute_timeout(),
-    };
-    connection.run_with_client(async |client, deadline| {
+    let file = read_with_progress_timeout(connection.compute_remaining_time(), parse_file)?;
+    connection.run_with_client(setup, async |client, deadline| {
         let job = client.get_job_as_of(id, as_of, deadline).await?;
         tokio::select! {
             biased;

@@ -30,6 +30,7 @@ mod token;
 
 pub use exit_status::get_exit_status;
 pub use output::{flush_logs, print_progress};
+pub use progress_line::end_progress;
 
 /// A group of commands.
 #[derive(clap::Subcommand)]

@@ -11,6 +11,7 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 use super::log_queue::LogQueue;
+use super::progress_line::suspend_progress;
 
 /// Set in a party and in the HTTP server.
 static LOG_QUEUE: OnceLock<LogQueue> = OnceLock::new();
@@ -35,7 +36,7 @@ pub fn print_progress(line: impl Display) {
             .split('\n')
             .map(|line| escape_terminal_text(line) + "\n"),
     );
-    let _ = get_error_output().write_all(text.as_bytes());
+    let _ = suspend_progress(|| get_error_output().write_all(text.as_bytes()));
 }
 
 /// Logs JSON lines, filtered by `QUORATE_LOG`. By default only a party and the HTTP server log.
