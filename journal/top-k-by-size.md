@@ -68,3 +68,33 @@ The first estimate counted input bytes once, and the second three times. The sec
 7 stages at 16 parties (11.0 s), and the radix select at 31 (21.0 s, against 17.6 s for 7 stages). It had
 not been compared with 5 stages there, and the shuffle then waited for the segment of every comparison
 stage.
+
+## One cost model for both modes of randomness
+
+`--all-totals --round-to` took a party 15.6 CPU s at 40,000 rows, 27 at 60,000 and 3.6 at 66,000. With PRSS a report filtered first whenever it could,
+and the filter's shuffle is a matrix product that grows with the square of its rows. The model counted no computation, and was not consulted with PRSS.
+
+Those three times give 0.29 s per 10^9 multiplications and 0.04 s per opened MB, so 50 multiplications now count as one sent byte. These are counts of
+typical runs with rounding, at 11 parties:
+
+| rows | k | filter: opened MB, 10^9 multiplications, largest stage in MiB | full shuffle | chosen |
+| --- | --- | --- | --- | --- |
+| 2,000 | all | 3.2, 0.9, 13 | 2.0, 0.3, 9 | filter, for its 7 fewer rounds |
+| 8,000 | all | 10, 2.9, 34 | 13, 0.3, 89 | shuffle |
+| 40,000 | 2,000 | 12, 2.6, 38 | about 21, 1.4, 120 | filter |
+| 40,000 | all | 65, 44, 198 | 43, 1.3, 120 | shuffle |
+| 200,000 | 20,000 | 88, 39, **1,376** | about 80, 3.2, 139 | shuffle |
+
+The last row is a second cliff, which nobody had reported. A stage above 600 MiB, or 250 MiB with dealt randomness, now ranks a candidate last.
+Counting builds every stage, which takes 0.1 to 3 s. So reports of up to 1,024 rows and those in chunks are not counted, and the parties compare only the filter with the default network.
+
+**The shuffle's comparisons.** At 16 parties the shuffle was chosen already, and a party still needed 1,522 MB. A stage had up to 2 million comparisons, to save rounds, and a party holds
+several segments of 100 bytes per comparison. Fewer pivots per stage also need fewer comparisons in all. For all of 40,000 rows:
+
+| limit per stage | parties | opened MB | rounds | largest stage, MiB |
+| --- | --- | --- | --- | --- |
+| 2,000,000 | 11; 16 | 54; 64 | 35; 46 | 240; 348 |
+| 1,000,000 with PRSS; 400,000 with dealt randomness | 11; 16 | 43; 41 | 35; 50 | 120; 86 |
+
+**Not built.** A sort still has all rows in its first stage and in its rounding stage, at 1.2 kB per row with PRSS and 2 kB with dealt randomness. So it exceeds the default budget from about
+600,000 and 200,000 rows. It needs the shuffle, the comparisons and the rounding in chunks. A client cannot refuse such a job, because it does not know the parties' budgets.

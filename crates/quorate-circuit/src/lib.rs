@@ -30,4 +30,4 @@ pub use stage::OutputFormat;
 ///
 /// Every label of randomness covers it, so two compilers never use one mask for two values. Raise it with
 /// any change to that mapping. Unfinished jobs are then recomputed from their inputs after the upgrade.
-pub const COMPILER_VERSION: u32 = 1;
+pub const COMPILER_VERSION: u32 = 2;

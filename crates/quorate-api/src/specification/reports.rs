@@ -69,12 +69,9 @@ fn attach_table<'a>(
 impl Specification {
     /// Returns a cluster for which the algorithms of this job may have been selected, if they do not suit that of
     /// `roster`, and else the latter. An amendment or a restatement can keep the program of any earlier version.
-    ///
-    /// Without `has_signed_slots`, release 0.4.0 may have run the job under the same labels of randomness. Its
-    /// selection must then stay until [`quorate_circuit::COMPILER_VERSION`] changes.
     pub(super) fn find_selection_cluster(&self, roster: &Roster) -> SharingParameters {
         let cluster = roster.get_parameters();
-        let may_keep_program = self.has_signed_slots && self.origin != Origin::Creation;
+        let may_keep_program = self.origin != Origin::Creation;
         let first_version = if may_keep_program {
             0
         } else {
@@ -95,13 +92,8 @@ impl Specification {
         table: &[u8],
     ) -> Result<Program, SpecificationError> {
         let (mut program, _) = attach_table(bank_count, report, table)?;
-        let cluster = roster.get_parameters();
-        // Release 0.4.0 did not select again in a set.
-        let first_cluster = match self.has_signed_slots {
-            true => self.find_selection_cluster(roster),
-            false => cluster,
-        };
-        adapt_program(&mut program, first_cluster, cluster);
+        let first_cluster = self.find_selection_cluster(roster);
+        adapt_program(&mut program, first_cluster, roster.get_parameters());
         Ok(program)
     }
 
@@ -240,19 +232,16 @@ mod tests {
             ..build_specification(&data)
         };
         for mut specification in derive_specifications(&source) {
-            // Release 0.4.0 may have run the same job with the first algorithm.
-            for (has_signed_slots, expected) in [(true, &last), (false, &first)] {
+            for has_signed_slots in [true, false] {
                 specification.has_signed_slots = has_signed_slots;
                 let program = specification.decode_program(&roster, &data).unwrap();
-                assert_eq!(program.get_report().unwrap().algorithm, expected.algorithm);
+                assert_eq!(program.get_report().unwrap().algorithm, last.algorithm);
                 assert_eq!(encode_value(&program), data);
             }
         }
     }
 
-    /// A known issue, whose fix needs a new compiler version.
     #[test]
-    #[should_panic(expected = "the inherited set keeps its algorithm")]
     fn a_report_of_an_inherited_set_of_release_0_4_0_gets_the_algorithm_of_a_new_one() {
         assert!(
             is_set_adapted(&build_specification(b"")),

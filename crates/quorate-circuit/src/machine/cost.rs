@@ -74,6 +74,28 @@ impl Stage {
             .any(|(_, opening)| opening.is_revealed())
     }
 
+    /// Returns the number of multiplications in all matrix products.
+    pub(crate) fn count_matrix_multiplications(&self) -> u64 {
+        let counts = self.iter_terms().map(|term| match term {
+            Term::MatrixProduct(_, _, shape) => {
+                (shape.batch_count * shape.row_count * shape.column_count) as u64
+                    * shape.inner_count as u64
+            }
+            _ => 0,
+        });
+        counts.sum()
+    }
+
+    fn iter_terms(&self) -> impl Iterator<Item = &Term> {
+        let sums = self.nodes.iter().filter_map(|node| match &node.operation {
+            Operation::Sum(terms) => Some(terms),
+            _ => None,
+        });
+        (self.openings.iter().map(|opening| &opening.terms))
+            .chain(sums)
+            .flatten()
+    }
+
     /// Returns the input parts that the stage reads.
     pub fn get_inputs(&self) -> BTreeSet<InputId> {
         let sources = self.nodes.iter().filter_map(|node| match node.operation {
@@ -197,14 +219,7 @@ impl ScheduledStage {
     /// A permutation or a matrix is one tile, so its operands, its sum and its recomputation can be whole
     /// vectors. So are the operands of a sum by key, and the result of a translation.
     fn get_large_tile_bytes(&self) -> usize {
-        let sums = self.nodes.iter().filter_map(|node| match &node.operation {
-            Operation::Sum(terms) => Some(terms),
-            _ => None,
-        });
-        let terms = (self.openings.iter().map(|opening| &opening.terms))
-            .chain(sums)
-            .flatten();
-        let lengths = terms.filter_map(|term| match term {
+        let lengths = self.iter_terms().filter_map(|term| match term {
             Term::Permuted(_, _, shape) => Some(3 * shape.get_length()),
             Term::MatrixProduct(_, _, shape) if self.field == Field::Binary => {
                 Some(shape.row_count * (shape.inner_count + 3 * shape.column_count))

@@ -95,9 +95,11 @@ impl StagePlan {
 
     /// Builds all stages and returns their exact cost.
     pub fn compute_cost(&self, context: &ProgramContext) -> CostEstimate {
-        (0..self.stage_count)
-            .map(|index| self.build_stage(context, index))
-            .collect()
+        self.iter_stages(context).collect()
+    }
+
+    pub fn iter_stages(&self, context: &ProgramContext) -> impl Iterator<Item = Stage> {
+        (0..self.stage_count).map(|index| self.build_stage(context, index))
     }
 
     /// Builds the stage with `stage_index`, or the release if there is no such stage.

@@ -27,6 +27,11 @@ impl OrderedReport<'_> {
         )
     }
 
+    /// Returns the comparisons of the next stage.
+    pub fn choose_partitions(&self, selection: &Selection) -> Partitions {
+        selection.choose_partitions(self.report.context.is_dealt)
+    }
+
     /// Replays the revealed comparisons, and builds the step after them.
     pub fn build_adaptive_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
         let mut selection = self.start_selection();
@@ -34,7 +39,7 @@ impl OrderedReport<'_> {
         let end_index = stage_index + MAX_COMPARISON_STAGE_COUNT;
         let mut digits = None;
         while !selection.is_finished() {
-            let partitions = selection.choose_partitions();
+            let partitions = self.choose_partitions(&selection);
             let Some(results) = revealed.get(stage_index) else {
                 return Ok(self.build_comparison_stage(&partitions, digits));
             };

@@ -3,12 +3,12 @@
 use quorate_math::SharingParameters;
 
 use super::clos::ClosNetwork;
-use super::filter_first::Dimensions;
 use super::parameters::{ReportParameters, TopKAlgorithm};
-use crate::{InputKind, Program};
+use crate::machine::{BitShares, ScheduledStage};
+use crate::{CostEstimate, InputKind, Phase, Program};
 
-/// Bytes that a party sends per 100 opened bytes with dealt randomness. A mask of bits is dealt as
-/// one byte per bit.
+/// Bytes that a party sends per 100 opened bytes. With dealt randomness, a mask of bits takes one byte per bit.
+const PRSS_TRAFFIC_PERCENT: u64 = 320;
 const INTEGER_TRAFFIC_PERCENT: u64 = 550;
 const SHUFFLE_TRAFFIC_PERCENT: u64 = 1100;
 const FILTER_FIRST_TRAFFIC_PERCENT: u64 = 1600;
@@ -18,126 +18,121 @@ const BUNDLE_WEIGHT_PERCENT: u64 = 150;
 /// What a round counts as. Overlapping jobs hide latency, so this is well below what a link
 /// carries in that time.
 const ROUND_BYTES: u64 = 2 << 20;
+/// The multiplications of a matrix product that take the CPU time of one sent byte.
+const MULTIPLICATIONS_PER_BYTE: u64 = 50;
 /// The bundle shares of a shuffle per counterparty that all parties together should hold at most. With this
 /// limit, 30 jobs of 40,000 counterparties take under 35 GB.
 const MAX_STORED_BYTES_PER_ROW: usize = 28 << 10;
 /// A shorter list may store as much as one of this length. Padding dominates its shares, and the
 /// radix select would take several times its rounds.
 const MIN_LIMITED_ROW_COUNT: usize = 40_000;
-/// Filter first converts all rows in one stage, whose segment has up to 6 times its opened bytes.
-const MAX_FILTER_FIRST_BYTES: u64 = 150 << 20;
+/// The memory of a stage that leaves room in the default budget for the checkpoints and the bundles, and
+/// with dealt randomness for the segments of two stages.
+const MAX_PRSS_STAGE_BYTES: usize = 600 << 20;
+const MAX_DEALT_STAGE_BYTES: usize = 250 << 20;
 /// The longest lists that a party filters at once within the default memory budget.
 const MAX_UNCHUNKED_PRSS_ROW_COUNT: usize = 600_000;
 const MAX_UNCHUNKED_DEALT_ROW_COUNT: usize = 200_000;
+/// A filter is the cheapest up to this many result rows, and in chunks. No stage is built to count its cost then.
+const MAX_UNCOUNTED_TOP_COUNT: usize = 1024;
 
-/// What a candidate costs with dealt randomness. The earlier field decides first.
+/// What a candidate costs a party. The earlier field decides first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct DealtCost {
-    exceeds_storage_limit: bool,
-    /// A party's traffic, with the bundles and the rounds converted to bytes.
+struct Cost {
+    /// The memory of the largest stage and of the bundles beyond their limits.
+    excess_bytes: usize,
+    /// The traffic, with the bundles, the rounds and the matrix products converted to bytes.
     weighted_bytes: u64,
 }
 
 impl ReportParameters {
-    /// Selects the algorithm for `bank_count` banks in `cluster`, unless the caller has chosen one. A report filters
-    /// first if it can. Otherwise it shuffles all rows with PRSS, and takes the algorithm with the least traffic with
-    /// dealt randomness: one within its storage limit, if there is any.
+    /// Selects the cheapest algorithm for `bank_count` banks in `cluster`, unless the caller has chosen one. It
+    /// fits the default memory budget, if any does.
     pub fn select_algorithm(&mut self, cluster: SharingParameters, bank_count: usize) {
-        if !self.has_default_algorithm() {
-            return;
-        }
-        if let Some(algorithm) = self.choose_filter(cluster, bank_count) {
-            self.algorithm = algorithm;
-            return;
-        }
-        let is_compared = |candidate: &Self| {
-            cluster.is_dealt && candidate.algorithm != TopKAlgorithm::ChunkedFilter
-        };
-        let costs = (self.iter_algorithm_choices().filter(is_compared)).filter_map(|candidate| {
-            Some((
-                candidate.estimate_dealt_cost(cluster, bank_count)?,
-                candidate,
-            ))
-        });
-        if let Some((_, cheapest)) = costs.min_by_key(|&(cost, _)| cost) {
-            *self = cheapest;
+        if self.has_default_algorithm() {
+            // With PRSS the default network is the cheapest, and a radix select opens several times as much.
+            self.select_cheapest(cluster, bank_count, |candidate| {
+                cluster.is_dealt || candidate.has_default_algorithm()
+            });
         }
     }
 
-    /// Replaces the algorithm of a stored specification, alike at every party, if this compiler lacks it or cannot
-    /// run it in `cluster`. The default shuffle, which releases up to 0.3.0 chose with PRSS, filters first instead.
+    /// Replaces the algorithm of a stored specification, alike at every party, if this compiler lacks it. An earlier
+    /// release may have chosen the more expensive of the filter and the default shuffle, which are compared again.
     pub fn adapt_algorithm(&mut self, cluster: SharingParameters) {
         let stored_number = self.get_stored_algorithm_number();
         // The number of banks can change while a job is open, and the parties must agree.
         let bank_count = cluster.party_count;
         if self.unavailable_algorithm_number.is_some() {
             self.select_algorithm(cluster, bank_count);
-        } else if self.validate_limits().is_err() {
-            return;
-        } else if self.has_default_algorithm()
-            && let Some(algorithm) = self.choose_filter(cluster, bank_count)
-        {
-            self.algorithm = algorithm;
-        } else if self.is_filtered_first()
-            && !self.is_chunked()
-            && !cluster.is_dealt
-            && !self.should_filter_first(cluster, bank_count)
-        {
-            self.algorithm = TopKAlgorithm::Shuffle;
+        } else if self.has_default_algorithm() || self.needs_other_algorithm(cluster) {
+            self.select_cheapest(cluster, bank_count, Self::has_default_algorithm);
         }
         if self.algorithm as u32 != stored_number {
             self.unavailable_algorithm_number = Some(stored_number);
         }
     }
 
-    /// Returns the filter that suits the report, if any does.
-    fn choose_filter(
-        &self,
+    /// Returns whether a stored [`TopKAlgorithm::FilterFirst`] may be too expensive, or cannot run in `cluster`.
+    fn needs_other_algorithm(&self, cluster: SharingParameters) -> bool {
+        self.algorithm == TopKAlgorithm::FilterFirst
+            && (self.get_result_row_count() > MAX_UNCOUNTED_TOP_COUNT || !self.can_run(cluster))
+    }
+
+    /// Takes the cheapest of the filters and of the other algorithms that pass `is_compared`.
+    fn select_cheapest(
+        &mut self,
         cluster: SharingParameters,
         bank_count: usize,
-    ) -> Option<TopKAlgorithm> {
-        match self.should_filter_chunks(cluster) {
-            true => Some(TopKAlgorithm::ChunkedFilter),
-            false => (self.should_filter_first(cluster, bank_count))
-                .then_some(TopKAlgorithm::FilterFirst),
+        is_compared: impl Fn(&Self) -> bool,
+    ) {
+        if self.validate_limits().is_err() || !self.has_comparisons() {
+            return;
+        }
+        let candidates = self.iter_algorithm_choices().filter(|candidate| {
+            let is_allowed = match candidate.algorithm {
+                TopKAlgorithm::FilterFirst => true,
+                TopKAlgorithm::ChunkedFilter => candidate.needs_chunks(cluster),
+                _ => is_compared(candidate),
+            };
+            is_allowed && candidate.can_run(cluster)
+        });
+        let candidates = Vec::from_iter(candidates);
+        // The filter in chunks follows the one without.
+        let filter = (candidates
+            .iter()
+            .rfind(|candidate| candidate.is_filtered_first()))
+        .filter(|filter| {
+            filter.is_chunked() || self.get_result_row_count() <= MAX_UNCOUNTED_TOP_COUNT
+        });
+        let cheapest = filter.or_else(|| {
+            let costs = (candidates.iter()).filter_map(|candidate| {
+                Some((candidate.count_cost(cluster, bank_count)?, candidate))
+            });
+            Some(costs.min_by_key(|&(cost, _)| cost)?.1)
+        });
+        if let Some(cheapest) = cheapest {
+            *self = cheapest.clone();
         }
     }
 
     /// Chunks take more rounds, so they serve only lists that are too long for one stage, and that they halve at least.
-    fn should_filter_chunks(&self, cluster: SharingParameters) -> bool {
+    fn needs_chunks(&self, cluster: SharingParameters) -> bool {
         let max_row_count = match cluster.is_dealt {
             true => MAX_UNCHUNKED_DEALT_ROW_COUNT,
             false => MAX_UNCHUNKED_PRSS_ROW_COUNT,
         };
-        let chunked = Self {
-            algorithm: TopKAlgorithm::ChunkedFilter,
-            ..self.clone()
-        };
         self.counterparty_count > max_row_count
-            && chunked.validate_limits().is_ok()
-            && (chunked.find_chunk_shape(cluster.is_dealt))
+            && (self.find_chunk_shape(cluster.is_dealt))
                 .is_some_and(|shape| 2 * shape.get_candidate_count() <= self.counterparty_count)
     }
 
-    /// With dealt randomness, another algorithm can be better if too many rows are shuffled or converted at once.
-    fn should_filter_first(&self, cluster: SharingParameters, bank_count: usize) -> bool {
-        let filtered = Self {
-            algorithm: TopKAlgorithm::FilterFirst,
-            ..self.clone()
-        };
-        let is_suitable = |dimensions: Dimensions| match cluster.is_dealt {
-            // No other algorithm avoids the stage that computes wide keys.
-            _ if dimensions.has_wide_keys => dimensions.shape.has_small_shuffle(),
-            true => {
-                dimensions.shape.has_small_shuffle()
-                    && (filtered.estimate_dealt_cost(cluster, bank_count))
-                        .is_some_and(|cost| !cost.exceeds_storage_limit)
-            }
-            false => dimensions.can_prepare(),
-        };
-        self.has_comparisons()
-            && self.validate_limits().is_ok()
-            && self.get_filter_first_dimensions().is_ok_and(is_suitable)
+    fn can_run(&self, cluster: SharingParameters) -> bool {
+        self.validate_limits().is_ok()
+            && (cluster.is_dealt
+                || !Program::Report(self.clone()).has_phases()
+                || (self.get_filter_first_dimensions())
+                    .is_ok_and(|dimensions| dimensions.can_prepare()))
     }
 
     fn has_default_algorithm(&self) -> bool {
@@ -164,41 +159,54 @@ impl ReportParameters {
         })
     }
 
-    /// Returns `None` if the parameters are invalid.
-    fn estimate_dealt_cost(
-        &self,
-        cluster: SharingParameters,
-        bank_count: usize,
-    ) -> Option<DealtCost> {
+    /// Builds the stages of a typical run. Returns `None` if they do not exist in `cluster`.
+    fn count_cost(&self, cluster: SharingParameters, bank_count: usize) -> Option<Cost> {
         let program = Program::Report(self.clone());
-        let cost = program
-            .estimate_cost(&program.create_context(cluster, bank_count))
+        let (bit_shares, max_stage_bytes) = match cluster.is_dealt {
+            true => (BitShares::Bytes, MAX_DEALT_STAGE_BYTES),
+            false => (BitShares::Subfield, MAX_PRSS_STAGE_BYTES),
+        };
+        let phases = match program.has_phases() && !cluster.is_dealt {
+            true => &[Phase::Preparation, Phase::Remainder][..],
+            false => &[Phase::Whole],
+        };
+        let (mut cost, mut multiplication_count, mut stage_bytes) = (CostEstimate::default(), 0, 0);
+        let mut context = program.create_context(cluster, bank_count);
+        for &phase in phases {
+            // No recipient waits for the rounds of a preparation.
+            (context.phase, cost.round_count) = (phase, 0);
+            super::visit_typical_stages(self, &context, &mut |stage| {
+                cost.add_stage(&stage);
+                multiplication_count += stage.count_matrix_multiplications();
+                let size_bytes = ScheduledStage::from(stage).estimate_memory_bytes(bit_shares);
+                stage_bytes = stage_bytes.max(size_bytes);
+            })
             .ok()?;
-        let share_sizes = (program
-            .get_dealer_layout(cluster.threshold, cluster.is_dealt)
-            .into_iter())
-        .map(|part| match part.kind {
-            InputKind::Bits => part.length,
-            InputKind::Integers => part.get_size_bytes(),
+        }
+        let layout = program.get_dealer_layout(cluster.threshold, cluster.is_dealt);
+        let share_sizes = layout.into_iter().map(|part| match part.kind {
+            InputKind::Bits if cluster.is_dealt => part.length,
+            _ => part.get_size_bytes(),
         });
         let bundle_bytes = share_sizes.sum::<usize>() * program.get_dealer_count(cluster);
         let traffic_percent = match self.algorithm {
+            _ if !cluster.is_dealt => PRSS_TRAFFIC_PERCENT,
             TopKAlgorithm::Shuffle => SHUFFLE_TRAFFIC_PERCENT,
             TopKAlgorithm::FilterFirst | TopKAlgorithm::ChunkedFilter => {
                 FILTER_FIRST_TRAFFIC_PERCENT
             }
             TopKAlgorithm::RadixSelect => INTEGER_TRAFFIC_PERCENT,
         };
-        let weighted_bytes =
+        let traffic_bytes =
             bundle_bytes as u64 * BUNDLE_WEIGHT_PERCENT + cost.opened_bytes * traffic_percent;
         let max_stored_bytes =
             MAX_STORED_BYTES_PER_ROW * self.counterparty_count.max(MIN_LIMITED_ROW_COUNT);
-        Some(DealtCost {
-            exceeds_storage_limit: match self.algorithm {
-                TopKAlgorithm::FilterFirst => cost.opened_bytes > MAX_FILTER_FIRST_BYTES,
-                _ => bundle_bytes * cluster.party_count > max_stored_bytes,
-            },
-            weighted_bytes: weighted_bytes / 100 + cost.round_count as u64 * ROUND_BYTES,
+        Some(Cost {
+            excess_bytes: stage_bytes.saturating_sub(max_stage_bytes)
+                + bundle_bytes.saturating_sub(max_stored_bytes / cluster.party_count),
+            weighted_bytes: traffic_bytes / 100
+                + cost.round_count as u64 * ROUND_BYTES
+                + multiplication_count / MULTIPLICATIONS_PER_BYTE,
         })
     }
 }
@@ -252,6 +260,31 @@ mod tests {
             adapted.adapt_algorithm(SharingParameters::new(11, 3).unwrap());
             assert_eq!(adapted.algorithm, expected, "{stored:?}");
             assert_eq!(postcard::to_stdvec(&adapted), postcard::to_stdvec(&stored));
+        }
+    }
+
+    #[test]
+    #[ignore = "second tier"]
+    fn a_report_of_many_rows_shuffles_them_all_unless_a_filter_is_cheaper() {
+        use TopKAlgorithm::{FilterFirst, Shuffle};
+        for (row_count, top_count, expected) in [
+            (3000, 3000, FilterFirst),
+            (40_000, 2000, FilterFirst),
+            (20_000, 20_000, Shuffle),
+            (40_000, 40_000, Shuffle),
+            (200_000, 20_000, Shuffle),
+        ] {
+            let rounded = ReportParameters {
+                rounding_unit_hundredths: 100_000,
+                ..ReportParameters::new(row_count, top_count)
+            };
+            assert_eq!(select_for(11, rounded.clone()).0, expected, "{rounded:?}");
+            let mut stored = ReportParameters {
+                algorithm: FilterFirst,
+                ..rounded
+            };
+            stored.adapt_algorithm(SharingParameters::new(11, 3).unwrap());
+            assert_eq!(stored.algorithm, expected, "{stored:?}");
         }
     }
 

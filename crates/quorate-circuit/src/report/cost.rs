@@ -1,24 +1,32 @@
-//! Counts the rounds and bytes of a report, by answering its comparisons from cleartext keys.
+//! Builds the typical stages of a full shuffle, by answering its comparisons from cleartext keys.
 
 use bytes::Bytes;
 
 use super::layout::Layout;
 use super::parameters::ReportParameters;
 use super::stages::{OrderedReport, Report};
-use crate::stage::Step;
-use crate::{CostEstimate, ProgramContext, ProgramError};
+use crate::stage::{Stage, Step};
+use crate::{ProgramContext, ProgramError};
 
-/// Counts the cost of a run in which every pivot is near its expected rank.
-pub(crate) fn estimate_cost(
+/// Passes the stages of a run in which every pivot is near its expected rank to `visit`.
+pub(super) fn visit_typical_stages(
     parameters: &ReportParameters,
     context: &ProgramContext,
-) -> Result<CostEstimate, ProgramError> {
+    visit: &mut dyn FnMut(Stage),
+) -> Result<(), ProgramError> {
     let layout = Layout::new(parameters);
     let report = Report::new(parameters, &layout, context)?;
-    count_cost(&report, &simulate_typical_reveals(&report))
+    // One more stage, which reveals nothing, may precede the release.
+    let revealed = simulate_typical_reveals(&report);
+    for stage_index in 0..=revealed.len() {
+        if let Step::Stage(stage) = report.build_step(&revealed[..stage_index])? {
+            visit(stage);
+        }
+    }
+    Ok(())
 }
 
-/// Returns the public outputs of the stages in the run of [`estimate_cost`].
+/// Returns the public outputs of the stages in the run of [`visit_typical_stages`].
 pub(crate) fn estimate_reveals(
     parameters: &ReportParameters,
     context: &ProgramContext,
@@ -39,22 +47,10 @@ fn simulate_typical_reveals(report: &Report) -> Vec<Bytes> {
         (1..=ordered.get_row_count() as u32).map(|row| row.wrapping_mul(0x9e37_79b9)),
     );
     while !selection.is_finished() {
-        let partitions = selection.choose_partitions();
+        let partitions = ordered.choose_partitions(&selection);
         let results = partitions.evaluate_cleartext(&keys);
         selection.apply_partitions(&partitions, &results);
         revealed.push(results.into());
     }
     revealed
-}
-
-fn count_cost(report: &Report, revealed: &[Bytes]) -> Result<CostEstimate, ProgramError> {
-    // One more stage, which reveals nothing, may precede the release.
-    let revealed = [revealed, &[Bytes::new()]].concat();
-    let mut cost = CostEstimate::default();
-    for stage_index in 0..revealed.len() {
-        if let Step::Stage(stage) = report.build_step(&revealed[..stage_index])? {
-            cost.add_stage(&stage);
-        }
-    }
-    Ok(cost)
 }

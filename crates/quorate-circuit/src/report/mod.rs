@@ -57,7 +57,7 @@ pub(crate) use holder_batches::HolderBatches;
 pub(crate) use stages::count_dealer_stages;
 
 use self::filter_first::FilteredReport;
-use crate::stage::Step;
+use crate::stage::{Stage, Step};
 use crate::{CostEstimate, OutputFormat, ProgramContext, ProgramError};
 
 /// Builds the step after the stages whose outputs are `revealed`.
@@ -90,15 +90,28 @@ pub(crate) fn estimate_cost(
     parameters: &ReportParameters,
     context: &ProgramContext,
 ) -> Result<CostEstimate, ProgramError> {
+    let mut cost = CostEstimate::default();
+    visit_typical_stages(parameters, context, &mut |stage| cost.add_stage(&stage))?;
+    Ok(cost)
+}
+
+/// Passes the stages of a typical run to `visit`, in any order.
+fn visit_typical_stages(
+    parameters: &ReportParameters,
+    context: &ProgramContext,
+    visit: &mut dyn FnMut(Stage),
+) -> Result<(), ProgramError> {
     match parameters.algorithm {
         _ if parameters.is_filtered_first() => {
-            FilteredReport::new(parameters, context)?.estimate_cost()
+            FilteredReport::new(parameters, context)?.visit_typical_stages(visit)
         }
         TopKAlgorithm::Shuffle | TopKAlgorithm::FilterFirst | TopKAlgorithm::ChunkedFilter => {
-            cost::estimate_cost(parameters, context)
+            cost::visit_typical_stages(parameters, context, visit)
         }
         TopKAlgorithm::RadixSelect => {
-            Ok(radix::plan_stages(parameters, context)?.compute_cost(context))
+            let plan = radix::plan_stages(parameters, context)?;
+            plan.iter_stages(context).for_each(visit);
+            Ok(())
         }
     }
 }

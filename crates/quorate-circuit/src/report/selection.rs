@@ -103,13 +103,13 @@ impl Selection {
     }
 
     /// Returns the partitions with the pivots of the cost model.
-    pub fn choose_partitions(&self) -> Partitions {
+    pub fn choose_partitions(&self, is_dealt: bool) -> Partitions {
         let measure_bucket = |bucket: &Range<usize>| {
             let top_row_count = bucket.end.min(self.top_count) - bucket.start;
             (bucket.len(), if self.is_sorted { top_row_count } else { 0 })
         };
         let sizes: Vec<_> = self.buckets.iter().map(measure_bucket).collect();
-        self.list_partitions(tuning::choose_pivot_counts(&sizes))
+        self.list_partitions(tuning::choose_pivot_counts(&sizes, is_dealt))
     }
 
     fn list_partitions(&self, pivot_counts: Vec<usize>) -> Partitions {
@@ -187,7 +187,7 @@ mod tests {
             keys.shuffle(&mut rng);
             let mut selection = Selection::new(row_count, top_count, is_sorted);
             while !selection.is_finished() {
-                let partitions = selection.choose_partitions();
+                let partitions = selection.choose_partitions(rng.random());
                 selection
                     .apply_partitions(&partitions, &partitions.evaluate_cleartext(&keys))
                     .unwrap();

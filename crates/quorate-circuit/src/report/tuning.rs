@@ -7,8 +7,10 @@ use super::clos::ClosNetwork;
 /// The cost of the four rounds of one more comparison stage.
 const STAGE_COST: usize = 100_000;
 
-/// The limit of a stage's comparisons, unless `MIN_PIVOT_COUNT` pivots per bucket exceed it.
-const MAX_STAGE_COMPARISON_COUNT: usize = 2_000_000;
+/// The limit of a stage's comparisons, unless `MIN_PIVOT_COUNT` pivots per bucket exceed it. A dealt
+/// segment takes 100 bytes per comparison, and a party holds several, with a margin.
+const MAX_PRSS_COMPARISON_COUNT: usize = 1_000_000;
+const MAX_DEALT_COMPARISON_COUNT: usize = 400_000;
 
 /// A network whose matrices exceed this size per bank is chosen only if every network's do.
 const MAX_MATRIX_BYTES: u64 = 32 << 20;
@@ -46,10 +48,13 @@ fn find_partition_size(row_count: usize) -> usize {
 
 /// Returns the pivot count of each bucket, given as `(row count, rows that must be ordered)`.
 /// A bucket whose rows are all pivots is sorted by one stage.
-pub(super) fn choose_pivot_counts(buckets: &[(usize, usize)]) -> Vec<usize> {
+pub(super) fn choose_pivot_counts(buckets: &[(usize, usize)], is_dealt: bool) -> Vec<usize> {
+    let max_comparison_count = match is_dealt {
+        true => MAX_DEALT_COMPARISON_COUNT,
+        false => MAX_PRSS_COMPARISON_COUNT,
+    };
     let total_row_count: usize = buckets.iter().map(|&(row_count, _)| row_count).sum();
-    let max_pivot_count =
-        (MAX_STAGE_COMPARISON_COUNT / total_row_count.max(1)).max(MIN_PIVOT_COUNT);
+    let max_pivot_count = (max_comparison_count / total_row_count.max(1)).max(MIN_PIVOT_COUNT);
     let (mut pair_count, mut partition_cost) = (0, STAGE_COST);
     let choose_pivot_count = |&(row_count, ordered_count): &(usize, usize)| {
         // A few more pivots than the cheapest count halve the chance of a further stage.
@@ -65,7 +70,7 @@ pub(super) fn choose_pivot_counts(buckets: &[(usize, usize)]) -> Vec<usize> {
         }
     };
     let pivot_counts = buckets.iter().map(choose_pivot_count).collect();
-    if pair_count > partition_cost.min(MAX_STAGE_COMPARISON_COUNT) {
+    if pair_count > partition_cost.min(max_comparison_count) {
         return pivot_counts;
     }
     buckets.iter().map(|&(row_count, _)| row_count).collect()

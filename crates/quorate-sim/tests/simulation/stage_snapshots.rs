@@ -21,7 +21,10 @@ use rayon::prelude::*;
 
 /// The digest of all plans under each compiler version from 1 on. After a change of the
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
-const DIGESTS: &[&str] = &["d68b51934173d8283ace7870b8e771ff1559981f13aa6810023bd5718a97712a"];
+const DIGESTS: &[&str] = &[
+    "d68b51934173d8283ace7870b8e771ff1559981f13aa6810023bd5718a97712a",
+    "8762e308f0e0d2f0e3f99bbaf5663ff37b209561448874ed485da0e8c4c98c83",
+];
 
 const BANK_COUNT: usize = 7;
 
@@ -198,8 +201,10 @@ fn the_compiled_stages_change_only_with_the_compiler_version() {
 }
 
 /// Like [`DIGESTS`], for the packed preparation of the main job and the two stages that read it.
-const PACKED_DIGESTS: &[&str] =
-    &["c975281f553977772431ab48790959a591b55ba2a17a4d2df4ff792d98068a72"];
+const PACKED_DIGESTS: &[&str] = &[
+    "c975281f553977772431ab48790959a591b55ba2a17a4d2df4ff792d98068a72",
+    "c975281f553977772431ab48790959a591b55ba2a17a4d2df4ff792d98068a72",
+];
 
 #[test]
 #[ignore = "second tier"]

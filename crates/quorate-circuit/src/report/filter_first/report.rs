@@ -12,7 +12,7 @@ use crate::report::release::ReleaseFormat;
 use crate::report::totals::Totals;
 use crate::report::variables::KEY_BITS;
 use crate::stage::{PRIME_BIT_COUNT, Stage, Step};
-use crate::{Builder, CostEstimate, ProgramContext, ProgramError};
+use crate::{Builder, ProgramContext, ProgramError};
 
 /// The first stage publishes the masked totals.
 const CONVERSION_STAGE_INDEX: usize = 1;
@@ -112,16 +112,17 @@ impl<'a> FilteredReport<'a> {
         Ok(stages)
     }
 
-    /// Returns the cost of a usual run.
-    pub fn estimate_cost(&self) -> Result<CostEstimate, ProgramError> {
+    /// Passes the stages of a usual run to `visit`.
+    pub fn visit_typical_stages(&self, visit: &mut dyn FnMut(Stage)) -> Result<(), ProgramError> {
         if let Some(Step::Stage(stage)) = self.selection.build_preparation_step(0) {
-            return Ok(CostEstimate::from_iter([stage]));
+            visit(stage);
+            return Ok(());
         }
-        let mut cost = CostEstimate::from_iter(self.predict_selection(&[])?);
         for index in 0..self.selection.dimensions.first_stage_index {
-            cost.add_stage(&self.build_input_stage(index, &[])?);
+            visit(self.build_input_stage(index, &[])?);
         }
-        Ok(cost)
+        self.predict_selection(&[])?.into_iter().for_each(visit);
+        Ok(())
     }
 
     /// Builds a stage before the selection: one of the chunks, or the only one, which publishes the totals.

@@ -69,12 +69,6 @@ impl Shape {
         ([unfiltered].into_iter().chain(filtered).flatten()).min_by_key(Self::estimate_cost)
     }
 
-    /// Returns whether only a part of the rows or a short list is shuffled. Otherwise another algorithm
-    /// can be cheaper.
-    pub fn has_small_shuffle(&self) -> bool {
-        self.filter.is_some() || self.row_count <= 2 * MAX_SHORT_ROW_COUNT
-    }
-
     /// Returns whether the list is so short that its selection usually ends with all pairs in the second
     /// stage.
     pub(super) fn is_short(&self) -> bool {
