@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{BankId, Digest, PartyId, PartySet, append_encoding};
+use quorate_types::ids::{BankId, Digest, PartyId, PartySet};
 use serde::{Deserialize, Serialize};
 
-use super::packing::PackedPart;
 use crate::client_frame::deserialize_blob;
 use crate::job_id::JobId;
 use crate::refusal::Refusal;
@@ -40,7 +39,7 @@ impl TransferId {
 /// What a party measures its link with, while a client still prepares the first bundle.
 pub static PROBE_PADDING: [u8; 128 << 10] = [0; _];
 
-/// A range of an encoded [`BundleData`]. Without `data`, it only asks for a [`TransferStatus`].
+/// A range of an encoded [`super::BundleData`]. Without `data`, it only asks for a [`TransferStatus`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransferRange {
     /// The transfer.
@@ -138,96 +137,4 @@ pub enum Message {
     Range(Box<TransferRange>),
     /// From a receiver.
     Status(TransferId, Box<TransferStatus>),
-}
-
-/// The content of a transfer.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct BundleData {
-    /// The postcard encoding of the signed header.
-    pub header: Bytes,
-    /// One list of parts for every receiver, or with dealt randomness a list for each party.
-    pub part_lists: Vec<Vec<Bytes>>,
-}
-
-impl BundleData {
-    /// Returns one encoding with all lists of the output of [`Self::into_payloads`].
-    pub fn join_payloads(payloads: &[Bytes]) -> Bytes {
-        if let [payload] = payloads {
-            return payload.clone();
-        }
-        let bundles = Vec::from_iter(payloads.iter().filter_map(Self::from_payload));
-        let lists = bundles.iter().flat_map(|bundle| &bundle.part_lists);
-        let header = bundles.first().map(|bundle| bundle.header.clone());
-        encode_lists(&header.unwrap_or_default(), lists)
-    }
-
-    /// Returns one encoding for each list.
-    pub fn into_payloads(self) -> Vec<Bytes> {
-        let encode_list = |list| encode_lists(&self.header, [&list]);
-        self.part_lists.into_iter().map(encode_list).collect()
-    }
-
-    /// Returns one encoding for each list of `payload`, if it has one list or `party_count`.
-    pub fn split_payload(payload: Bytes, party_count: usize) -> Option<Vec<Bytes>> {
-        match decode_lists(&payload)?.1.len() {
-            1 => Some(vec![payload]),
-            count if count == party_count => Self::from_payload(&payload).map(Self::into_payloads),
-            _ => None,
-        }
-    }
-
-    /// Decodes `payload`. Only the parts that were not packed keep it in memory.
-    pub fn from_payload(payload: &Bytes) -> Option<Self> {
-        let (header, lists) = decode_lists(payload)?;
-        let unpack_list = |list: &PartList| list.iter().map(|part| part.to_part(payload)).collect();
-        Some(Self {
-            header: Bytes::copy_from_slice(header),
-            part_lists: lists.iter().map(unpack_list).collect::<Option<_>>()?,
-        })
-    }
-
-    /// Returns the parts that `party` stores.
-    pub fn get_parts(&self, party: PartyId) -> Option<&[Bytes]> {
-        select_list(&self.part_lists, party)
-    }
-
-    /// Returns the sizes of the header and of the parts of `party` in `payload`, without unpacking them.
-    pub fn list_blob_sizes(payload: &[u8], party: PartyId) -> Option<Vec<usize>> {
-        let (header, lists) = decode_lists(payload)?;
-        let parts = select_list(&lists, party).unwrap_or_default();
-        let part_sizes = parts.iter().map(PackedPart::get_size_bytes);
-        Some(std::iter::once(header.len()).chain(part_sizes).collect())
-    }
-}
-
-fn select_list<Part>(lists: &[Vec<Part>], party: PartyId) -> Option<&[Part]> {
-    match lists {
-        [list] => Some(list),
-        lists => lists.get(party.to_index()).map(Vec::as_slice),
-    }
-}
-
-type PartList<'a> = Vec<PackedPart<&'a [u8]>>;
-
-fn encode_lists<'a>(header: &Bytes, lists: impl IntoIterator<Item = &'a Vec<Bytes>>) -> Bytes {
-    let pack_list = |list: &Vec<_>| Vec::from_iter(list.iter().map(PackedPart::from_part));
-    append_encoding(
-        &[],
-        &(header, Vec::from_iter(lists.into_iter().map(pack_list))),
-    )
-    .into()
-}
-
-/// Checks each count before it allocates, since an empty part has two bytes and its handle has 32.
-fn decode_lists(payload: &[u8]) -> Option<(&[u8], Vec<PartList<'_>>)> {
-    let mut input = postcard::Deserializer::from_bytes(payload);
-    let header = Deserialize::deserialize(&mut input).ok()?;
-    let is_allowed = |count: &usize| *count <= crate::limits::MAX_BUNDLE_PART_COUNT;
-    let mut lists = Vec::new();
-    for _ in 0..usize::deserialize(&mut input).ok().filter(is_allowed)? {
-        let part_count = usize::deserialize(&mut input).ok().filter(is_allowed)?;
-        let parts = (0..part_count).map(|_| Deserialize::deserialize(&mut input).ok());
-        lists.push(parts.collect::<Option<_>>()?);
-    }
-    (input.finalize().ok()?.is_empty()).then_some((header, lists))
 }

@@ -5,6 +5,7 @@
 //! the bundle if it is asked to, and returns the storage receipts the way the bundle came. Receipts
 //! are signed, so a faulty forwarder can only cost time. `docs/jobs.md` describes the whole path.
 
+mod bundle_data;
 mod message;
 mod outgoing;
 mod packing;
@@ -12,9 +13,10 @@ mod route;
 mod sender;
 mod share_order;
 
+pub use self::bundle_data::BundleData;
 pub use self::message::{
-    BundleData, Message, PROBE_PADDING, RateSample, SignedRefusal, StorageOutcome, TransferId,
-    TransferRange, TransferStatus,
+    Message, PROBE_PADDING, RateSample, SignedRefusal, StorageOutcome, TransferId, TransferRange,
+    TransferStatus,
 };
 pub use self::route::{IDLE_TIMEOUT as ROUTE_LIFETIME, Strategy};
 pub use self::sender::{Output, Sender};
