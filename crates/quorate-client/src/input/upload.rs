@@ -572,8 +572,10 @@ impl<'a, E: Environment> Upload<'a, E> {
         let size_bytes = self
             .delegation
             .map_or(payload.len() as u64, |(_, size_bytes)| size_bytes);
+        let targets = (self.delegation).map(|_| self.client.roster.get_parties());
         let query = TransferRange {
             awaits_admission,
+            targets: targets.unwrap_or_default(),
             ..TransferRange::new_query(self.id.clone(), size_bytes)
         };
         (self.channel).send_request(

@@ -104,9 +104,9 @@ impl Incoming {
         !self.is_active(now) && !matches!(self.state, State::Unwritten | State::Released)
     }
 
-    /// Returns whether the transfer has targets, or a client that may name some.
+    /// Returns whether a sender has asked this party to forward the bundle.
     pub(super) fn may_forward(&self) -> bool {
-        self.has_client() || !self.requested_targets.is_empty()
+        !self.requested_targets.is_empty()
     }
 
     /// Returns since when a sender that is still present has waited for admission.
@@ -205,6 +205,11 @@ impl Incoming {
                 self.upstreams.pop_first();
             }
             self.upstreams.insert(upstream);
+        }
+        // A client that only asks for the status has stopped waiting for admission.
+        let is_query = range.data.is_empty() && !range.awaits_admission;
+        if upstream.is_client() && is_query && matches!(self.state, State::Queued(_)) {
+            (self.state, self.requested_targets) = (State::Announced, self.started_targets);
         }
         self.requested_targets = self.requested_targets | range.targets;
         if matches!(self.state, State::Unwritten | State::Released) && self.has_new_targets() {

@@ -272,7 +272,7 @@ impl Receiver {
         };
         // The sender selects another forwarder, and does not wait for the memory of this one.
         status.can_forward &=
-            status.is_admitted || range.targets.is_empty() || Some(id.bank) == self.own_bank;
+            status.is_admitted || range.targets.is_empty() || upstream.is_client();
         // A sender that is probing names the targets only after the data.
         if is_from_other_bank && added_bytes > 0 && !is_last {
             self.sample_uplink(context, id, status.rate);

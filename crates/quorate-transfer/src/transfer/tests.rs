@@ -823,3 +823,27 @@ fn two_alternating_outcomes_of_one_party_are_relayed_a_bounded_number_of_times()
     assert_eq!(relayed_count, 3);
     assert_eq!(transfer.list_outcomes(), [(PartyId(0), receipt)]);
 }
+
+#[test]
+fn a_copy_to_store_waits_neither_for_forwarded_bundles_nor_for_abandoned_ones() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    let mut send_query = |bank: u16, targets, awaits_admission| {
+        let mut query = TransferRange {
+            data: Bytes::new(),
+            targets,
+            awaits_admission,
+            ..build_range(bank.into())
+        };
+        query.id.bank = BankId(bank);
+        network.send_to_party(PartyId(5), bank.into(), query);
+        network.statuses.last().unwrap().1.is_admitted
+    };
+    let all_parties = PartySet::with_all(PARTY_COUNT);
+    assert!(send_query(20, all_parties, true));
+    assert!(!send_query(21, all_parties, true));
+    assert!(!send_query(21, PartySet::default(), false));
+    assert!(send_query(22, PartySet::default(), true));
+    network.run_for(Duration::from_secs(5));
+    assert!(!(network.statuses.iter()).any(|(index, status)| *index == 21 && status.is_admitted));
+}
