@@ -2,7 +2,7 @@
 //!
 //! The bank's own party is asked to carry the bundle: its connections are open, and it orders the
 //! uploads of all the bank's processes. If it is down, silent or stuck, the client sends the bundle itself.
-//! A bank without a party asks the first party that answers, and relies on it while that is fast.
+//! A bank without a party asks the first party that answers, and changes to another one only if that is silent or stuck.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,8 +39,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
 /// The timeout grows by the time that the uploads ahead take at this rate. The clients of a frozen
 /// party then take over one by one, and most of them not at all after a short freeze.
 const QUEUE_BYTES_PER_MILLISECOND: u64 = 1250;
-/// A bank without a party leaves a gateway that falls behind this rate, 100 Mbit/s, for all banks together.
-const GATEWAY_BYTES_PER_MILLISECOND: u64 = 12_500;
 /// The longest pause in the progress of all the bank's uploads at one party.
 const STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// Explicit shares go to all parties at once, so each party lengthens the pauses on a slow link.
@@ -119,8 +117,8 @@ pub(crate) struct Upload<'a, E: Environment> {
     is_own_party_silent: bool,
     /// Whether the first party that answers is to carry the bundle, in place of an own party.
     needs_gateway: bool,
-    /// When the client leaves that party, unless its progress extends this.
-    gateway_deadline: Option<Timestamp>,
+    /// The gateways that were silent or stalled, or could not forward.
+    failed_gateways: PartySet,
     phase: Phase,
     /// Only bytes beyond these are progress, so attempts that repeat each other end at the deadline.
     max_received_bytes: BTreeMap<PartyId, u64>,
@@ -169,7 +167,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             progressed_at: Timestamp::default(),
             is_own_party_silent: false,
             needs_gateway: false,
-            gateway_deadline: None,
+            failed_gateways: PartySet::default(),
             phase: Phase::Selecting,
             max_received_bytes: BTreeMap::new(),
             receipts: BTreeMap::new(),
@@ -401,7 +399,6 @@ impl<'a, E: Environment> Upload<'a, E> {
     fn select_gateway(&mut self, party: PartyId) {
         self.start_attempt(Some(party));
         self.needs_gateway = false;
-        self.gateway_deadline = Some(self.client.compute_fallback_deadline(SILENCE_TIMEOUT));
     }
 
     /// Starts to send through `delegate`, or else to the parties themselves. Both resume what they have.
@@ -418,7 +415,6 @@ impl<'a, E: Environment> Upload<'a, E> {
         };
         self.delegation = delegate.map(|party| (party, payloads[0].len() as u64));
         self.sender = Sender::new(strategy);
-        self.gateway_deadline = None;
         (self.sender).add_transfer(
             self.id.clone(),
             self.own_party,
@@ -462,7 +458,6 @@ impl<'a, E: Environment> Upload<'a, E> {
                 let stall_timeout =
                     compute_gateway_timeout(&self.payloads, self.client.get_quorum_size());
                 if now > gateway.silent_at
-                    || self.gateway_deadline.is_some_and(|time| now > time)
                     || now - gateway.active_at > stall_timeout
                     || !connected.contains(gateway.party)
                 {
@@ -536,6 +531,9 @@ impl<'a, E: Environment> Upload<'a, E> {
         match self.delegation {
             Some((party, _)) => {
                 tracing::debug!(%party, "the party does not carry the upload");
+                self.failed_gateways.insert(party);
+                self.needs_gateway = self.own_party.is_none()
+                    && self.failed_gateways.len() <= self.client.roster.get_parameters().threshold;
                 self.start_attempt(None)
             }
             None => self.phase = Phase::Sending(now),
@@ -616,6 +614,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             progress.record_uploaded_bytes(now);
         }
         match std::mem::replace(&mut self.phase, Phase::Selecting) {
+            Phase::Selecting if self.needs_gateway && self.failed_gateways.contains(party) => {}
             Phase::Selecting if self.needs_gateway && status.can_forward => {
                 self.select_gateway(party)
             }
@@ -628,12 +627,6 @@ impl<'a, E: Environment> Upload<'a, E> {
                 gateway.silent_at = self.client.compute_fallback_deadline(SILENCE_TIMEOUT)
                     + queue_time.min(STALL_TIMEOUT);
                 if status.activity_bytes > gateway.activity_bytes {
-                    if let Some(time) = &mut self.gateway_deadline {
-                        let added_bytes = status.activity_bytes - gateway.activity_bytes;
-                        *time = (*time
-                            + Duration::from_millis(added_bytes / GATEWAY_BYTES_PER_MILLISECOND))
-                        .min(gateway.silent_at);
-                    }
                     is_active |= gateway.activity_bytes > 0 && self.retry_count == 0;
                     (gateway.activity_bytes, gateway.active_at) = (status.activity_bytes, now);
                 }
