@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use quorate_api::bundle::BundleError;
-use quorate_api::coded_input::{BlockSum, CodedInput, CodedParty, CodedUpload};
+use quorate_api::coded_input::{CodedAccumulator, CodedInput, CodedParty, CodedUpload};
 use quorate_api::content_id::ContentId;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_math::{Field, SharingParameters};
@@ -74,20 +74,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             );
             decode_header()?.verify_upload((&roster, &party.scheme), expected, &party.keys, piece)
         };
-        let (mut sums, mut term_count) = (<[BlockSum; 3]>::default(), 0);
+        let (mut sum, mut is_negative) = (CodedAccumulator::default(), true);
         let add_input = || {
-            let terms = party.open_header(digest, &header)?;
-            let piece = party.open_piece(
-                &decode_header()?.select_piece(&party.scheme, party.keys.party),
-                &piece,
-            )?;
-            term_count += 1;
-            for (sum, term) in sums
-                .iter_mut()
-                .zip([terms.checksums, terms.mask_share, piece])
-            {
-                sum.add_term(Digest([term_count; 32]), &term);
-            }
+            is_negative = !is_negative;
+            let term = party.open_term(digest, &header, &piece)?;
+            sum.apply_term(&term, is_negative);
             Ok(())
         };
         let [upload, header, piece] =

@@ -93,7 +93,8 @@ impl CodedInput {
     ) -> Result<Self, BundleError> {
         let signed: Signed<CodedHeader> =
             match encoded.strip_prefix(&PREFIX).map(postcard::take_from_bytes) {
-                Some(Ok((signed, []))) => signed,
+                // A header has one encoding, so that its digest also verifies a decoded copy.
+                Some(Ok((signed, []))) if encode_header(&signed) == encoded => signed,
                 _ => return Err(BundleError::Malformed),
             };
         let CodedHeader { commitment, tags } = &signed.value;
@@ -113,9 +114,8 @@ impl CodedInput {
         })
     }
 
-    /// Returns the number of amounts.
-    pub fn get_row_count(&self) -> usize {
-        self.layout.row_count
+    pub(super) fn encode_header(&self) -> Bytes {
+        encode_header(&self.signed)
     }
 
     /// Verifies that `owner` has signed an input with this `binding` and `row_count`, and that `piece` and the mask

@@ -5,9 +5,12 @@
 //! | the bank's client | masks the amounts, and signs a header | [`CodedUpload::encode_rows`] |
 //! | any party, or the client | cuts the public vector into one piece per party | [`CodedInput::split_public_vector`] |
 //! | each party | verifies its piece and its mask share | [`CodedInput::verify_upload`] |
-//! | each party | adds up the inputs of a plan, and decodes its share of degree 2t | [`CodedParty`] |
+//! | each party | adds up the inputs of a plan | [`CodedAccumulator`] |
+//! | each party | derives its share of that sum from its peers' [`Fragment`]s | [`CodedParty`] |
 
+mod hashed_blocks;
 mod header;
+mod opening;
 mod party;
 mod sum;
 #[cfg(test)]
@@ -15,8 +18,8 @@ mod tests;
 mod upload;
 
 pub use header::{CodedInput, CodedPiece};
-pub use party::{CodedParty, CodedShare, Fragment, HeaderTerms};
-pub use sum::{BlockSum, HashedBlocks};
+pub use party::{CodedParty, CodedShare, Fault, Fragment};
+pub use sum::{CodedAccumulator, CodedSum, CodedTerm};
 pub use upload::CodedUpload;
 
 const FIELD: quorate_math::Field = quorate_math::Field::Prime;

@@ -1,90 +1,117 @@
-//! Sums that a party protects with a linear hash under a secret key.
-//!
-//! A client knows the checksum, so it can give any piece, mask share or sum the checksum zero. A party that omitted or
-//! zeroed that vector would then cause an undetected wrong total. The secret hash has no such inputs.
+//! One party's sum of coded inputs.
 
 use std::collections::BTreeMap;
 
 use quorate_circuit::machine::Buffer;
-use quorate_math::LinearHash;
+use quorate_math::BlockLayout;
 use quorate_types::ids::Digest;
 
-use super::{ELEMENT_BYTES, FIELD};
+use super::FIELD;
+use super::hashed_blocks::HashedBlocks;
 
-/// Blocks, with the secret hash that each should have. Every linear map is applied to both.
-#[derive(Clone, Debug, Default)]
-pub struct HashedBlocks {
-    pub(super) data: Buffer,
-    pub(super) hashes: Buffer,
+/// The indices of a party's vectors of one input or of one sum. The checksums are those among the header's tags.
+pub(super) const CHECKSUMS: usize = 0;
+pub(super) const MASK_SHARE: usize = 1;
+pub(super) const PIECE: usize = 2;
+
+/// What one input adds to a party's sum.
+#[derive(Debug)]
+pub struct CodedTerm {
+    /// The digest of its header.
+    pub header: Digest,
+    /// Only inputs with equal layouts are added.
+    pub layout: BlockLayout,
+    /// `None` if the party's seeds contradict the header.
+    pub(super) vectors: Option<[HashedBlocks; 3]>,
 }
 
-impl HashedBlocks {
-    /// Hashes `data`. The caller verifies it *afterwards*, so that no fault falls between the two.
-    pub(super) fn new(hash: &LinearHash, data: Buffer, block_count: usize) -> Self {
-        let hashes = hash_blocks(hash, &data, block_count);
-        Self { data, hashes }
-    }
-
-    /// Returns whether the blocks have their hashes.
-    pub(super) fn is_intact(&self, hash: &LinearHash) -> bool {
-        *hash_blocks(hash, &self.data, self.hashes.len() / ELEMENT_BYTES) == *self.hashes
-    }
-}
-
-fn hash_blocks(hash: &LinearHash, data: &[u8], block_count: usize) -> Buffer {
-    let blocks = data.chunks(data.len().div_ceil(block_count.max(1)).max(1));
-    Buffer::from(Vec::from_iter(blocks.flat_map(|block| {
-        let mut hash = hash.clone();
-        hash.absorb_vector(0, 0, block);
-        hash.compute_hash()
-    })))
-}
-
-/// The sum of one vector of each input. The order of the terms does not affect it.
+/// A running sum. The order of its terms does not affect it.
 #[derive(Default)]
-pub struct BlockSum {
-    data: Buffer,
-    /// The secret hashes of each term, by the digest of its header.
-    term_hashes: BTreeMap<Digest, Buffer>,
+pub struct CodedAccumulator {
+    layout: Option<BlockLayout>,
+    vectors: [Buffer; 3],
+    /// By header, the secret hashes of the vectors of each term that has any.
+    term_hashes: BTreeMap<Digest, Option<[Buffer; 3]>>,
 }
 
-impl BlockSum {
-    /// Returns whether the input with `header` is a term.
-    pub fn contains(&self, header: Digest) -> bool {
-        self.term_hashes.contains_key(&header)
+/// A party's sum of a fixed set of inputs.
+#[derive(Debug)]
+pub struct CodedSum {
+    /// See [`Self::compute_id`].
+    pub id: Digest,
+    /// The layout of each input.
+    pub layout: BlockLayout,
+    /// The inputs whose seeds for this party contradict their headers. With any, the party has no vectors.
+    pub invalid_headers: Vec<Digest>,
+    pub(super) vectors: Option<[HashedBlocks; 3]>,
+}
+
+impl CodedSum {
+    /// Returns the name of the sum of the inputs with these `headers`, in ascending order.
+    pub fn compute_id(headers: impl IntoIterator<Item = Digest>) -> Digest {
+        Digest::from_value("quorate v6 coded sum", &Vec::from_iter(headers))
+    }
+}
+
+impl CodedAccumulator {
+    /// Adds or subtracts `term`, unless it is in the sum already or not in it, respectively.
+    ///
+    /// Panics if `term` has another layout than the earlier ones.
+    pub fn apply_term(&mut self, term: &CodedTerm, is_negative: bool) {
+        assert_eq!(
+            *self.layout.get_or_insert(term.layout),
+            term.layout,
+            "layout"
+        );
+        if self.term_hashes.contains_key(&term.header) != is_negative {
+            return;
+        }
+        let sign = if is_negative {
+            FIELD.negate_element(1)
+        } else {
+            1
+        };
+        for (sum, vector) in self.vectors.iter_mut().zip(term.vectors.iter().flatten()) {
+            if sum.is_empty() {
+                *sum = Buffer::new(vector.data.len());
+            }
+            FIELD.add_scaled(sum, sign, &vector.data);
+        }
+        let hashes = (term.vectors.as_ref())
+            .map(|vectors| vectors.each_ref().map(|vector| vector.hashes.clone()));
+        match is_negative {
+            true => self.term_hashes.remove(&term.header),
+            false => self.term_hashes.insert(term.header, hashes),
+        };
     }
 
-    /// Adds `term`, unless the input with `header` is in the sum or has another size than the other terms.
-    pub fn add_term(&mut self, header: Digest, term: &HashedBlocks) {
-        if self.term_hashes.is_empty() {
-            self.data = Buffer::new(term.data.len());
-        }
-        if !self.contains(header) && term.data.len() == self.data.len() {
-            FIELD.add_vector(&mut self.data, &term.data);
-            self.term_hashes.insert(header, term.hashes.clone());
-        }
-    }
-
-    /// Reverts [`Self::add_term`].
-    pub fn subtract_term(&mut self, header: Digest, term: &HashedBlocks) {
-        if term.data.len() == self.data.len() && self.term_hashes.remove(&header).is_some() {
-            FIELD.subtract_vector(&mut self.data, &term.data);
-        }
-    }
-
-    /// Returns a copy of the sum, with the hashes that the inputs with `headers` add up to. It is intact only if
-    /// exactly those are its terms.
-    pub fn copy_total(&self, headers: impl IntoIterator<Item = Digest>) -> Option<HashedBlocks> {
-        let mut term_hashes = headers
-            .into_iter()
-            .map(|header| self.term_hashes.get(&header));
-        let mut hashes = term_hashes.next()??.clone();
-        for term in term_hashes {
-            FIELD.add_vector(&mut hashes, term?);
-        }
-        Some(HashedBlocks {
-            data: self.data.clone(),
-            hashes,
+    /// Returns a copy of the sum, if it has a term. The copy matches its secret hashes only if it is the sum of
+    /// exactly the inputs that its ID names.
+    pub fn copy_sum(&self) -> Option<CodedSum> {
+        self.term_hashes.first_key_value()?;
+        let invalid_terms = self
+            .term_hashes
+            .iter()
+            .filter(|(_, hashes)| hashes.is_none());
+        let invalid_headers = Vec::from_iter(invalid_terms.map(|(&header, _)| header));
+        let copy_vector = |index: usize| {
+            let mut terms = self
+                .term_hashes
+                .values()
+                .flatten()
+                .map(|hashes| &hashes[index]);
+            let mut hashes = terms.next().cloned().unwrap_or_default();
+            terms.for_each(|term| FIELD.add_vector(&mut hashes, term));
+            let data = self.vectors[index].clone();
+            HashedBlocks { data, hashes }
+        };
+        Some(CodedSum {
+            id: CodedSum::compute_id(self.term_hashes.keys().copied()),
+            layout: self.layout?,
+            vectors: invalid_headers
+                .is_empty()
+                .then(|| std::array::from_fn(copy_vector)),
+            invalid_headers,
         })
     }
 }

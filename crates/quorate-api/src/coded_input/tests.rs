@@ -1,14 +1,19 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_math::{BlockLayout, CodedScheme, SharingParameters, TagHashes};
+use quorate_math::{
+    BlockLayout, CodedScheme, PrssDealer, PrssKeys, ShareIndex, SharingParameters, TagHashes,
+    compute_lagrange_coefficients, reconstruct_checked,
+};
 use quorate_types::identity::Identity;
-use quorate_types::ids::{Digest, MemberId, PartyId};
+use quorate_types::ids::{Digest, MemberId, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::sum::{MASK_SHARE, PIECE};
 use super::upload::Draft;
 use super::*;
 use crate::bundle::BundleError;
@@ -18,6 +23,8 @@ use crate::pairwise_keys::PairwiseKeys;
 const ROW_COUNT: usize = 200;
 const BINDING: Digest = Digest([1; 32]);
 const OWNER: MemberId = MemberId(0);
+
+type Fragments = BTreeMap<PartyId, Fragment>;
 
 struct Cluster {
     roster: Roster,
@@ -32,12 +39,6 @@ struct Input {
     header: Bytes,
     decoded: CodedInput,
     pieces: Vec<Bytes>,
-}
-
-/// One party's sums.
-struct Sums {
-    headers: HeaderTerms,
-    pieces: HashedBlocks,
 }
 
 impl Cluster {
@@ -112,84 +113,142 @@ impl Cluster {
         )
     }
 
-    fn open_terms(&self, party: usize, input: &Input) -> [HashedBlocks; 3] {
-        let terms = self.parties[party]
-            .open_header(Digest::from_bytes(&input.header), &input.header)
-            .unwrap();
-        let expected = input
-            .decoded
-            .select_piece(&self.scheme, PartyId(party as u8));
-        let piece = self.parties[party]
-            .open_piece(&expected, &input.pieces[party])
-            .unwrap();
-        [terms.checksums, terms.mask_share, piece]
+    fn open_term(&self, party: usize, input: &Input) -> Result<CodedTerm, BundleError> {
+        self.parties[party].open_term(
+            Digest::from_bytes(&input.header),
+            &input.header,
+            &input.pieces[party],
+        )
     }
 
     /// Adds up `plan`, after adding and subtracting `replaced`.
-    fn sum_inputs(&self, party: usize, plan: &[Input], replaced: &[Input]) -> Sums {
-        let mut sums: [BlockSum; 3] = Default::default();
-        for input in replaced.iter().chain(plan) {
-            (sums.iter_mut().zip(self.open_terms(party, input)))
-                .for_each(|(sum, term)| sum.add_term(Digest::from_bytes(&input.header), &term));
-        }
-        for input in replaced {
-            (sums.iter_mut().zip(self.open_terms(party, input))).for_each(|(sum, term)| {
-                sum.subtract_term(Digest::from_bytes(&input.header), &term)
-            });
-        }
-        let headers = || plan.iter().map(|input| Digest::from_bytes(&input.header));
-        let [checksums, mask_share, pieces] = sums.map(|sum| sum.copy_total(headers()).unwrap());
-        Sums {
-            headers: HeaderTerms {
-                checksums,
-                mask_share,
-            },
-            pieces,
-        }
+    fn sum_inputs(&self, party: usize, plan: &[Input], replaced: &[Input]) -> CodedSum {
+        let mut sum = CodedAccumulator::default();
+        let terms = (replaced.iter().chain(plan).map(|input| (input, false)))
+            .chain(replaced.iter().map(|input| (input, true)));
+        terms.for_each(|(input, is_negative)| {
+            sum.apply_term(&self.open_term(party, input).unwrap(), is_negative)
+        });
+        sum.copy_sum().unwrap()
     }
 
-    /// Returns the share of `receiver`, from the pieces of `holders`, unless any check fails.
-    fn decode_share(
+    fn sum_at_all_parties(&self, plan: &[Input], replaced: &[Input]) -> Vec<CodedSum> {
+        Vec::from_iter((0..self.parties.len()).map(|party| self.sum_inputs(party, plan, replaced)))
+    }
+
+    /// Returns the fragments of `range` that `holders` have for `receiver`.
+    fn collect_fragments(
         &self,
-        sums: &[Sums],
+        sums: &[CodedSum],
+        range: usize,
         receiver: usize,
         holders: &[usize],
-    ) -> Option<CodedShare> {
-        let (party, headers) = (&self.parties[receiver], &sums[receiver].headers);
-        let mut fragments = Vec::new();
-        for &holder in &holders[..party.count_needed_fragments()] {
-            let index = self
-                .scheme
-                .locate_fragment(party.keys.party.to_share_index())?;
-            let fragment = &self.parties[holder].cut_fragments(&sums[holder].pieces)?[index];
-            let sender = PartyId(holder as u8);
-            fragments.push((
-                sender,
-                party.open_fragment((self.layout, &headers.checksums), sender, fragment)?,
-            ));
+    ) -> Result<Fragments, Fault> {
+        let holders = holders[..self.parties[receiver].count_needed_fragments()].iter();
+        Result::from_iter(holders.map(|&holder| {
+            let mut fragments = self.parties[holder].cut_fragments(&sums[holder], range)?;
+            Ok((
+                PartyId(holder as u8),
+                fragments.swap_remove(receiver).unwrap(),
+            ))
+        }))
+    }
+
+    /// Returns the rows that the shares of degree 2t of `quorum` open to.
+    fn open_total(
+        &self,
+        sums: &[CodedSum],
+        quorum: &[usize],
+        holders: &[usize],
+    ) -> Result<Vec<u8>, Fault> {
+        let mut total = Vec::new();
+        for range in 0..self.layout.count_ranges() {
+            let shares: Vec<_> = Result::from_iter(quorum.iter().map(|&party| {
+                let fragments = self.collect_fragments(sums, range, party, holders)?;
+                let share = self.parties[party].decode_share(&sums[party], range, &fragments)?;
+                Ok((
+                    ShareIndex(party),
+                    self.parties[party].copy_blocks(&share).unwrap(),
+                ))
+            }))?;
+            let (shares, layout) = (
+                Vec::from_iter(shares.iter().map(|(party, blocks)| (*party, &blocks[..]))),
+                self.layout.select_range(range),
+            );
+            let (mut blocks, mut rows) = (
+                vec![0; layout.block_count * layout.get_block_bytes()],
+                vec![0; layout.row_count * ELEMENT_BYTES],
+            );
+            self.scheme
+                .write_opened_blocks(&shares, &mut blocks)
+                .unwrap();
+            layout.write_rows(&blocks, &mut rows);
+            total.extend(rows);
         }
-        let fragments = Vec::from_iter(fragments.iter().map(|(sender, block)| (*sender, block)));
-        party.decode_share((self.layout, headers), &fragments)
+        Ok(total)
     }
 
-    fn open_total(&self, sums: &[Sums], quorum: &[usize], holders: &[usize]) -> Option<Vec<u8>> {
-        let shares: Vec<_> = Option::from_iter(quorum.iter().map(|&party| {
-            let blocks =
-                self.parties[party].copy_blocks(&self.decode_share(sums, party, holders)?)?;
-            Some((PartyId(party as u8).to_share_index(), blocks))
-        }))?;
-        let shares = Vec::from_iter(shares.iter().map(|(party, blocks)| (*party, &blocks[..])));
-        let mut blocks = vec![0; self.layout.block_count * self.layout.get_block_bytes()];
-        self.scheme
-            .write_opened_blocks(&shares, &mut blocks)
-            .unwrap();
-        let mut rows = vec![0; self.layout.row_count * ELEMENT_BYTES];
-        self.layout.write_rows(&blocks, &mut rows);
-        Some(rows)
+    /// Returns each party's keys for the opening of `sum`.
+    fn derive_opening_keys(&self, sum: &CodedSum) -> Vec<PrssKeys> {
+        let dealer = PrssDealer::generate_seeds(
+            self.scheme.get_parameters(),
+            &mut ChaCha8Rng::seed_from_u64(1),
+        )
+        .unwrap();
+        Vec::from_iter((0..self.parties.len()).map(|party| {
+            sum.derive_opening(&dealer.build_party_keys(party).unwrap())
+                .1
+        }))
     }
 
-    fn sum_at_all_parties(&self, plan: &[Input], replaced: &[Input]) -> Vec<Sums> {
-        Vec::from_iter((0..self.parties.len()).map(|party| self.sum_inputs(party, plan, replaced)))
+    /// Returns the shares of each party's symbol of `range` that `senders` compute.
+    fn collect_symbols(
+        &self,
+        (sums, keys): (&[CodedSum], &[PrssKeys]),
+        range: usize,
+        senders: &[usize],
+    ) -> Result<Vec<Fragments>, Fault> {
+        let mut shares = vec![Fragments::new(); self.parties.len()];
+        for &sender in senders {
+            let symbols =
+                self.parties[sender].compute_symbols((&sums[sender], &keys[sender]), range)?;
+            shares
+                .iter_mut()
+                .zip(symbols)
+                .for_each(|(shares, symbol)| _ = shares.insert(PartyId(sender as u8), symbol));
+        }
+        Ok(shares)
+    }
+
+    /// Opens the masked sum with `quorum`, and returns the rows that all parties' shares of degree t open to.
+    fn reduce_total(
+        &self,
+        sums: &[CodedSum],
+        quorum: &[usize],
+        holders: &[usize],
+    ) -> Result<Vec<u8>, Fault> {
+        let (keys, mut total) = (self.derive_opening_keys(&sums[0]), Vec::new());
+        for range in 0..self.layout.count_ranges() {
+            let symbols = self.collect_symbols((sums, &keys), range, quorum)?;
+            let pieces = Result::from_iter(holders[..self.scheme.get_dimension()].iter().map(
+                |&holder| {
+                    Ok((
+                        PartyId(holder as u8),
+                        self.parties[holder].open_symbol(&sums[holder], range, &symbols[holder])?,
+                    ))
+                },
+            ))?;
+            let shares: Vec<_> = Result::from_iter(
+                (self.parties.iter().zip(&keys))
+                    .map(|(party, keys)| party.unmask_rows((self.layout, keys), range, &pieces)),
+            )?;
+            let threshold = self.scheme.get_parameters().threshold;
+            total.extend(
+                reconstruct_checked(FIELD, threshold, &quorate_math::index_shares(&shares))
+                    .unwrap(),
+            );
+        }
+        Ok(total)
     }
 
     /// Returns a bare quorum in random order.
@@ -244,7 +303,12 @@ fn any_quorum_gets_the_total_after_a_replacement() {
         for _ in 0..3 {
             let (quorum, holders) = (cluster.draw_quorum(), cluster.draw_quorum());
             assert!(
-                cluster.open_total(&sums, &quorum, &holders) == Some(total.clone()),
+                cluster.open_total(&sums, &quorum, &holders) == Ok(total.clone()),
+                "{party_count} parties"
+            );
+            assert!(
+                party_count > 13
+                    || cluster.reduce_total(&sums, &quorum, &holders) == Ok(total.clone()),
                 "{party_count} parties"
             );
         }
@@ -338,7 +402,7 @@ fn no_changed_or_truncated_header_is_accepted() {
         }
         assert!(
             cluster.parties[0]
-                .open_header(Digest::from_bytes(&header), &changed)
+                .open_term(Digest::from_bytes(&header), &changed, &input.pieces[0])
                 .is_err()
         );
     }
@@ -355,30 +419,27 @@ fn a_signed_piece_outside_the_codeword_is_refused_and_repairs_no_other() {
         let mut input = cluster.sign_draft(draft);
         input.pieces[victim] = wrong_piece.into();
         assert_eq!(cluster.list_refusing_parties(&input), [victim]);
-        let expected = input
-            .decoded
-            .select_piece(&cluster.scheme, PartyId(victim as u8));
-        assert!(
-            cluster.parties[victim]
-                .open_piece(&expected, &input.pieces[victim])
-                .is_err()
+        assert_eq!(
+            cluster.open_term(victim, &input).err(),
+            Some(BundleError::WrongParts)
         );
 
         let dimension = cluster.scheme.get_dimension();
         for (first_source, is_valid) in
             [(victim - dimension, true), (victim + 1 - dimension, false)]
         {
-            let sources = Vec::from_iter((first_source..party_count).map(|party| {
-                (
-                    PartyId(party as u8).to_share_index(),
-                    &input.pieces[party][..],
-                )
-            }));
+            let sources = first_source..first_source + dimension;
+            let weights = compute_lagrange_coefficients(
+                FIELD,
+                &Vec::from_iter(sources.clone().map(ShareIndex)),
+                1,
+            );
             let mut rebuilt = vec![0; input.pieces[0].len()];
-            cluster
-                .scheme
-                .write_piece(PartyId(0).to_share_index(), &sources, &mut rebuilt)
-                .unwrap();
+            FIELD.write_combination(
+                &mut rebuilt,
+                &weights,
+                &Vec::from_iter(sources.map(|party| &input.pieces[party][..])),
+            );
             assert_eq!(
                 input
                     .decoded
@@ -406,9 +467,15 @@ fn a_mask_share_that_contradicts_the_tags_is_refused_although_its_checksum_match
         .collect();
     let input = cluster.sign_draft(draft);
     assert_eq!(cluster.list_refusing_parties(&input), [victim]);
-    let terms =
-        cluster.parties[victim].open_header(Digest::from_bytes(&input.header), &input.header);
-    assert_eq!(terms.err(), Some(BundleError::InvalidProof));
+    let header = Digest::from_bytes(&input.header);
+    let sum = cluster.sum_inputs(victim, &[input], &[]);
+    assert_eq!(sum.invalid_headers, [header]);
+    assert_eq!(
+        cluster.parties[victim]
+            .decode_share(&sum, 0, &Fragments::new())
+            .err(),
+        Some(Fault::OwnSum)
+    );
 }
 
 #[test]
@@ -423,18 +490,11 @@ fn every_party_with_a_wrong_seed_refuses_and_all_others_lie_on_one_polynomial() 
         assert_ne!(refusing_parties, [0; 0]);
         let others = Vec::from_iter((0..11).filter(|party| !refusing_parties.contains(party)));
         if others.len() >= 7 {
-            let sums = Vec::from_iter((0..11).map(|party| {
-                cluster.sum_inputs(
-                    if others.contains(&party) {
-                        party
-                    } else {
-                        others[0]
-                    },
-                    &plan,
-                    &[],
-                )
-            }));
-            assert!(cluster.open_total(&sums, &others, &others) == Some(rows));
+            // The refusing parties get shares too.
+            assert!(
+                cluster.reduce_total(&cluster.sum_at_all_parties(&plan, &[]), &others, &others)
+                    == Ok(rows)
+            );
             opened_count += 1;
         }
     }
@@ -447,20 +507,21 @@ fn every_corrupted_sum_of_a_bare_quorum_is_detected() {
         let mut cluster = Cluster::new(party_count, ROW_COUNT);
         let ((plan, _), (replaced, _)) = (cluster.draw_plan(3), cluster.draw_plan(1));
         let mut sums = cluster.sum_at_all_parties(&plan, &[]);
-        for trial in 0..100 {
-            let (quorum, kind) = (cluster.draw_quorum(), 1 + trial % 2);
-            let [first, old] = [&plan[0], &replaced[0]]
-                .map(|input| cluster.open_terms(quorum[0], input)[kind].data.clone());
-            let Sums { headers, pieces } = &mut sums[quorum[0]];
-            let sum = if kind == 1 {
-                &mut headers.mask_share.data
-            } else {
-                &mut pieces.data
-            };
-            let intact = sum.clone();
+        for trial in 0..60 {
+            let (quorum, index) = (cluster.draw_quorum(), trial % 3);
+            let [first, old] = [&plan[0], &replaced[0]].map(|input| {
+                cluster
+                    .open_term(quorum[0], input)
+                    .unwrap()
+                    .vectors
+                    .unwrap()[index]
+                    .data
+                    .clone()
+            });
+            let sum = &mut sums[quorum[0]].vectors.as_mut().unwrap()[index].data;
             match trial % 5 {
                 0 => {
-                    sum[8 * cluster.random.random_range(0..intact.len() / 8)] ^=
+                    sum[8 * cluster.random.random_range(0..first.len() / 8)] ^=
                         1 << cluster.random.random_range(0..8)
                 }
                 1 => sum.fill(0),
@@ -470,7 +531,12 @@ fn every_corrupted_sum_of_a_bare_quorum_is_detected() {
             }
             assert_eq!(
                 cluster.open_total(&sums, &quorum, &quorum),
-                None,
+                Err(Fault::OwnSum),
+                "trial {trial}"
+            );
+            assert!(
+                party_count > 13
+                    || cluster.reduce_total(&sums, &quorum, &quorum) == Err(Fault::OwnSum),
                 "trial {trial}"
             );
             sums[quorum[0]] = cluster.sum_inputs(quorum[0], &plan, &[]);
@@ -479,18 +545,18 @@ fn every_corrupted_sum_of_a_bare_quorum_is_detected() {
 }
 
 #[test]
-fn a_sum_is_intact_only_for_exactly_its_terms() {
+fn a_sum_names_its_terms_and_counts_each_once() {
     let mut cluster = Cluster::new(11, ROW_COUNT);
-    let (plan, mut sum) = (cluster.draw_plan(3).0, BlockSum::default());
-    let headers = Vec::from_iter(plan.iter().map(|input| Digest::from_bytes(&input.header)));
-    for index in [0, 1, 1] {
-        sum.add_term(headers[index], &cluster.open_terms(0, &plan[index])[2]);
+    let (plan, mut sum) = (cluster.draw_plan(3).0, CodedAccumulator::default());
+    for (index, is_negative) in [(1, false), (2, true), (0, false), (1, false)] {
+        sum.apply_term(&cluster.open_term(0, &plan[index]).unwrap(), is_negative);
     }
-    let is_intact = |count: usize| {
-        (sum.copy_total(headers[..count].to_vec()))
-            .is_some_and(|total| cluster.parties[0].cut_fragments(&total).is_some())
-    };
-    assert_eq!([1, 2, 3].map(is_intact), [false, true, false]);
+    let sum = sum.copy_sum().unwrap();
+    assert!(cluster.parties[0].cut_fragments(&sum, 0).is_ok());
+    assert_eq!(
+        [1, 2, 3].map(|count| cluster.sum_inputs(5, &plan[..count], &[]).id == sum.id),
+        [false, true, false]
+    );
 }
 
 /// The last client gives the sum of party 0's pieces the checksum zero, so the signed tags accept zeros in its place.
@@ -499,8 +565,9 @@ fn a_zeroed_sum_with_a_cancelled_checksum_is_detected_at_every_step() {
     let mut cluster = Cluster::new(11, ROW_COUNT);
     let (mut plan, mut draft) = (cluster.draw_plan(2).0, cluster.draw_draft().0);
     let hashes = TagHashes::with_checksum(cluster.layout);
+    let copy_pieces = |sum: &CodedSum| sum.vectors.as_ref().unwrap()[PIECE].data.clone();
     let checksum = FIELD.read_element(
-        &hashes.compute_tags(&cluster.sum_inputs(0, &plan, &[]).pieces.data),
+        &hashes.compute_tags(&copy_pieces(&cluster.sum_inputs(0, &plan, &[]))),
         0,
     );
     cluster.set_checksum(&mut draft.public, FIELD.negate_element(checksum));
@@ -512,62 +579,139 @@ fn a_zeroed_sum_with_a_cancelled_checksum_is_detected_at_every_step() {
     plan.push(cluster.sign_draft(draft));
     assert_eq!(cluster.list_refusing_parties(&plan[2]), [0; 0]);
     let mut sums = cluster.sum_at_all_parties(&plan, &[]);
-    assert!(hashes.has_tags(&sums[0].pieces.data, &[0; 8]));
+    let pieces = copy_pieces(&sums[0]);
+    assert!(hashes.has_tags(&pieces, &[0; 8]));
 
-    let (receiver, headers) = (&cluster.parties[5], &sums[5].headers);
-    let open_fragment = |sender: usize, fragment: &Fragment| {
-        receiver.open_fragment(
-            (cluster.layout, &headers.checksums),
-            PartyId(sender as u8),
-            fragment,
-        )
-    };
-    let mut fragments = [0, 1, 2].map(|sender| {
-        cluster.parties[sender]
-            .cut_fragments(&sums[sender].pieces)
-            .unwrap()
-            .remove(0)
-    });
-    let mut blocks = [0, 1, 2].map(|sender| open_fragment(sender, &fragments[sender]).unwrap());
-    let decode_share = |blocks: &[HashedBlocks; 3]| {
-        receiver.decode_share(
-            (cluster.layout, headers),
-            &[0, 1, 2].map(|sender| (PartyId(sender), &blocks[usize::from(sender)])),
-        )
-    };
-    let mut share = decode_share(&blocks).unwrap();
-
-    FIELD.subtract_vector(
-        &mut share.blocks.data[..blocks[0].data.len()],
-        &blocks[0].data,
-    );
+    let (receiver, quorum) = (&cluster.parties[5], [0, 1, 2, 3, 4, 5, 6]);
+    let mut fragments = cluster.collect_fragments(&sums, 0, 5, &quorum).unwrap();
+    let mut share = receiver.decode_share(&sums[5], 0, &fragments).unwrap();
+    FIELD.subtract_vector(&mut share.blocks.data[..pieces.len()], &pieces);
     assert!(receiver.copy_blocks(&share).is_none(), "after the decoding");
-    blocks[0].data.fill(0);
-    assert!(decode_share(&blocks).is_none(), "at the receiver");
-    fragments[0].data = vec![0; blocks[0].data.len()].into();
-    assert!(open_fragment(0, &fragments[0]).is_none(), "in transit");
-    sums[0].pieces.data.fill(0);
-    assert!(
-        cluster.parties[0].cut_fragments(&sums[0].pieces).is_none(),
+    fragments.get_mut(&PartyId(0)).unwrap().data = vec![0; pieces.len()].into();
+    let fault = Fault::Senders(PartySet::with_all(1));
+    assert_eq!(
+        receiver.decode_share(&sums[5], 0, &fragments).err(),
+        Some(fault),
+        "in transit"
+    );
+    sums[0].vectors.as_mut().unwrap()[PIECE].data.fill(0);
+    assert_eq!(
+        cluster.open_total(&sums, &quorum, &quorum),
+        Err(Fault::OwnSum),
         "at the sender"
+    );
+    assert_eq!(
+        cluster.reduce_total(&sums, &quorum, &quorum),
+        Err(Fault::OwnSum),
+        "before the mask"
     );
 }
 
 #[test]
-fn a_fragment_of_other_inputs_or_of_another_sender_is_refused() {
+fn a_fragment_of_other_inputs_or_of_another_sender_is_replaced() {
     let mut cluster = Cluster::new(11, ROW_COUNT);
     let plan = cluster.draw_plan(2).0;
-    let checksums = cluster.sum_inputs(5, &plan, &[]).headers.checksums;
-    for (sender, input_count, is_accepted) in [(0, 2, true), (0, 1, false), (1, 2, false)] {
-        let fragments = cluster.parties[sender]
-            .cut_fragments(&cluster.sum_inputs(sender, &plan[..input_count], &[]).pieces);
-        let block = cluster.parties[5].open_fragment(
-            (cluster.layout, &checksums),
-            PartyId(0),
-            &fragments.unwrap()[0],
+    let sums = cluster.sum_at_all_parties(&plan, &[]);
+    for (sender, input_count) in [(0, 1), (1, 2)] {
+        let mut fragments = cluster.collect_fragments(&sums, 0, 5, &[0, 2, 3]).unwrap();
+        let wrong = cluster.parties[sender]
+            .cut_fragments(&cluster.sum_inputs(sender, &plan[..input_count], &[]), 0);
+        fragments.insert(PartyId(0), wrong.unwrap().swap_remove(5).unwrap());
+        let fault = Fault::Senders(PartySet::with_all(1));
+        assert_eq!(
+            cluster.parties[5]
+                .decode_share(&sums[5], 0, &fragments)
+                .err(),
+            Some(fault)
         );
-        assert_eq!(block.is_some(), is_accepted);
+        fragments.extend(cluster.collect_fragments(&sums, 0, 5, &[2, 3, 4]).unwrap());
+        assert!(
+            cluster.parties[5]
+                .decode_share(&sums[5], 0, &fragments)
+                .is_ok()
+        );
     }
+}
+
+#[test]
+fn a_symbol_opens_without_up_to_t_senders_that_have_other_keys_or_sums() {
+    let mut cluster = Cluster::new(11, ROW_COUNT);
+    let plan = cluster.draw_plan(2).0;
+    let (mut sums, parties) = (
+        cluster.sum_at_all_parties(&plan, &[]),
+        Vec::from_iter(0..11),
+    );
+    let mut keys = cluster.derive_opening_keys(&sums[0]);
+    let open_symbol = |sums: &[CodedSum], keys: &[PrssKeys], sender_count: usize| {
+        let shares = cluster
+            .collect_symbols((sums, keys), 0, &parties[..sender_count])
+            .unwrap();
+        cluster.parties[10]
+            .open_symbol(&sums[10], 0, &shares[10])
+            .map(|piece| piece.data)
+    };
+    let expected = open_symbol(&sums, &keys, 7).unwrap();
+    keys[0] = keys[0].derive_keys(b"other");
+    keys[4] = keys[4].derive_keys(b"other");
+    sums[6] = cluster.sum_inputs(6, &plan[..1], &[]);
+    assert_eq!(
+        open_symbol(&sums, &keys, 9),
+        Err(Fault::Senders(PartySet::with_all(9)))
+    );
+    assert_eq!(open_symbol(&sums, &keys, 10), Ok(expected));
+}
+
+/// The review's attack: two tentative plans differ in one late bank.
+#[test]
+fn the_openings_of_two_sums_or_ranges_have_independent_masks() {
+    let mut cluster = Cluster::new(11, 2 * BlockLayout::RANGE_ROW_COUNT);
+    let (plan, quorum) = (cluster.draw_plan(2).0, Vec::from_iter(0..7));
+    let masks = [(1, 0), (2, 0), (2, 1)].map(|(input_count, range)| {
+        let sums = cluster.sum_at_all_parties(&plan[..input_count], &[]);
+        let keys = cluster.derive_opening_keys(&sums[0]);
+        let symbols = cluster
+            .collect_symbols((&sums, &keys), range, &quorum)
+            .unwrap();
+        // Piece 0 starts with the first row of the range.
+        let piece = cluster.parties[0]
+            .open_symbol(&sums[0], range, &symbols[0])
+            .unwrap();
+        let total = cluster.open_total(&sums, &quorum, &quorum).unwrap();
+        FIELD.subtract_elements(
+            FIELD.read_element(&total, range * BlockLayout::RANGE_ROW_COUNT),
+            FIELD.read_element(&piece.data, 0),
+        )
+    });
+    assert!(
+        !masks.contains(&0) && masks[0] != masks[1] && masks[1] != masks[2],
+        "{masks:?}"
+    );
+}
+
+/// Without the sharing of zero, the shares of a symbol would differ from the mask shares by a polynomial of degree t.
+#[test]
+fn the_shares_of_a_symbol_hide_the_mask_shares_with_degree_2t() {
+    let mut cluster = Cluster::new(11, ROW_COUNT);
+    let plan = cluster.draw_plan(1).0;
+    let sums = cluster.sum_at_all_parties(&plan, &[]);
+    let symbols = cluster
+        .collect_symbols(
+            (&sums, &cluster.derive_opening_keys(&sums[0])),
+            0,
+            &Vec::from_iter(0..11),
+        )
+        .unwrap();
+    let masks = Vec::from_iter(symbols[0].values().zip(&sums).map(|(share, sum)| {
+        let mut mask = share.data.to_vec();
+        FIELD.subtract_vector(
+            &mut mask,
+            &sum.vectors.as_ref().unwrap()[MASK_SHARE].data[..share.data.len()],
+        );
+        mask
+    }));
+    let has_degree =
+        |degree| reconstruct_checked(FIELD, degree, &quorate_math::index_shares(&masks)).is_ok();
+    assert_eq!([5, 6].map(has_degree), [false, true]);
 }
 
 /// With rows of zeros, the tags of the input's own blocks are its pads.

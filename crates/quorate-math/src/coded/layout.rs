@@ -31,7 +31,19 @@ impl BlockLayout {
 
     /// Returns the size of one block.
     pub fn get_block_bytes(self) -> usize {
-        self.locate_segment(self.count_ranges() - 1).end + PAD_BYTES
+        self.locate_range(self.count_ranges() - 1).end
+    }
+
+    /// Returns the layout of the range with `index`, as an input of its own.
+    pub fn select_range(self, index: usize) -> Self {
+        let row_count = self.get_rows(index).len();
+        Self { row_count, ..self }
+    }
+
+    /// Returns the bytes of a block that belong to the range with `index`, which are a block of that range.
+    pub fn locate_range(self, index: usize) -> Range<usize> {
+        let segment = self.locate_segment(index);
+        segment.start..segment.end + PAD_BYTES
     }
 
     /// Overwrites `blocks` with `rows` and with uniform pads.

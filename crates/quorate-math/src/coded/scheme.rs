@@ -173,6 +173,11 @@ impl CodedScheme {
         self.encode_piece(self.split_tags(tags).0, party)
     }
 
+    /// Returns [`Self::derive_piece_tags`] of each party.
+    pub fn derive_all_piece_tags<'a>(&self, tags: &'a [u8]) -> Vec<Cow<'a, [u8]>> {
+        self.encode_pieces(self.split_tags(tags).0)
+    }
+
     /// Returns the tags of the share of `party`, from the `tags` of a header.
     pub fn derive_share_tags(&self, tags: &[u8], party: ShareIndex) -> Vec<u8> {
         self.interpolate_tags(tags, [FIELD.get_evaluation_point(party)])
@@ -202,17 +207,6 @@ impl CodedScheme {
     pub fn encode_piece(&self, public: &[u8], ShareIndex(party): ShareIndex) -> Vec<u8> {
         let code = self.align_code(public.len() / self.count_public_blocks());
         code.encode_symbol(public, party).into_owned()
-    }
-
-    /// Overwrites `output` with the piece of `party`, from d other `pieces`.
-    pub fn write_piece(
-        &self,
-        party: ShareIndex,
-        pieces: &[(ShareIndex, &[u8])],
-        output: &mut [u8],
-    ) -> Result<(), SharingError> {
-        let targets = [FIELD.get_evaluation_point(party)];
-        write_values(self.get_dimension(), pieces, targets, output)
     }
 
     /// Returns the index of the *fragment* for `receiver`: the block of every piece from which it decodes its public

@@ -251,9 +251,6 @@ fn any_quorum_opens_the_blocks_from_any_d_pieces() {
                 (parties[..scheme.get_dimension()].iter())
                     .map(|&source| (source, &*pieces[source.0])),
             );
-            let mut piece = vec![0; pieces[0].len()];
-            scheme.write_piece(party, &sources, &mut piece).unwrap();
-            assert_eq!(piece, *pieces[party.0]);
             let fragments = Vec::from_iter((sources.iter()).filter_map(|&(source, piece)| {
                 Some((
                     source,
