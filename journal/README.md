@@ -63,6 +63,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Amendments and restatements](amendments.md)
 - [Late inputs](late-inputs.md)
 - [Audit evidence for files and rows](audit-evidence.md)
+- [Hiding who has skipped an ID](encrypted-skip-flag.md)
 - [Wrong clocks](clocks.md)
 
 ## Members

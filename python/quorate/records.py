@@ -139,8 +139,6 @@ class JobStatus(TypedDict):
     stale_inputs: list[StaleInput]
     expiring_inputs: list[ExpiringInput]
     absent_banks: list[str]
-    skipping_banks: list[str]
-    possibly_skipping_banks: list[str]
     lost_banks: list[str]
     unavailable_banks: list[str]
     refused_banks: list[str]

@@ -45,7 +45,7 @@ def select_columns(text: str, *names: str) -> list[tuple[str, ...]]:
 
 
 @pytest.mark.parametrize("job_id", ["skipped-single", "skipped-set"])
-def test_every_interface_names_the_banks_that_skipped_ids(
+def test_every_interface_names_only_in_the_result_the_banks_that_skipped_ids(
     job_id: str, cluster: LocalCluster, clients: list[quorate.Client], server: Server, page: Page
 ) -> None:
     desk, *banks = clients
@@ -58,11 +58,9 @@ def test_every_interface_names_the_banks_that_skipped_ids(
     path = cluster.directory / f"{job_id}.csv"
     path.write_text(text)
     cluster.run_as("bank-01", "input", "submit", job_id, path, "--skip-unknown")
-    assert desk.get_status(job_id)["skipping_banks"] == ["bank-01"]
+    assert "skipping_banks" not in banks[1].get_status(job_id)
     with cluster.start_server("bank-02") as bank_server:
         send_request(bank_server, f"{job_id}/input?skip_unknown=true", text)
-        sign_in(page, bank_server)
-        expect(page.locator("#own-inputs")).to_contain_text(f"{job_id}saved without unlisted IDs")
     with pytest.warns(quorate.SkippedIdsWarning):
         banks[2].submit_exposures(job_id, exposures, skip_unknown=True)
     with warnings.catch_warnings(action="error"):
@@ -72,9 +70,7 @@ def test_every_interface_names_the_banks_that_skipped_ids(
     report = desk.get_report(job_id)
     assert (report.skipping_banks, report.possibly_skipping_banks) == (expected, [])
     for text in [
-        cluster.run_as(RISK_DESK, "job", "status", job_id, "--json"),
         cluster.run_as(RISK_DESK, "job", "result", job_id, "--format=json"),
-        send_request(server, job_id),
         send_request(server, f"{job_id}/result"),
     ]:
         fields = json.loads(text)
@@ -88,14 +84,11 @@ def test_every_interface_names_the_banks_that_skipped_ids(
         assert select_columns(text, "skipping_banks") == [(" ".join(expected),)]
     names = ", ".join(expected)
     assert f"unlisted IDs: {names}\n" in cluster.run_as(RISK_DESK, "job", "result", job_id)
-    lines = cluster.run_as(RISK_DESK, "job", "status", job_id).splitlines()
-    assert ["skipping_banks", names] in [line.split(maxsplit=1) for line in lines]
 
     sign_in(page, server)
     page.locator("#jobs").get_by_role("link", name=job_id, exact=True).click()
     expect(page.locator("#omissions")).to_be_visible()
     expect(page.locator("#omissions")).to_contain_text(f"omits exposures of {names} to IDs")
-    expect(page.locator("#details")).to_contain_text(f"Skipped unlisted IDs{names}")
 
 
 def test_every_interface_names_the_amendment_that_changes_a_row(

@@ -362,7 +362,7 @@ mod tests {
             amounts_tag: blob.digest,
             committed_at: Timestamp(0),
             occurrence: Some(1),
-            has_skipped_ids: None,
+            skip_flag: Default::default(),
             approved_recipients: Vec::new(),
             missed_occurrence: None,
             file_commitment: None,

@@ -22,6 +22,7 @@ pub mod request;
 pub mod roster_change;
 pub mod sealed_seeds;
 mod sharing_proof;
+pub mod skip_flag;
 pub mod specification;
 pub mod statement;
 pub mod stored_list;

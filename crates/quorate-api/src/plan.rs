@@ -15,6 +15,7 @@ use self::encoding::{EncodedClosing, EncodedPlan, EncodedRecord};
 use crate::content_id::ContentId;
 use crate::input_terms::InputTerms;
 use crate::names::get_bank_names;
+use crate::skip_flag::SkipFlag;
 use crate::specification::JobInstance;
 use crate::statement::ProofError;
 
@@ -56,8 +57,8 @@ pub struct InputRecord {
     pub occurrence: Option<u32>,
     /// The conditions of its use in other jobs, signed by the bank.
     pub terms: Option<Arc<Signed<InputTerms>>>,
-    /// Whether the bank omitted IDs that the job's list lacks. Releases up to 0.3.0 did not record it.
-    pub has_skipped_ids: Option<bool>,
+    /// Whether the bank omitted IDs that the job's list lacks.
+    pub skip_flag: SkipFlag,
     /// The recipients whose joining the bank has approved since it signed `terms`.
     pub approved_recipients: Vec<MemberId>,
     /// For a *late input*, the earlier occurrence that its amounts refer to. It counts as carried from there.
@@ -76,9 +77,9 @@ impl InputRecord {
     }
 
     /// Returns whether a release up to 0.3.0 may have saved the input, and so verified no range proof.
-    /// Those releases could not decode a record with `has_skipped_ids`.
+    /// Those releases could not decode a record with a skip flag.
     pub fn predates_range_proofs(&self) -> bool {
-        self.has_skipped_ids.is_none()
+        self.skip_flag == SkipFlag::Unknown
     }
 }
 

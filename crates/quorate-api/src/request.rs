@@ -25,6 +25,7 @@ use crate::plan::{InputRecord, JobFailure, Participation, Plan, SlotValue};
 use crate::policy::Policy;
 use crate::refusal::Refusal;
 use crate::roster_change::{RosterRequest, RosterView};
+use crate::skip_flag::{FlagKey, SkipFlag};
 use crate::specification::{Definition, JobInstance};
 use crate::statement::{SlotProposed, sign_statement};
 use crate::transfer::{TransferRange, TransferStatus};
@@ -372,8 +373,10 @@ pub struct SlotStatus {
     pub revision_count: u32,
     /// [`InputRecord::amounts_tag`] of the last one.
     pub amounts_tag: Option<Digest>,
-    /// [`InputRecord::has_skipped_ids`] of the last one.
-    pub has_skipped_ids: Option<bool>,
+    /// [`InputRecord::skip_flag`] of the last one.
+    pub skip_flag: SkipFlag,
+    /// The key for the flag of a new input. A party answers only once it knows that.
+    pub flag_key: Option<FlagKey>,
     /// [`InputRecord::file_commitment`] of the last one.
     pub file_commitment: Option<Digest>,
     /// [`InputRecord::get_source_occurrence`] of the last one.
@@ -426,9 +429,16 @@ pub struct ResultShare {
     pub format: OutputFormat,
     /// The share, sealed to the recipient under [`Self::compute_sealing_context`].
     pub share: Sealed,
+    /// The party's [`crate::skip_flag::FlagShares`], sealed under [`Self::compute_flag_context`], if the plan has an encrypted flag.
+    pub flag_shares: Option<Sealed>,
 }
 
 impl ResultShare {
+    /// Derives the context of `flag_shares` from that of `share`.
+    pub fn compute_flag_context(sealing_context: Digest) -> Digest {
+        Digest::from_value("quorate v6 flag shares", &sealing_context)
+    }
+
     /// Binds a sealed share to its plan, snapshot, format, view and sender.
     pub fn compute_sealing_context(
         plan: PlanDigest,
@@ -524,8 +534,6 @@ pub struct JobView {
     pub input_times: Vec<Option<Timestamp>>,
     /// The index of each bank whose input is late, with [`InputRecord::find_missed_time`].
     pub missed_times: Vec<(usize, Timestamp)>,
-    /// By bank, [`InputRecord::has_skipped_ids`] of its input. It may be empty if no input records that.
-    pub skip_flags: Vec<Option<bool>>,
     /// By bank, the age limit of its newest input to the series. It is empty once a later occurrence has run.
     pub input_lifetimes: Vec<Option<InputLifetime>>,
     /// The banks whose saved inputs the party has found lost, until the job ends.

@@ -42,7 +42,6 @@ function listInputStates(job) {
     [job.state === "collecting" ? "awaited" : "absent", "bad", job.absent_banks],
     ["stale", "warning", job.stale_banks],
     ["late", "warning", listLateBanks(job)],
-    ["skipped IDs", "warning", job.skipping_banks],
     ["saved", "good", job.submitted_banks],
   ];
 }

@@ -29,9 +29,7 @@ function createInputBadge(job, bank) {
     return createBadge("bad", job.state === "collecting" ? "lost; submit it again with --replace" : "lost");
   }
   if (job.unavailable_banks.includes(bank)) return createBadge("warning", "unavailable: too few responsive parties hold it");
-  if (job.submitted_banks.includes(bank)) {
-    return job.skipping_banks.includes(bank) ? createBadge("warning", "saved without unlisted IDs") : createBadge("good", "saved");
-  }
+  if (job.submitted_banks.includes(bank)) return createBadge("good", "saved");
   if (job.refused_banks.includes(bank)) return createBadge("bad", "refused: its declared ranges are not proven");
   if (listLateBanks(job).includes(bank)) return createBadge("warning", "missed; a late input is saved for the next occurrence");
   if (isAwaitingOpening(job) && job.stale_banks.includes(bank)) return createBadge("warning", "not open yet; a late input is saved");

@@ -66,8 +66,6 @@ function renderDetails({ job, newerJob, lastResult, restatements, specification 
   const bankFields = [
     ["Submitted by", summarizeBanks(job.submitted_banks)],
     ["Carried forward", !isCollectingOccurrence && summarizeStaleInputs(job)],
-    ["Skipped unlisted IDs", summarizeBanks(job.skipping_banks)],
-    ["May have skipped unlisted IDs", summarizeBanks(job.possibly_skipping_banks)],
     ["Uploads refused for their ranges", summarizeBanks(job.refused_banks)],
     ["Lost inputs", summarizeBanks(job.lost_banks)],
     ["Unavailable inputs", summarizeBanks(job.unavailable_banks.filter((bank) => !job.lost_banks.includes(bank)))],

@@ -5,6 +5,7 @@
 pub mod action;
 mod context;
 pub mod directory;
+mod flag_keys;
 mod handover;
 pub mod host;
 mod inputs;

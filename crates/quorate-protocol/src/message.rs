@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::action::{AllComponents, Envelopes};
 use crate::directory::{Announcement, ComparedLists, DecodedProgram, InputRefusal};
+use crate::flag_keys::FlagKeyMessage;
 use crate::inputs::{InputOutput, RepairMessage};
 use crate::key_setup;
 use crate::migration::results::SnapshotMessage;
@@ -72,6 +73,8 @@ pub enum DirectoryMessage {
     Resharing(Announcements),
     /// The snapshots of earlier releases that too few parties have.
     Snapshot(SnapshotMessage),
+    /// Generation of the key for skip flags.
+    FlagKey(FlagKeyMessage),
 }
 
 /// The output of a task, by the module that started it.
@@ -126,6 +129,7 @@ implement_from!(Message {
     preparation::Message => |message| Self::Directory(DirectoryMessage::Preparation(message)),
     ResultMessage => |message| Self::Directory(DirectoryMessage::Results(message)),
     SnapshotMessage => |message| Self::Directory(DirectoryMessage::Snapshot(message)),
+    FlagKeyMessage => |message| Self::Directory(DirectoryMessage::FlagKey(message)),
     Announcements => |message| Self::Directory(DirectoryMessage::Resharing(message)),
     engine::Message => Self::Engine,
     register::Message => Self::Register,

@@ -14,7 +14,7 @@ use crate::list_variant::ListVariant;
 use crate::oracle::generate_amounts;
 use crate::scenario::{FIRST_CHUNKED_SEED, Scenario};
 use crate::script::{JobScript, SubmissionScript};
-use crate::workload::{
+use crate::workload::{add_skipped_ids, 
     COMMAND_TIMEOUT, MAX_AGE_PERIOD_COUNT, MAX_SUBMIT_ATTEMPT_COUNT, Workload, parse_id,
 };
 
@@ -109,7 +109,7 @@ impl Workload {
                     ListVariant::from_job(job).select_amounts(&generate_amounts(input, row_count))
                 }
             };
-            Ok(values.into())
+            Ok(add_skipped_ids(bank, values))
         });
         let job = script.id;
         (self.runtime).record_event(EventKind::LateSubmitStarted {

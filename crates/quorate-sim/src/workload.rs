@@ -10,7 +10,7 @@ use quorate_api::request::RequestBody;
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
 use quorate_client::{
-    AmendmentOptions, Channel, Client, ClientError, Environment, Job, JobId, JobParameters,
+    AmendmentOptions, Channel, Client, ClientError, Environment, InputValues, Job, JobId, JobParameters,
     JobResult, JobState, JobStatus, ListSource, Policy, RestatementOptions, Series,
 };
 use quorate_files::{Counterparty, CounterpartyList};
@@ -253,6 +253,7 @@ impl Workload {
         let event = match outcome {
             Ok((result, output)) => {
                 self.record_list(&result.job);
+                assert_skipping_banks(&result);
                 // No other client may have read the list that a late input was made for.
                 let records = result.certificate.plan.inputs.iter().flatten();
                 for record in records.filter(|record| record.missed_occurrence.is_some()) {
@@ -331,6 +332,7 @@ impl Workload {
             };
             let digest = job.instance.get_specification().program.digest;
             let job = job.with_approval(digest).with_restatement_consent(true);
+            let values = add_skipped_ids(script.bank, values);
             if let Some(delay) = script.commit_delay {
                 let input =
                     (client.store_input(&job, values, script.is_replacement, deadline)).await;
@@ -526,6 +528,31 @@ fn build_parameters(script: &JobScript, is_dealt: bool) -> JobParameters {
         min_bank_count: Some(0),
         ..parameters
     }
+}
+
+/// Every other bank skips an ID in all its inputs.
+fn is_skipping_bank(bank: usize) -> bool {
+    bank % 2 == 1
+}
+
+pub(crate) fn add_skipped_ids(bank: BankId, values: Vec<i64>) -> InputValues {
+    InputValues {
+        skipped_ids: Vec::from_iter(is_skipping_bank(bank.to_index()).then(|| "X".to_owned())),
+        ..values.into()
+    }
+}
+
+/// Checks that the recipient has decrypted the flag of every input, in whichever epoch that was saved.
+fn assert_skipping_banks(result: &JobResult) {
+    let banks = result.certificate.plan.get_included_banks();
+    let expected = (banks.into_iter().zip(&result.included_banks))
+        .filter(|&(bank, _)| result.job.counterparties.is_some() && is_skipping_bank(bank));
+    let expected = Vec::from_iter(expected.map(|(_, name)| name.clone()));
+    assert_eq!(
+        (&result.skipping_banks, &result.possibly_skipping_banks),
+        (&expected, &Vec::new()),
+        "{result:?}"
+    );
 }
 
 /// A result that does not decode gets the digest of an empty one, which no oracle computes.

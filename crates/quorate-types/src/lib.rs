@@ -9,4 +9,5 @@ pub mod names;
 pub mod roster;
 pub mod sealing;
 pub mod signed;
+pub mod threshold;
 pub mod time;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{BundleId, Closing, InputRecord, Plan};
 use crate::input_terms::InputTerms;
+use crate::skip_flag::{EncryptedFlag, SkipFlag};
 use crate::specification::JobInstance;
 
 #[derive(Serialize, Deserialize)]
@@ -36,9 +37,11 @@ enum VersionedFields {
         file_commitment: Option<Digest>,
     },
     Upgraded(UpgradedFields),
+    /// The plain flag in the fields is `None`.
+    EncryptedFlag(UpgradedFields, Arc<EncryptedFlag>),
 }
 
-/// The fields of a record with `is_upgraded`, in the order of [`VersionedFields::Extended`].
+/// The fields of a record with `is_upgraded` or an encrypted flag, in the order of [`VersionedFields::Extended`].
 #[derive(Serialize, Deserialize)]
 struct UpgradedFields(
     Option<u32>,
@@ -51,16 +54,24 @@ struct UpgradedFields(
 
 impl From<InputRecord> for EncodedRecord {
     fn from(record: InputRecord) -> Self {
-        let fields = match (record.occurrence, record.terms, record.has_skipped_ids) {
-            (occurrence, terms, flag) if record.is_upgraded => {
-                VersionedFields::Upgraded(UpgradedFields(
+        let (encrypted_flag, plain_flag) = match record.skip_flag {
+            SkipFlag::Encrypted(flag) => (Some(flag), None),
+            flag => (None, flag.get_plain_flag()),
+        };
+        let fields = match (record.occurrence, record.terms, plain_flag) {
+            (occurrence, terms, flag) if record.is_upgraded || encrypted_flag.is_some() => {
+                let fields = UpgradedFields(
                     occurrence,
                     terms,
                     flag,
                     record.approved_recipients,
                     record.missed_occurrence,
                     record.file_commitment,
-                ))
+                );
+                match encrypted_flag {
+                    Some(flag) => VersionedFields::EncryptedFlag(fields, flag),
+                    None => VersionedFields::Upgraded(fields),
+                }
             }
             (occurrence, terms, has_skipped_ids)
                 if record.missed_occurrence.is_some() || record.file_commitment.is_some() =>
@@ -96,6 +107,10 @@ impl From<EncodedRecord> for InputRecord {
         let (mut approved_recipients, mut missed_occurrence, mut file_commitment) =
             (Vec::new(), None, None);
         let is_upgraded = matches!(fields, VersionedFields::Upgraded(_));
+        let encrypted_flag = match &fields {
+            VersionedFields::EncryptedFlag(_, flag) => Some(SkipFlag::Encrypted(flag.clone())),
+            _ => None,
+        };
         let (occurrence, terms, has_skipped_ids) = match fields {
             VersionedFields::None => (None, None, None),
             VersionedFields::Occurrence(occurrence) => (Some(occurrence), None, None),
@@ -120,7 +135,8 @@ impl From<EncodedRecord> for InputRecord {
                 recipients,
                 missed,
                 commitment,
-            )) => {
+            ))
+            | VersionedFields::EncryptedFlag(UpgradedFields(occurrence, terms, has_skipped_ids, recipients, missed, commitment), _) => {
                 (approved_recipients, missed_occurrence, file_commitment) =
                     (recipients, missed, commitment);
                 (occurrence, terms, has_skipped_ids)
@@ -132,7 +148,7 @@ impl From<EncodedRecord> for InputRecord {
             committed_at,
             occurrence,
             terms,
-            has_skipped_ids,
+            skip_flag: (encrypted_flag.or(has_skipped_ids.map(SkipFlag::Plain))).unwrap_or_default(),
             approved_recipients,
             missed_occurrence,
             file_commitment,

@@ -169,6 +169,7 @@ impl<E: Environment> Client<E> {
             has_restatement_consent: false,
             missed_occurrence: None,
             late_terms: None,
+            exceeds_missed_list: false,
         })
     }
 

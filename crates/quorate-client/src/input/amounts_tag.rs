@@ -47,6 +47,12 @@ impl AmountsFingerprint {
         ChaCha20Rng::from_seed(hasher.update(&*self.0).update(seed).finalize().into())
     }
 
+    /// Returns the mask under which the bank stores its own copy of a skip flag with `nonce`.
+    pub(crate) fn derive_flag_mask(&self, nonce: &[u8; 32]) -> bool {
+        let mut hasher = blake3::Hasher::new_derive_key("quorate v6 skip flag mask");
+        hasher.update(&*self.0).update(nonce).finalize().as_bytes()[0] & 1 == 1
+    }
+
     pub(crate) fn matches_tag(&self, tag: Digest) -> bool {
         self.create_tag(tag) == tag
     }

@@ -11,6 +11,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::{BundleId, InputRecord};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, RequestBody, ResponseBody, SlotStatus};
+use quorate_api::skip_flag::{SkipFlag, SkippedIds};
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::InputReceipt;
 use quorate_circuit::Program;
@@ -46,7 +47,7 @@ use crate::state::job::Job;
 pub struct InputValues {
     /// The cleartext values, in the order of the job's program.
     pub values: Vec<i64>,
-    /// The IDs of the bank's file that the job's list lacks. Other members learn only whether there are any.
+    /// The IDs of the bank's file that the job's list lacks. Recipients learn only whether there are any.
     pub skipped_ids: Vec<String>,
     /// The file that the values were read from. The input commits to it.
     pub source: Option<FileSource>,
@@ -90,6 +91,7 @@ pub struct StoredInput {
     required_file: Option<(FileSource, Arc<Identity>)>,
     terms: Option<Arc<Signed<InputTerms>>>,
     has_skipped_ids: bool,
+    exceeds_missed_list: bool,
     is_replacement: bool,
     /// See [`InputRecord::missed_occurrence`].
     missed_occurrence: Option<u32>,
@@ -143,7 +145,7 @@ impl StoredInput {
     fn is_repeated(&self) -> bool {
         let should_change_flag = self.has_skipped_ids || self.is_replacement;
         let needs_revision = should_change_flag
-            && match self.status.has_skipped_ids {
+            && match self.read_saved_flag() {
                 Some(saved_flag) => saved_flag != self.has_skipped_ids,
                 // Reports say that such an input may have skipped IDs, so it can stay.
                 None => !self.status.is_closed && !self.status.is_at_limit(),
@@ -152,6 +154,29 @@ impl StoredInput {
             && !needs_revision
             && !self.should_replace_file()
             && !self.has_stricter_policy()
+    }
+
+    /// Returns whether the last input of the slot has skipped IDs, provided that it has the same amounts.
+    fn read_saved_flag(&self) -> Option<bool> {
+        (self.status.skip_flag).read_own_flag(|nonce| self.fingerprint.derive_flag_mask(nonce))
+    }
+
+    /// Returns the flag of a new proposal. Equal amounts keep a saved statement that IDs were skipped.
+    fn build_skip_flag(&self, random: &mut ChaCha20Rng) -> Result<SkipFlag, Refusal> {
+        if self.job.get_specification().counterparties.is_none() {
+            return Ok(SkipFlag::Plain(false));
+        }
+        let keeps_flag =
+            !self.is_replacement && self.has_same_amounts() && self.read_saved_flag() == Some(true);
+        let flags = SkippedIds {
+            has_skipped_ids: self.has_skipped_ids || keeps_flag,
+            exceeds_missed_list: self.exceeds_missed_list,
+        };
+        let cause = "the slot's status has no `flag_key`";
+        let key = (self.status.flag_key).ok_or_else(|| Refusal::InvalidRequest(cause.to_owned()))?;
+        let derive_mask = |nonce: &_| self.fingerprint.derive_flag_mask(nonce);
+        let input = (self.bank, self.amounts_tag);
+        Ok(SkipFlag::encrypt_flags(key, input, flags, derive_mask, random))
     }
 
     /// Returns whether this input refuses a job that the last input of the slot accepts.
@@ -322,6 +347,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         required_file: (source.zip(Some(commitment_identity)))
             .filter(|_| options.needs_proof && options.is_replacement),
         has_skipped_ids,
+        exceeds_missed_list: job.exceeds_missed_list,
         is_replacement: options.is_replacement,
         missed_occurrence: job.missed_occurrence,
         status,
@@ -452,9 +478,7 @@ fn build_proposal<E: Environment>(
     if !matches!(input.upload, UploadState::Sent) {
         return Err(Refusal::JobClosed(input.job.get_id()));
     }
-    let keeps_skip_flag = !input.is_replacement
-        && input.has_same_amounts()
-        && input.status.has_skipped_ids == Some(true);
+    let random = &mut ChaCha20Rng::from_seed(client.environment.generate_seed());
     let record = InputRecord {
         approved_recipients: Vec::new(),
         is_upgraded: false,
@@ -465,7 +489,7 @@ fn build_proposal<E: Environment>(
         committed_at: client.get_wall_time(),
         occurrence: input.job.occurrence,
         terms: input.terms.clone(),
-        has_skipped_ids: Some(input.has_skipped_ids || keeps_skip_flag),
+        skip_flag: input.build_skip_flag(random)?,
     };
     Ok(InputProposal::Input(record))
 }
@@ -496,11 +520,13 @@ pub(super) async fn request_slot<E: Environment>(
     let (mut approved_version, mut next_occurrences) = (0, Vec::new());
     let (mut latest, mut may_be_sealed, mut slot_count) = (SlotStatus::default(), true, 0);
     let (threshold, mut absence_count) = (client.roster.get_parameters().threshold, 0);
+    let mut flag_key = None;
     for _ in 0..client.get_quorum_size() {
         if let (_, ResponseBody::Slot(mut status)) = exchange.receive_answer().await? {
             may_be_sealed &= std::mem::take(&mut status.may_be_sealed);
             slot_count = slot_count.max(std::mem::take(&mut status.slot_count));
             approved_version = approved_version.max(std::mem::take(&mut status.approved_version));
+            flag_key = flag_key.or(status.flag_key.take());
             next_occurrences.extend(status.next_occurrence.take());
             // No t parties can close an empty slot. If they are right, the commit is superseded.
             let is_absent = status.is_closed && status.revision_count == 0;
@@ -529,6 +555,7 @@ pub(super) async fn request_slot<E: Environment>(
     // No t parties can make the client pass over an occurrence.
     next_occurrences.sort_unstable();
     Ok(SlotStatus {
+        flag_key,
         slot_count,
         approved_version,
         next_occurrence: next_occurrences.into_iter().nth_back(threshold),

@@ -66,12 +66,11 @@ fn is_approved<E: Environment>(
         || client.roster.get_joining_version(member) <= Some(approved_version)
 }
 
-/// Returns the terms of an input to `job` whose file is for the earlier occurrence `missed`. A file that
-/// `has_unlisted_ids` for that occurrence is not limited to its list, and so lacks no row.
+/// Returns the terms of an input to `job` whose file is for the earlier occurrence `missed`. They depend
+/// only on the two lists.
 pub(super) async fn build_late_terms<E: Environment>(
     client: &Client<E>,
     [missed, job]: [&Job; 2],
-    has_unlisted_ids: bool,
     deadline: Timestamp,
 ) -> Result<LateTerms, ClientError> {
     let opened_at = missed.instance.get_opening_time();
@@ -79,7 +78,7 @@ pub(super) async fn build_late_terms<E: Environment>(
         .map(|job| InputRows::from_job(job.instance.get_specification(), &job.program));
     let Some((old, new)) = old
         .zip(new)
-        .filter(|(old, new)| old.list != new.list && !has_unlisted_ids)
+        .filter(|(old, new)| old.list != new.list)
     else {
         return Ok(LateTerms::new(opened_at, &[]));
     };

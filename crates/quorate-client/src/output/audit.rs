@@ -254,18 +254,6 @@ impl AuditDocument {
             .ok_or(AuditError::AlteredFields)
     }
 
-    /// Returns the banks whose inputs omit unlisted IDs, if this document is a certificate. Only `proof` has them.
-    pub(crate) fn find_skipping_banks(&self, roster: &Roster) -> Option<Vec<String>> {
-        self.plan.as_ref()?;
-        let ResultCertificate { plan, .. } = postcard::from_bytes(&self.proof).ok()?;
-        let banks = plan
-            .inputs
-            .iter()
-            .enumerate()
-            .filter_map(|(bank, record)| record.as_ref()?.has_skipped_ids?.then_some(bank));
-        Some(get_bank_names(roster, banks))
-    }
-
     /// Returns whether the plan of `certificate` excludes the bank of this receipt.
     fn is_excluded_by(&self, certificate: &Self) -> Option<bool> {
         let InputReceipt { bank, .. } = postcard::from_bytes(&self.proof).ok()?;

@@ -5,6 +5,7 @@ pub(crate) mod export;
 pub(crate) mod reconstruction;
 pub(crate) mod result;
 pub(crate) mod series_results;
+mod skip_flags;
 pub(crate) mod stale_inputs;
 mod unique_names;
 pub(crate) mod verdict;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use quorate_api::plan::{Participation, Plan};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
+use quorate_api::skip_flag::{FlagShares, SkippedIds};
 use quorate_api::specification::JobInstance;
 use quorate_api::statement::{PlanFinished, ResultCertificate, Signatures, verify_statement};
 use quorate_circuit::{OutputFormat, Program};
@@ -22,6 +23,7 @@ use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::input::group_floor::find_mixed_banks;
 use crate::output::reconstruction::reconstruct_robustly;
+use crate::output::skip_flags::decrypt_flags;
 use crate::output::stale_inputs::describe_stale_input;
 use crate::programs::report_set::LoadedReport;
 use crate::requests::exchange::Exchange;
@@ -66,6 +68,8 @@ pub struct JobResult {
     /// The banks whose inputs were made for another list, each with [`quorate_api::list_change::ListChange::is_mismatched`].
     pub(crate) list_changes: Vec<(String, Arc<[bool]>)>,
     pub(crate) set_report: Option<Arc<LoadedReport>>,
+    /// By bank, the flags of its input, if it has valid ones.
+    pub(crate) skip_flags: Vec<Option<SkippedIds>>,
 }
 
 /// Only shares with equal keys are combined.
@@ -82,6 +86,7 @@ struct OpenedShare {
     key: ShareKey,
     signature: Signature,
     elements: Zeroizing<Vec<u8>>,
+    flag_shares: FlagShares,
 }
 
 /// The part of a [`JobResult`] that comes from the parties' shares.
@@ -89,6 +94,7 @@ pub(crate) struct ReconstructedView {
     view: usize,
     output: Zeroizing<Vec<u8>>,
     format: OutputFormat,
+    skip_flags: Vec<Option<SkippedIds>>,
     certificate: ResultCertificate,
 }
 
@@ -115,7 +121,7 @@ pub(crate) fn build_result<E: Environment>(
     let is_floored_set = matches!(&*job.program, Program::ReportSet(set) if set.is_floored);
     let find_banks_by_skip_flag = |expected: Option<bool>| {
         let has_flag = |&bank: &usize| {
-            (plan.inputs[bank].as_ref()).is_some_and(|record| record.has_skipped_ids == expected)
+            reconstructed.skip_flags[bank].map(|flags| flags.has_skipped_ids) == expected
         };
         get_bank_names(
             &client.roster,
@@ -144,6 +150,7 @@ pub(crate) fn build_result<E: Environment>(
         stale_banks: get_bank_names(&client.roster, plan.find_banks(&[Participation::Stale])),
         absent_banks: get_bank_names(&client.roster, absent_banks),
         certificate: reconstructed.certificate,
+        skip_flags: reconstructed.skip_flags,
     }
 }
 
@@ -243,6 +250,13 @@ fn open_share<E: Environment>(
         .share
         .open_ciphertext(&client.identity, context)
         .ok()?;
+    let flag_shares = match &share.flag_shares {
+        Some(sealed) => {
+            let context = ResultShare::compute_flag_context(context);
+            postcard::from_bytes(&sealed.open_ciphertext(&client.identity, context).ok()?).ok()?
+        }
+        None => Vec::new(),
+    };
     let key = ShareKey {
         plan,
         snapshot: share.snapshot,
@@ -254,6 +268,7 @@ fn open_share<E: Environment>(
         key,
         signature: share.signature,
         elements,
+        flag_shares,
     })
 }
 
@@ -268,12 +283,11 @@ fn combine_shares<E: Environment>(
     let vectors = matching
         .clone()
         .map(|share| (share.party.to_share_index(), &share.elements[..]));
-    let output = reconstruct_robustly(
-        key.format.get_field(),
-        client.roster.get_parameters().threshold,
-        vectors.collect(),
-    )?;
+    let threshold = client.roster.get_parameters().threshold;
+    let output = reconstruct_robustly(key.format.get_field(), threshold, vectors.collect())?;
+    let flag_shares = Vec::from_iter((matching.clone()).map(|share| (share.party, &share.flag_shares)));
     Some(ReconstructedView {
+        skip_flags: decrypt_flags(&plan, threshold, &flag_shares),
         view,
         output: Zeroizing::new(output),
         format: key.format,

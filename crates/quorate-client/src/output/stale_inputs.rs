@@ -47,8 +47,9 @@ pub(crate) async fn add_list_changes<E: Environment>(
     for (bank, record) in (0..).map(BankId).zip(&certificate.plan.inputs) {
         let Some(record) = record else { continue };
         let name = get_bank_name(&client.roster, bank);
+        let flags = result.skip_flags[bank.to_index()].unwrap_or_default();
         let late_terms = (record.get_terms().and_then(|terms| terms.late.as_ref()))
-            .filter(|terms| terms.has_missing_rows());
+            .filter(|terms| terms.has_missing_rows() && !flags.exceeds_missed_list);
         let Some(changed) = record.find_changed_rows(&job.instance, &job.program) else {
             if let Some((terms, list)) = late_terms.zip(job.counterparties.as_ref()) {
                 let rows = 0..list.iter_counterparties().count();

@@ -72,7 +72,7 @@ pub fn verify_documents<Error: ToString>(
                 _ => None,
             },
             matches_input: None,
-            description: document.map(|document| describe_document(roster, document, usage)),
+            description: document.map(|document| describe_document(document, usage)),
         }
     };
     indices.into_iter().map(build_verdict).collect()
@@ -168,27 +168,17 @@ fn build_export_verdict(export: Result<VerifiedExport, AuditError>) -> AuditVerd
 }
 
 fn describe_document(
-    roster: &Roster,
     document: &AuditDocument,
     usage: Option<InputUsage>,
 ) -> String {
     let id = &document.job.id;
     if let Some(plan) = &document.plan {
-        let omissions = (document.find_skipping_banks(roster))
-            .filter(|banks| !banks.is_empty())
-            .map(|banks| {
-                format!(
-                    "\n  banks that skipped unlisted IDs: {}",
-                    format_banks(&banks)
-                )
-            });
         return format!(
-            "certificate of job {id}, plan {}\n  included banks: {}\n  stale banks: {}\n  absent banks: {}{}",
+            "certificate of job {id}, plan {}\n  included banks: {}\n  stale banks: {}\n  absent banks: {}",
             plan.digest,
             format_banks(&plan.included_banks),
             format_banks(&plan.stale_banks),
             format_banks(&plan.absent_banks),
-            omissions.unwrap_or_default()
         );
     }
     let input = &document.inputs[0];

@@ -64,6 +64,8 @@ pub struct Job {
     pub(crate) missed_occurrence: Option<u32>,
     /// What that input says about the missed occurrence.
     pub(crate) late_terms: Option<Arc<LateTerms>>,
+    /// See [`quorate_api::skip_flag::SkippedIds::exceeds_missed_list`].
+    pub(crate) exceeds_missed_list: bool,
 }
 
 impl Job {
@@ -191,6 +193,7 @@ pub(crate) async fn download_job_without_list<E: Environment>(
         has_restatement_consent: false,
         missed_occurrence: None,
         late_terms: None,
+        exceeds_missed_list: false,
     })
 }
 

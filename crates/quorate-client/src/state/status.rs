@@ -72,10 +72,6 @@ pub struct JobStatus {
     pub expiring_inputs: Vec<ExpiringInput>,
     /// The banks that can submit to the job, and have neither a saved nor a carried input.
     pub absent_banks: Vec<String>,
-    /// The banks whose saved or carried inputs omit IDs that their lists lack.
-    pub skipping_banks: Vec<String>,
-    /// The banks whose inputs do not record whether they do, as none of release 0.3.0 or earlier does.
-    pub possibly_skipping_banks: Vec<String>,
     /// The banks whose saved inputs are lost. The job fails unless they replace them in time.
     pub lost_banks: Vec<String>,
     /// The banks whose saved inputs too few responsive parties hold. The job waits until more return.
@@ -551,13 +547,6 @@ fn merge_views<E: Environment>(
             expires_at: lifetime.expires_at,
         })
     };
-    let find_banks_by_skip_flag = |expected: Option<bool>| {
-        let has_flag = |&bank: &usize| {
-            find_input_view(bank)
-                .is_some_and(|view| view.skip_flags.get(bank).copied().flatten() == expected)
-        };
-        get_bank_names(&client.roster, banks.clone().filter(has_flag))
-    };
     let count_handoffs = |party| {
         views
             .iter()
@@ -590,8 +579,6 @@ fn merge_views<E: Environment>(
         stale_inputs: banks.clone().filter_map(describe_input).collect(),
         expiring_inputs: banks.clone().filter_map(describe_expiry).collect(),
         absent_banks: get_bank_names(&client.roster, banks.clone().filter(is_absent)),
-        skipping_banks: find_banks_by_skip_flag(Some(true)),
-        possibly_skipping_banks: find_banks_by_skip_flag(None),
         lost_banks: find_reported_banks(|view| &view.lost_banks),
         unavailable_banks: find_reported_banks(|view| &view.unavailable_banks),
         refused_banks: find_reported_banks(|view| &view.refused_banks),
@@ -645,7 +632,6 @@ pub(super) mod tests {
             participation: Vec::new(),
             input_times: Vec::new(),
             missed_times: Vec::new(),
-            skip_flags: Vec::new(),
             input_lifetimes: Vec::new(),
             opened_at: Timestamp(0),
             deadline_at: Timestamp(0),

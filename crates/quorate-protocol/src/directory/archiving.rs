@@ -56,7 +56,7 @@ impl Directory {
             restated_job: (plan.value.job.get_specification().get_restatement())
                 .map(|restatement| restatement.source.clone()),
             skip_flags: (plan.value.inputs.iter())
-                .map(|input| input.as_ref()?.has_skipped_ids)
+                .map(|input| input.as_ref()?.skip_flag.get_plain_flag())
                 .collect(),
             summary: PlanSummary::from_plan(&plan.value, &self.roster),
             ended_at,

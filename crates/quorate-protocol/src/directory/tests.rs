@@ -64,7 +64,7 @@ pub(crate) fn build_plan() -> Plan {
             parts: vec![content],
         },
         amounts_tag: Digest([9; 32]),
-        has_skipped_ids: None,
+        skip_flag: Default::default(),
         committed_at: Timestamp(8),
         occurrence: Some(2),
     };

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::inputs::Approvals;
 use crate::directory::RetentionSetting;
+use crate::flag_keys::InheritedDealing;
 use crate::resharing::{DealerAnswer, DealerQuery};
 use crate::runs::RunProgress;
 
@@ -52,6 +53,8 @@ pub enum Query {
     Approvals(Approvals),
     /// Answered with `Removals`.
     Removals(UnprovenRemovals),
+    /// With the epoch version of the key. Answered with `FlagKey`.
+    FlagKey(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +71,7 @@ pub enum Answer {
     Removals(HeldRemovals),
     /// Replaces `Status` if the seal has kept the sender from recording its `retention`.
     StatusWithRetention(Box<Status>, Box<Signed<RetentionSetting>>),
+    FlagKey(Box<InheritedDealing>),
 }
 
 /// One old party's support for the [`crate::directory::InheritedOutcome`] of the same name.

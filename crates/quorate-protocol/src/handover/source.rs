@@ -25,6 +25,7 @@ use super::outcomes::list_outcomes;
 use super::{layers, results};
 use crate::context::Context;
 use crate::directory::{Directory, REMOVAL_RULES, RetentionSetting};
+use crate::flag_keys::FlagKeys;
 use crate::resharing::{Dealer, DealerAnswer, Item, Piece};
 use crate::runs::{Resources, Runs};
 
@@ -89,6 +90,7 @@ impl HandoverSource {
         &mut self,
         context: &mut Context,
         (resources, runs): (&mut Resources, &mut Runs),
+        flag_keys: &mut FlagKeys,
         (successor, party): (Digest, PartyId),
         query: Query,
     ) {
@@ -119,6 +121,12 @@ impl HandoverSource {
                 }
                 return;
             }
+            Query::FlagKey(epoch_version) => Vec::from_iter(
+                (directory.get_members().get_certified_successor())
+                    .filter(|roster| roster.get_epoch() == successor)
+                    .and_then(|roster| flag_keys.deal_inherited_key(epoch_version, roster))
+                    .map(|dealing| Answer::FlagKey(dealing.into())),
+            ),
             Query::Approvals(approvals) => {
                 self.inputs.record_approvals(directory, approvals);
                 return;

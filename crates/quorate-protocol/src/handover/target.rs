@@ -19,6 +19,7 @@ use super::outcomes::OutcomeQueries;
 use super::predecessor::Predecessor;
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::flag_keys::FlagKeys;
 use crate::inputs::ResharedInputs;
 use crate::resharing::{Item, Resharing, ResharingEvent};
 use crate::runs::{Resources, Runs};
@@ -68,11 +69,18 @@ impl HandoverTarget {
         (2 * REPAIR_DELAY).saturating_sub(now - self.synced_at.unwrap_or(now))
     }
 
+    /// Asks the old parties to deal the flag key with `epoch_version`.
+    pub(crate) fn request_flag_key(&mut self, epoch_version: u32) {
+        let parties = self.predecessor.roster.get_parties();
+        (self.predecessor).send_query(parties.iter(), Query::FlagKey(epoch_version));
+    }
+
     /// Handles an answer of the old `party`.
     pub(crate) fn handle_answer(
         &mut self,
         context: &mut Context,
         (resources, runs): (&mut Resources, &mut Runs),
+        flag_keys: &mut FlagKeys,
         party: PartyId,
         answer: Answer,
     ) {
@@ -88,6 +96,10 @@ impl HandoverTarget {
                 predecessor.record_status(context.now, party, *status)
             }
             Answer::Log(_) => {}
+            Answer::FlagKey(dealing) => {
+                let registers = resources.directory.get_registers_mut();
+                flag_keys.handle_inherited_dealing(registers, (&predecessor.roster, party), *dealing);
+            }
             Answer::Removals(removals) => {
                 let threshold = predecessor.roster.get_parameters().threshold;
                 (resources.directory.get_registers_mut())
@@ -126,6 +138,7 @@ impl HandoverTarget {
         &mut self,
         context: &mut Context,
         (resources, runs): (&mut Resources, &mut Runs),
+        flag_keys: &FlagKeys,
         is_unblocked: bool,
     ) -> Option<Signatures> {
         let now = context.now;
@@ -153,7 +166,7 @@ impl HandoverTarget {
             && self
                 .outcomes
                 .send_queries(&resources.directory, &mut self.predecessor);
-        let has_data = have_jobs_ended && runs.check_inherited_data(context, resources);
+        let has_data = have_jobs_ended && runs.check_inherited_data(context, resources) && flag_keys.has_inherited_keys();
         let awaits_approval =
             (resources.inputs.get_reshared()).is_some_and(ResharedInputs::awaits_approval);
         self.lacks_only_approvals = has_data && awaits_approval;

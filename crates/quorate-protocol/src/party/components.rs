@@ -189,6 +189,7 @@ impl Components {
                 identity(),
             ),
         };
+        (components.service.flag_keys).install_keys(components.resources.directory.get_registers());
         components.source.is_seal_forced = stored.records.contains_key(&FORCED_SEAL_KEY[..]);
         components.set_target(HandoverTarget::new(&config.roster, party, &identity()));
         components
@@ -245,6 +246,10 @@ impl Components {
                 let sources = (&resources.directory, &resources.engine);
                 (self.runs.migration).handle_message(context, sources, peer, message)
             }
+            FlagKey(message) => {
+                let registers = resources.directory.get_registers_mut();
+                (service.flag_keys).handle_message(context, registers, peer, message);
+            }
             InputRefusal(refusal) => resources.directory.record_input_refusal(peer, &refusal),
             FailureVote(vote) => Runs::handle_failure_vote(context, resources, peer, vote),
             FailureQuery(query) => resources.answer_failure_query(context, peer, query),
@@ -294,6 +299,7 @@ impl Components {
             |context, plan| get_result_time(context, plan).filter(|_| results.is_settled(plan)),
         );
         self.apply_retention(context);
+        self.advance_flag_keys(context);
         self.runs.advance_backlog(context, &mut self.resources);
         self.runs.advance_preparations(context, &mut self.resources);
         self.process_events(context);
@@ -389,6 +395,7 @@ impl Components {
                     (self.service.get_uploads_mut()).store_upload(context, resources, upload)
                 }
                 ServiceOutput::Response(requester, body) => requester.send_response(context, body),
+                ServiceOutput::FlagSharesComputed => return,
                 ServiceOutput::RelayedRequest(requester, body) => {
                     return self.handle_request(context, requester, body);
                 }

@@ -33,7 +33,7 @@ impl Components {
             .deal_shares(context, (resources, &mut self.runs));
         if let Some(target) = &mut self.target
             && let Some(certificate) =
-                target.handle_tick(context, (resources, &mut self.runs), is_unblocked)
+                target.handle_tick(context, (resources, &mut self.runs), &self.service.flag_keys, is_unblocked)
         {
             self.retirement = Some(certificate);
         }
@@ -43,6 +43,21 @@ impl Components {
         }
         (self.service).serve_deferred_requests(context, &mut self.resources, &mut self.runs);
         self.process_events(context);
+    }
+
+    /// Works toward the undecided flag keys, and serves the requests that have waited for a decided one.
+    pub(super) fn advance_flag_keys(&mut self, context: &mut Context) {
+        let (flag_keys, directory) = (&mut self.service.flag_keys, &mut self.resources.directory);
+        let has_new_key = flag_keys.install_keys(directory.get_registers());
+        if directory.is_synced() {
+            let registers = directory.get_registers_mut();
+            for version in flag_keys.handle_tick(context, registers, self.target.is_some()) {
+                (self.target.iter_mut()).for_each(|target| target.request_flag_key(version));
+            }
+        }
+        if has_new_key {
+            (self.service).serve_flag_requests(context, &mut self.resources, &mut self.runs);
+        }
     }
 
     pub(super) fn handle_resharing_output(&mut self, context: &Context, output: ResharingOutput) {
@@ -84,12 +99,13 @@ impl Party {
     ) {
         self.run_handler(now, |context, components| {
             let resources = (&mut components.resources, &mut components.runs);
+            let flag_keys = &mut components.service.flag_keys;
             match (message, &mut components.target) {
                 (HandoverMessage::Query(query), _) => {
-                    (components.source).handle_query(context, resources, (successor, sender), query)
+                    (components.source).handle_query(context, resources, flag_keys, (successor, sender), query)
                 }
                 (HandoverMessage::Answer(answer), Some(target)) => {
-                    target.handle_answer(context, resources, sender, answer)
+                    target.handle_answer(context, resources, flag_keys, sender, answer)
                 }
                 (HandoverMessage::Answer(_), None) => {}
             }

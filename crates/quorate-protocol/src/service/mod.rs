@@ -31,7 +31,7 @@ use quorate_transfer::content::BlobCache;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{BankId, ClientId, Digest, MemberId, PartyId};
-use quorate_types::roster::LiveRoster;
+use quorate_types::roster::{LiveRoster, Roster};
 
 use self::capacity::Reservations;
 use self::corrections::{amend_series, read_amendment_register, read_newest_inputs};
@@ -56,6 +56,7 @@ use self::status::{get_party_status, is_unfinished, may_be_outdated};
 use self::upload::{Uploads, VerifiedUpload};
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::flag_keys::FlagKeys;
 use crate::runs::{Resources, Runs};
 
 /// The output of a task of the service.
@@ -63,10 +64,12 @@ pub enum ServiceOutput {
     Upload(VerifiedUpload),
     Response(Requester, ResponseBody),
     RelayedRequest(Requester, RequestBody),
+    FlagSharesComputed,
 }
 
 /// The client-facing state of one party.
 pub(crate) struct Service {
+    pub flag_keys: FlagKeys,
     identity: Arc<Identity>,
     requests: PendingRequests,
     page_requests: PageRequests,
@@ -86,9 +89,11 @@ impl Service {
         roster: LiveRoster,
         identity: Arc<Identity>,
         upload_strategy: Strategy,
-        random: Entropy,
+        mut random: Entropy,
     ) -> Self {
+        let first_roster = Arc::new(Roster::clone(&roster));
         Self {
+            flag_keys: FlagKeys::new(party, first_roster, identity.clone(), random.fork_source()),
             requests: PendingRequests::default(),
             page_requests: PageRequests::default(),
             relay: Relay::new(party, roster.clone(), identity.clone()),
@@ -170,7 +175,8 @@ impl Service {
         id: &JobId,
         share: ViewShare,
     ) {
-        (self.releases).release_share(context, directory, &mut self.requests, id, share);
+        let sources = (directory, &self.flag_keys);
+        (self.releases).release_share(context, sources, &mut self.requests, id, share);
     }
 
     pub(crate) fn accept_request(
@@ -336,6 +342,19 @@ impl Service {
         runs: &mut Runs,
     ) {
         for id in self.releases.take_deferred_jobs(context) {
+            self.serve_job_requests(context, resources, runs, &id);
+        }
+    }
+
+    /// Evaluates the requests for slots and results, which may have waited for a flag key.
+    pub(crate) fn serve_flag_requests(
+        &mut self,
+        context: &mut Context,
+        resources: &mut Resources,
+        runs: &mut Runs,
+    ) {
+        let requests = self.requests.iter_requests();
+        for id in BTreeSet::from_iter(requests.map(|(_, request)| request.job.clone())) {
             self.serve_job_requests(context, resources, runs, &id);
         }
     }
@@ -522,7 +541,7 @@ impl Service {
                 let outcome = (self.releases).request_result(
                     context,
                     resources,
-                    runs,
+                    (runs, &self.flag_keys),
                     member,
                     id,
                     *is_started,
@@ -534,10 +553,18 @@ impl Service {
             }
             _ => return,
         };
+        let outcome = outcome.map(|response| match response? {
+            ResponseBody::Slot(mut status) => {
+                status.flag_key = Some(self.flag_keys.get_current_key()?);
+                Some(ResponseBody::Slot(status))
+            }
+            response => Some(response),
+        });
         if !send_outcome(context, requester, outcome) {
             self.requests.insert_request(requester, request);
         }
-        (self.releases).release_loaded_shares(context, &resources.directory, &mut self.requests);
+        let sources = (&resources.directory, &self.flag_keys);
+        (self.releases).release_loaded_shares(context, sources, &mut self.requests);
     }
 }
 

@@ -1,11 +1,11 @@
 //! Seals this party's share of a result to the recipients that wait for it.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
-use quorate_api::plan::JobFailure;
+use quorate_api::plan::{JobFailure, Plan};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody, ResultShare};
 use quorate_api::statement::{PlanFinished, sign_statement};
@@ -13,7 +13,7 @@ use quorate_circuit::OutputFormat;
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{Digest, MemberId, PlanDigest};
+use quorate_types::ids::{Digest, MemberId, PlanDigest, encode_value};
 use quorate_types::sealing::Sealed;
 
 use super::ServiceOutput;
@@ -21,7 +21,14 @@ use super::pending::PendingRequests;
 use super::reads::Outcome;
 use crate::context::Context;
 use crate::directory::Directory;
+use crate::flag_keys::FlagKeys;
 use crate::runs::{Resources, Runs};
+
+/// The most jobs whose flag shares are kept for further reports and recipients.
+const MAX_CACHED_JOB_COUNT: usize = 64;
+
+/// The encoded [`quorate_api::skip_flag::FlagShares`] of a plan, unless it has no encrypted flag. The first task computes them.
+type LazyFlagShares = Arc<LazyLock<Option<Vec<u8>>, Box<dyn FnOnce() -> Option<Vec<u8>> + Send>>>;
 
 /// This party's share of one view of a result.
 pub(crate) struct ViewShare {
@@ -41,6 +48,8 @@ pub(super) struct Releases {
     loaded_shares: Vec<(JobId, ViewShare)>,
     /// The jobs whose requests wait until the peers confirm the roster, in which a recipient's key may be outdated.
     deferred_jobs: BTreeSet<JobId>,
+    /// From the oldest to the newest.
+    flag_shares: VecDeque<(JobId, LazyFlagShares)>,
 }
 
 impl Releases {
@@ -51,11 +60,43 @@ impl Releases {
             requested_views: BTreeSet::new(),
             loaded_shares: Vec::new(),
             deferred_jobs: BTreeSet::new(),
+            flag_shares: VecDeque::new(),
         }
     }
 
     pub(crate) fn remove_job(&mut self, id: &JobId) {
         self.requested_views.retain(|(other, _)| other != id);
+        self.flag_shares.retain(|(other, _)| other != id);
+    }
+
+    /// Returns the flag shares of the job `id`, which has `plan`, unless they wait for a key. Their computation
+    /// starts with the first call, and so overlaps the job.
+    fn prepare_flag_shares(
+        &mut self,
+        context: &mut Context,
+        flag_keys: &FlagKeys,
+        (id, plan): (&JobId, &Arc<Plan>),
+    ) -> Option<LazyFlagShares> {
+        let id = id.with_report(None);
+        if let Some((_, shares)) = self.flag_shares.iter().find(|(other, _)| *other == id) {
+            return Some(shares.clone());
+        }
+        let (keys, plan) = (flag_keys.find_plan_keys(plan)?.clone(), plan.clone());
+        let shares: LazyFlagShares = Arc::new(LazyLock::new(Box::new(move || {
+            plan.iter_encrypted_flags().flatten().next()?;
+            let find_share = |version| Some(&keys.get(&version)?.as_ref()?.1);
+            Some(encode_value(&plan.compute_flag_shares(find_share)))
+        })));
+        if self.flag_shares.len() == MAX_CACHED_JOB_COUNT {
+            self.flag_shares.pop_front();
+        }
+        self.flag_shares.push_back((id, shares.clone()));
+        let task_shares = shares.clone();
+        context.outbox.spawn_task(CLIENT_PRIORITY, move || {
+            LazyLock::force(&task_shares);
+            ServiceOutput::FlagSharesComputed
+        });
+        Some(shares)
     }
 
     /// Returns the jobs whose requests have to be served again, once the roster is confirmed.
@@ -72,7 +113,7 @@ impl Releases {
         &mut self,
         context: &mut Context,
         resources: &mut Resources,
-        runs: &mut Runs,
+        (runs, flag_keys): (&mut Runs, &FlagKeys),
         member: MemberId,
         id: &JobId,
         has_share: bool,
@@ -88,9 +129,11 @@ impl Releases {
         if let Some(failure) = job.get_failure() {
             return Ok(Some(ResponseBody::Failed(failure.clone())));
         }
-        let Some(plan) = (job.get_plan().map(|plan| plan.digest)).filter(|_| !has_share) else {
+        let Some(decided) = job.get_plan().filter(|_| !has_share) else {
             return Ok(None);
         };
+        let plan = decided.digest;
+        self.prepare_flag_shares(context, flag_keys, (id, &decided.value));
         runs.prioritize_plan(context, resources, plan);
         if !runs.is_result_final(resources, plan) {
             if runs.get_started_decision(id).is_some()
@@ -126,18 +169,18 @@ impl Releases {
     pub(crate) fn release_loaded_shares(
         &mut self,
         context: &mut Context,
-        directory: &Directory,
+        sources: (&Directory, &FlagKeys),
         requests: &mut PendingRequests,
     ) {
         for (id, share) in std::mem::take(&mut self.loaded_shares) {
-            self.release_share(context, directory, requests, &id, share);
+            self.release_share(context, sources, requests, &id, share);
         }
     }
 
     pub(crate) fn release_share(
         &mut self,
         context: &mut Context,
-        directory: &Directory,
+        (directory, flag_keys): (&Directory, &FlagKeys),
         requests: &mut PendingRequests,
         id: &JobId,
         share: ViewShare,
@@ -160,6 +203,9 @@ impl Releases {
             self.deferred_jobs.insert(id.clone());
             return;
         }
+        let Some(flag_shares) = self.prepare_flag_shares(context, flag_keys, (id, &decided.value)) else {
+            return;
+        };
         let sealing_context =
             ResultShare::compute_sealing_context(plan, (snapshot, format), view, context.party);
         for requester in requests.find_requesters(id) {
@@ -177,12 +223,19 @@ impl Releases {
             }
             let (identity, keys) = (self.identity.clone(), recipient.keys);
             let (share, decided) = (share.clone(), decided.value.clone());
-            let roster = directory.get_roster().clone();
+            let (roster, flag_shares) = (directory.get_roster().clone(), flag_shares.clone());
             let mut random = self.random.create_generator();
             context.outbox.spawn_task(CLIENT_PRIORITY, move || {
-                let body = match Sealed::seal_plaintext(&keys, sealing_context, &share, &mut random)
-                {
-                    Ok(share) => ResponseBody::ResultShare(Box::new(ResultShare {
+                let mut seal_plaintext = |context, plaintext: &[u8]| {
+                    Sealed::seal_plaintext(&keys, context, plaintext, &mut random)
+                };
+                let sealed = seal_plaintext(sealing_context, &share).and_then(|share| {
+                    let context = ResultShare::compute_flag_context(sealing_context);
+                    let flag_shares = (flag_shares.as_deref()).map(|data| seal_plaintext(context, data));
+                    Ok((share, flag_shares.transpose()?))
+                });
+                let body = match sealed {
+                    Ok((share, flag_shares)) => ResponseBody::ResultShare(Box::new(ResultShare {
                         signature: sign_statement(
                             &roster,
                             &identity,
@@ -194,6 +247,7 @@ impl Releases {
                         snapshot,
                         format,
                         share,
+                        flag_shares,
                     })),
                     Err(error) => ResponseBody::Refused(Refusal::InvalidRequest(error.to_string())),
                 };

@@ -145,7 +145,6 @@ pub(super) fn build_queued_view(
         participation: vec![Participation::Absent; bank_count],
         input_times: vec![None; bank_count],
         missed_times: Vec::new(),
-        skip_flags: Vec::new(),
         input_lifetimes: Vec::new(),
         lost_banks: BankSet::default(),
         unavailable_banks: BankSet::default(),
@@ -273,10 +272,6 @@ pub(super) fn build_archived_view(
         entry.summary.due_at,
         entry.summary.deadline_at,
     );
-    let skip_flags = match entry.has_list() {
-        true => entry.skip_flags.clone(),
-        false => vec![Some(false); entry.summary.input_times.len()],
-    };
     let (failure, summary) = (entry.get_failure(id.get_report()).cloned(), entry.summary);
     JobView {
         id: id.clone(),
@@ -302,7 +297,6 @@ pub(super) fn build_archived_view(
         participation: summary.list_participation(),
         input_times: summary.input_times,
         missed_times: entry.details.missed_times,
-        skip_flags,
         input_lifetimes: Vec::new(),
         lost_banks: BankSet::default(),
         unavailable_banks: BankSet::default(),
@@ -440,10 +434,6 @@ pub(super) fn build_view(
             .clone()
             .map(|input| Participation::from_input(&job.instance, input))
             .collect(),
-        skip_flags: match job.instance.get_specification().counterparties {
-            Some(_) => inputs.clone().map(|input| input?.has_skipped_ids).collect(),
-            None => vec![Some(false); inputs.len()],
-        },
         input_lifetimes: match is_current_occurrence(directory, job) {
             true => directory.list_input_lifetimes(&job.get_id()),
             false => Vec::new(),

@@ -158,7 +158,6 @@ impl ListCommand {
                     "opened_at",
                     "fresh inputs",
                     "stale banks",
-                    "skipping banks",
                     "failure",
                 ];
                 format_table(header, statuses.iter().map(format_job))
@@ -183,7 +182,7 @@ fn report_missing_quorum(status: &JobStatus) {
     }
 }
 
-fn format_job(status: &JobStatus) -> [String; 7] {
+fn format_job(status: &JobStatus) -> [String; 6] {
     let failure = status.failure.as_deref().unwrap_or("-");
     [
         status.id.to_string(),
@@ -191,7 +190,6 @@ fn format_job(status: &JobStatus) -> [String; 7] {
         format_time(status.opened_at),
         status.submitted_banks.len().to_string(),
         format_banks(&status.stale_banks),
-        format_banks(&status.skipping_banks),
         escape_terminal_text(failure),
     ]
 }

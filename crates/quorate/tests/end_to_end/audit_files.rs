@@ -41,7 +41,7 @@ fn list_names(directory: &Path) -> Vec<String> {
 }
 
 #[test]
-fn a_verified_certificate_and_the_job_list_name_the_bank_that_skipped_ids() {
+fn only_the_result_names_the_bank_that_skipped_ids() {
     let cluster = TestCluster::start_cluster("--parties 4");
     let rows = String::from_iter((0..100).map(|index| format!("C{index},1\n")));
     cluster.write_file("list.csv", &format!("{INPUT}{rows}"));
@@ -53,20 +53,20 @@ fn a_verified_certificate_and_the_job_list_name_the_bank_that_skipped_ids() {
         let arguments = format!("input submit daily {name}.csv --skip-unknown");
         cluster.run_as(to_party(bank), &arguments).expect_success();
     });
-    run_desk("job result daily --wait --certificate daily.json");
-    let table = run_desk("job list").stdout;
-    assert!(
-        table.contains("skipping banks") && table.contains("bank-02"),
-        "{table}"
-    );
+    let report = run_desk("job result daily --wait --certificate daily.json").stdout;
+    assert!(report.contains("unlisted IDs: bank-02\n"), "{report}");
+    for arguments in [
+        "job list",
+        "job status daily --json",
+    ] {
+        let text = cluster.run_as(to_party(1), arguments).expect_success().stdout;
+        assert!(!text.contains("skip"), "{text}");
+    }
     let verdict = cluster
         .run_quorate("audit verify daily.json --roster cluster/roster.toml")
         .expect_success()
         .stdout;
-    assert!(
-        verdict.ends_with("skipped unlisted IDs: bank-02\n"),
-        "{verdict}"
-    );
+    assert!(!verdict.contains("skip"), "{verdict}");
 }
 
 #[test]

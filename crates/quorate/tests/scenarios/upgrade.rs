@@ -259,19 +259,9 @@ async fn assert_unknown_skip_flags(upgraded: &UpgradedCluster, id: &str, bank_co
     let bank_count = bank_count * usize::from(!upgraded.has_skip_flags);
     let (cluster, job) = (&upgraded.cluster, upgraded.get_job(id).await);
     let report = (cluster.wait_for_result(&job).await.unwrap().to_report()).unwrap();
-    let status = (cluster
-        .desk
-        .get_status(&job.get_id(), cluster.get_deadline())
-        .await)
-        .unwrap();
     let expected = (Vec::new(), report.included_banks[..bank_count].to_vec());
     assert_eq!(
         (report.skipping_banks, report.possibly_skipping_banks),
-        expected,
-        "{id}"
-    );
-    assert_eq!(
-        (status.skipping_banks, status.possibly_skipping_banks),
         expected,
         "{id}"
     );

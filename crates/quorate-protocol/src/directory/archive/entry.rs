@@ -99,7 +99,7 @@ pub(crate) struct ArchiveEntry {
     pub report_failures: Vec<Option<JobFailure>>,
     /// What replaces this entry when the job is deleted.
     pub tombstone: Vec<u8>,
-    /// By bank, whether its input has skipped IDs. It is empty in an entry of version 1 or 2.
+    /// By bank, the plain skip flag of its input, which no status shows. It is empty in an entry of version 1 or 2.
     pub skip_flags: Vec<Option<bool>>,
     /// The occurrence that the job restates. An entry of version 1 or 2 does not record it.
     pub restated_job: Option<JobId>,
@@ -128,11 +128,6 @@ impl ArchiveEntry {
     pub(crate) fn decode_bytes(data: &[u8]) -> Option<Self> {
         // The appended bytes stand for an omitted `skip_flags`, `restated_job` and `details`.
         decode_versioned(&[data, &[0; 4]].concat())
-    }
-
-    /// Returns whether the job has a counterparty list, and not only a program.
-    pub(crate) fn has_list(&self) -> bool {
-        self.public_blobs.len() > 1
     }
 
     pub(crate) fn iter_blobs(&self) -> impl Iterator<Item = ContentId> {

@@ -1,6 +1,7 @@
-//! The status and the result name the banks that skipped unlisted IDs.
+//! Only the result names the banks that skipped unlisted IDs.
 
-use quorate_client::{InputValues, ListOptions};
+use quorate_client::InputValues;
+use quorate_types::ids::encode_value;
 
 use super::*;
 
@@ -21,31 +22,10 @@ async fn submit_values(
     Ok(receipt.await?.revision)
 }
 
-async fn get_skipping_banks(cluster: &Cluster, id: &str) -> Vec<String> {
-    let status = (cluster
-        .desk
-        .get_status(&parse_id(id), cluster.get_deadline())
-        .await)
-        .unwrap();
-    assert_eq!(status.possibly_skipping_banks, [""; 0]);
-    status.skipping_banks
-}
-
 async fn assert_skipping_banks(cluster: &Cluster, id: &str, name: Option<&str>, expected: &[&str]) {
     let report = get_report(cluster, id, name).await.unwrap();
     assert_eq!(report.skipping_banks, expected, "{id}");
     assert_eq!(report.possibly_skipping_banks, [""; 0]);
-    assert_eq!(get_skipping_banks(cluster, id).await, expected, "{id}");
-    let page = (cluster
-        .desk
-        .list_job_page(&ListOptions::default(), cluster.get_deadline())
-        .await)
-        .unwrap();
-    let status = page
-        .iter()
-        .find(|status| status.id == parse_id(id))
-        .unwrap();
-    assert_eq!(status.skipping_banks, expected, "{id}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -106,16 +86,15 @@ async fn equal_amounts_can_add_skipped_ids_and_only_a_replacement_withdraws_them
         .create_job(&build_parameters("daily"))
         .await
         .unwrap();
-    for (skipped_ids, is_replacement, expected_revision, expected_banks) in [
-        (&[][..], false, 0, &[][..]),
-        (&["X"], false, 1, &["bank-01"]),
-        (&["Y", "Z"], true, 1, &["bank-01"]),
-        (&[], false, 1, &["bank-01"]),
-        (&[], true, 2, &[]),
+    for (skipped_ids, is_replacement, expected_revision) in [
+        (&[][..], false, 0),
+        (&["X"], false, 1),
+        (&["Y", "Z"], true, 1),
+        (&[], false, 1),
+        (&[], true, 2),
     ] {
         let revision = submit_values(cluster, (job, 0), skipped_ids, is_replacement).await;
         assert_eq!(revision.unwrap(), expected_revision);
-        assert_eq!(get_skipping_banks(cluster, "daily").await, expected_banks);
     }
     submit_values(cluster, (job, 1), &["X"], false)
         .await
@@ -131,5 +110,21 @@ async fn equal_amounts_can_add_skipped_ids_and_only_a_replacement_withdraws_them
     for (bank, skipped_ids, is_replacement) in [(0, &["X"][..], false), (1, &[], true)] {
         let outcome = submit_values(cluster, (job, bank), skipped_ids, is_replacement).await;
         assert_eq!(get_refusal(outcome), Refusal::JobClosed(job.get_id()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_records_of_inputs_with_and_without_skipped_ids_have_the_same_size_and_no_plain_flag() {
+    let cluster = &Cluster::start_default().await;
+    let job = &(cluster.create_job(&build_parameters("daily")).await).unwrap();
+    for (bank, skipped_ids) in [&[][..], &["X"], &["X", "Y"], &[]].into_iter().enumerate() {
+        (submit_values(cluster, (job, bank), skipped_ids, false).await).unwrap();
+    }
+    let result = cluster.wait_for_result(job).await.unwrap();
+    assert_eq!(result.skipping_banks, ["bank-02", "bank-03"]);
+    let records = Vec::from_iter(result.certificate.plan.inputs.iter().flatten());
+    for record in &records {
+        assert_eq!(record.skip_flag.get_plain_flag(), None);
+        assert_eq!(encode_value(record).len(), encode_value(records[0]).len());
     }
 }

@@ -1,7 +1,7 @@
 //! An added client gets a bank's input exactly if the bank has approved it and still lists it.
 
 use quorate_api::plan::JobFailure;
-use quorate_client::{AmendmentOptions, ClientError, Job, Series, SubmitOptions, ValueReader};
+use quorate_client::{AmendmentOptions, ClientError, InputValues, Job, Series, SubmitOptions, ValueReader};
 
 use super::*;
 use crate::cluster::{build_parameters, build_values, get_total, sleep_seconds};
@@ -254,4 +254,29 @@ async fn a_stricter_policy_refuses_the_repetition_of_an_input_that_a_cancellatio
     assert!(error.to_string().contains("earlier policy"), "{error}");
     cluster.submit_input(&job, BANK, 200).await.unwrap();
     cluster.submit_input(&series, BANK, 100).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_added_recipient_learns_the_skip_flag_of_a_carried_input_also_with_a_replaced_key() {
+    let cluster = &mut start_cluster(false, DirectoryConfig::default()).await;
+    let series = create_series(cluster).await;
+    set_recipients(cluster, &["auditor"]);
+    cluster.submit_inputs(&series, 0..BANK, 1).await;
+    let values = InputValues {
+        skipped_ids: vec!["X".to_owned()],
+        ..vec![1; 3].into()
+    };
+    let submission = cluster.banks[BANK].submit_input(&series, values, false, cluster.get_deadline());
+    submission.await.unwrap();
+    let roster = propose_auditor(cluster).await;
+    approve_roster(cluster, &roster, [BANK]).await;
+    admit_auditor(cluster, &roster).await;
+    assert!(carry_input_to_auditor(cluster, &series).await.is_some());
+    let roster = change_roster(cluster, build_rekeying("auditor", 2)).await;
+    let auditor = connect_client(cluster, &roster, derive_identity(2), &[]);
+    let id = "hourly@2".parse().unwrap();
+    let job = auditor.get_job(&id, cluster.get_deadline()).await.unwrap();
+    let result = auditor.get_result(&job, true, cluster.get_deadline()).await.unwrap();
+    assert_eq!(result.stale_banks, ["bank-05"]);
+    assert_eq!(result.skipping_banks, ["bank-05"]);
 }

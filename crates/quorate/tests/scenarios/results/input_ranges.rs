@@ -172,7 +172,7 @@ fn downgrade_record(cluster: &Cluster, mut packet: Packet) -> Vec<Packet> {
         && let RequestBody::CommitInput { proposal, .. } = &mut request.body
         && let InputProposal::Input(record) = &mut **proposal
     {
-        record.has_skipped_ids = None;
+        record.skip_flag = Default::default();
         cluster.sign_commit(client.member.0.into(), &mut request.body);
     }
     vec![packet]
@@ -251,7 +251,7 @@ async fn save_unproven_input(cluster: &Cluster, job: &Job, elements: [u64; 3]) {
         committed_at: cluster.lock_world().now,
         occurrence: None,
         terms: None,
-        has_skipped_ids: None,
+        skip_flag: Default::default(),
     };
     let key = encode_value(&(
         b"r\x01\x02\x00",

@@ -383,11 +383,10 @@ async fn a_party_that_has_missed_a_replacement_does_not_decide_whether_ids_were_
                 .await)
                 .unwrap();
         }
-        cluster.read_status("daily").await.skipping_banks
     };
-    assert_eq!(submit_values(1).await, ["bank-02"]);
-    assert_eq!(
-        cluster.run_with_isolated_party(submit_values(2)).await,
-        ["bank-03"]
-    );
+    submit_values(1).await;
+    cluster.run_with_isolated_party(submit_values(2)).await;
+    cluster.submit_inputs(&job, [0, 3], 1).await;
+    let result = cluster.wait_for_result(&job).await.unwrap();
+    assert_eq!(result.skipping_banks, ["bank-03"]);
 }

@@ -111,3 +111,37 @@ async fn the_age_of_an_input_to_the_first_occurrence_counts_from_its_opening() {
     assert_eq!(expiry_times, [get_opening_time(&series, 3)]);
     assert_eq!(run_occurrence(cluster, &series, 3).await, (3, false));
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_recipients_learn_that_a_late_file_exceeds_the_missed_list() {
+    let cluster = &Cluster::start_default().await;
+    let series = create_series(cluster, 10 * PERIOD).await;
+    let list = ListSource::File("list".to_owned(), "counterparty_id\nC0\nNEW\nC1\nC2\n".into());
+    let (id, options) = ("hourly".parse().unwrap(), AmendmentOptions::default());
+    let amendment = (cluster.desk).amend_series(&id, options, Some(list), cluster.get_deadline());
+    let occurrence = amendment.await.unwrap().instance.occurrence.unwrap();
+    sleep_seconds(6).await;
+    let values = quorate_client::InputValues {
+        skipped_ids: vec!["NEW".to_owned()],
+        ..vec![1; 3].into()
+    };
+    let options = SubmitOptions {
+        late_reader: Some(ValueReader::new(|_| Ok(vec![1; 4].into()))),
+        ..SubmitOptions::default()
+    };
+    let bank = &cluster.banks[LATE_BANK];
+    let submission = bank.submit_input(&series, values, options, cluster.get_deadline());
+    let record = submission.await.unwrap().record;
+    // These are the terms of a file that fits the missed list.
+    let terms = record.get_terms().unwrap().late.as_ref().unwrap();
+    assert!(terms.has_missing_rows());
+    let job = wait_for_occurrence(cluster, &series, occurrence).await;
+    for bank in &cluster.banks[..LATE_BANK] {
+        let submission = bank.submit_input(&job, vec![1; 4], false, cluster.get_deadline());
+        submission.await.unwrap();
+    }
+    let result = cluster.wait_for_result(&job).await.unwrap();
+    let report = result.to_report().unwrap();
+    assert_eq!(report.stale_banks, ["bank-04"]);
+    assert!(report.rows.iter().all(|row| row.missing_banks.is_empty()));
+}
