@@ -26,3 +26,5 @@ Retiring then would erase an approved input. `a_concurrent_approval_freezes_no_r
 The roster is also frozen until the old quorum returns if all new parties restart between the decision and the retirement, while a job names an input that an earlier change has dropped.
 The old parties' denial of that input is in memory only, so no new party is complete after the restart. A lost result should act alike. A model testing this fix found it, and `a_restart_that_forgets_a_denial_freezes_no_roster` is the expected failure.
 Counting an input with a [record of its drop](dropped-input-counts-as-lost.md) as denied was rejected: that register needs no proof, so one altered party could have an approved input erased before it has moved.
+
+[A later fix](retirement-signed-in-advance.md) has removed the erasure and the freeze after a restart.

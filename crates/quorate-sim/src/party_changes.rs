@@ -228,6 +228,43 @@ impl Simulation {
         }
     }
 
+    /// Like [`Self::start_party_changes`] for one change without new keys, which its proposer tries to withdraw after `delay`.
+    pub fn start_withdrawn_change(&mut self, script: &PartyChange, delay: Duration) {
+        let (change, _) = script.generate_keys(&self.roster, &mut self.random);
+        let (workload, silent_banks) = (self.get_workload(), script.silent_banks.clone());
+        self.clients.spawn_task(async move {
+            let proposer = workload.start_risk_desk();
+            let roster = proposer.propose_roster_change(&change, NO_DEADLINE).await;
+            let fingerprint = roster.expect("the change is valid").get_fingerprint();
+            for bank in workload.roster.get_banks().iter() {
+                if !silent_banks.contains(bank) {
+                    workload.start_approval(bank, fingerprint, false);
+                }
+            }
+            workload.runtime.sleep_for(delay).await;
+            // A change that is being decided cannot be withdrawn.
+            _ = proposer.withdraw_roster_change(NO_DEADLINE).await;
+        });
+    }
+
+    /// Yields the records that `machine` stores for the epoch that starts at `epoch_version`.
+    pub fn iter_records(
+        &self,
+        machine: PartyId,
+        epoch_version: u32,
+    ) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let store = (self.machines[machine.to_index()].disk.image).get_store(epoch_version);
+        (store.into_iter().flat_map(|store| &store.records)).map(|(key, value)| (&key[..], &value[..]))
+    }
+
+    /// Passes the encoded `answer` to a query for the chain from `sender` to all running processes.
+    pub fn send_chain_answer(&mut self, sender: MemberId, answer: &[u8]) {
+        for host in self.machines.iter_mut().flat_map(|machine| &mut machine.host) {
+            let answer = postcard::from_bytes(answer).expect("`answer` is a chain answer");
+            host.handle_chain_answer(sender, answer);
+        }
+    }
+
     /// Lets `bank` approve the latest roster.
     pub fn start_approval(&mut self, bank: BankId) {
         let fingerprint = self.get_latest_roster().get_fingerprint();

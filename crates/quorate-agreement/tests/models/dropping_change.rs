@@ -2,27 +2,34 @@
 //!
 //! Registers are write-once, which the other models check. An announcement, a permission or a proposal takes effect
 //! at any later time. The old parties stop for good at any time, and the new ones forget what no register has.
+//! An altered party uses any signature that it has seen, and can have the change decided without a permission.
 
 use stateright::{Checker, Model, Property};
 
 const NO_LOSS: &str = "an input is erased only after its move, or for a decided change";
+const NO_APPROVED_LOSS: &str = "an input that is approved before the decision of the change moves";
 const NO_FREEZE: &str = "the retirement can follow a decided change without the old parties";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     is_input_approved: bool,
+    is_approved_before_decision: bool,
     is_input_moved: bool,
-    is_announced: bool,
-    /// Whether a new party has the signatures of 2t+1 old parties in memory.
-    has_signatures: bool,
-    is_certificate_stored: bool,
+    /// Whether 2t+1 new parties have announced that they lack only the unapproved input.
+    is_preparation_announced: bool,
+    is_completeness_announced: bool,
+    /// Whether a new party has the signatures of 2t+1 old parties on the preparation in memory.
+    has_preparation: bool,
+    is_preparation_stored: bool,
+    /// Whether 2t+1 old parties have signed the retirement. Every process accepts that certificate.
+    has_certificate: bool,
     /// Whether the new parties have the old ones' denial of a lost item in memory.
     has_denial: bool,
     is_change_permitted: bool,
     is_change_decided: bool,
     /// By a withdrawal, or by a rival for its version.
     is_change_void: bool,
-    is_retirement_proposed: bool,
+    /// By the certificate, or by the signatures of 2t+1 new parties on the change.
     is_retired: bool,
     is_old_quorum_stopped: bool,
 }
@@ -32,14 +39,16 @@ enum Step {
     ApproveInput,
     MoveInput,
     DenyLostItem,
-    Announce,
-    Sign,
-    StoreCertificate,
+    AnnouncePreparation,
+    AnnounceCompleteness,
+    SignPreparation,
+    StorePreparation,
+    SignRetirement,
+    PublishCertificate,
     PermitChange,
     DecideChange,
     VoidChange,
-    ProposeRetirement,
-    DecideRetirement,
+    SignChange,
     StopOldQuorum,
     RestartNewParties,
 }
@@ -49,13 +58,16 @@ enum Step {
 enum Evidence {
     ResponsiveOldQuorum,
     Signatures,
-    StoredCertificate,
+    StoredPreparation,
 }
 
 struct DroppingChangeModel {
     evidence: Evidence,
-    /// Only a party that awaits no input proposes the retirement.
-    proposes_if_complete: bool,
+    /// The old parties sign the retirement itself in advance, as in release 0.5.0.
+    is_preparation_certificate: bool,
+    /// A party signs the change only once the input has moved, if that is approved.
+    awaits_approved_input: bool,
+    has_altered_party: bool,
     /// The bank may approve between the permission of the change and the retirement.
     has_concurrent_approval: bool,
     /// A job names a further item that the old parties do not have, such as an input that an earlier change has dropped.
@@ -63,15 +75,17 @@ struct DroppingChangeModel {
 }
 
 const RULES: DroppingChangeModel = DroppingChangeModel {
-    evidence: Evidence::StoredCertificate,
-    proposes_if_complete: true,
+    evidence: Evidence::StoredPreparation,
+    is_preparation_certificate: false,
+    awaits_approved_input: true,
+    has_altered_party: false,
     has_concurrent_approval: false,
     has_lost_item: false,
 };
 
 impl State {
-    fn is_complete(&self) -> bool {
-        self.is_input_moved || (self.is_change_decided && !self.is_input_approved)
+    fn awaits_input(&self) -> bool {
+        !self.is_input_moved && (self.is_input_approved || !self.is_change_decided)
     }
 }
 
@@ -94,14 +108,16 @@ impl Model for DroppingChangeModel {
             Step::ApproveInput,
             Step::MoveInput,
             Step::DenyLostItem,
-            Step::Announce,
-            Step::Sign,
-            Step::StoreCertificate,
+            Step::AnnouncePreparation,
+            Step::AnnounceCompleteness,
+            Step::SignPreparation,
+            Step::StorePreparation,
+            Step::SignRetirement,
+            Step::PublishCertificate,
             Step::PermitChange,
             Step::DecideChange,
             Step::VoidChange,
-            Step::ProposeRetirement,
-            Step::DecideRetirement,
+            Step::SignChange,
             Step::StopOldQuorum,
             Step::RestartNewParties,
         ]);
@@ -110,45 +126,60 @@ impl Model for DroppingChangeModel {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = *state;
         let has_old_quorum = !state.is_old_quorum_stopped && !state.is_retired;
-        let is_unblocked = !state.is_input_approved && !state.is_change_void;
+        let has_data = !self.has_lost_item || state.has_denial;
+        let is_unblocked = has_data && !state.is_input_approved && !state.is_change_void;
         let has_evidence = match self.evidence {
             Evidence::ResponsiveOldQuorum => has_old_quorum,
-            Evidence::Signatures => state.has_signatures,
-            Evidence::StoredCertificate => state.is_certificate_stored,
+            Evidence::Signatures => state.has_preparation,
+            Evidence::StoredPreparation => state.is_preparation_stored,
         };
         let is_concurrent = state.is_change_permitted && !state.is_change_void;
-        let awaits_denial = self.has_lost_item && !state.has_denial;
         let flag = match step {
-            Step::DenyLostItem if awaits_denial && has_old_quorum => &mut next.has_denial,
-            Step::Announce | Step::PermitChange | Step::ProposeRetirement
-                if awaits_denial && !state.is_retired =>
+            Step::DenyLostItem if !has_data && has_old_quorum => &mut next.has_denial,
+            Step::ApproveInput
+                if !state.is_retired && (self.has_concurrent_approval || !is_concurrent) =>
             {
-                return None;
-            }
-            Step::ApproveInput if self.has_concurrent_approval || !is_concurrent => {
+                next.is_approved_before_decision |= !state.is_change_decided;
                 &mut next.is_input_approved
             }
             Step::MoveInput if state.is_input_approved && has_old_quorum => {
                 &mut next.is_input_moved
             }
-            Step::Announce if is_unblocked || state.is_complete() => &mut next.is_announced,
-            Step::Sign if state.is_announced && has_old_quorum => &mut next.has_signatures,
-            Step::StoreCertificate if state.has_signatures => &mut next.is_certificate_stored,
-            Step::PermitChange if state.is_retired || (is_unblocked && has_evidence) => {
+            Step::AnnouncePreparation if is_unblocked => &mut next.is_preparation_announced,
+            Step::AnnounceCompleteness if has_data && !state.awaits_input() => {
+                &mut next.is_completeness_announced
+            }
+            Step::SignPreparation if state.is_preparation_announced && has_old_quorum => {
+                next.has_certificate |= self.is_preparation_certificate;
+                &mut next.has_preparation
+            }
+            Step::StorePreparation if state.has_preparation => &mut next.is_preparation_stored,
+            Step::SignRetirement if state.is_completeness_announced && has_old_quorum => {
+                &mut next.has_certificate
+            }
+            Step::PublishCertificate
+                if state.has_certificate
+                    && (self.has_altered_party || state.is_completeness_announced) =>
+            {
+                &mut next.is_retired
+            }
+            Step::PermitChange
+                if state.is_retired || self.has_altered_party || (is_unblocked && has_evidence) =>
+            {
                 &mut next.is_change_permitted
             }
             Step::DecideChange if is_concurrent => &mut next.is_change_decided,
             Step::VoidChange if !state.is_change_decided => &mut next.is_change_void,
-            Step::ProposeRetirement
-                if (state.has_signatures || state.is_certificate_stored)
-                    && (state.is_complete() || !self.proposes_if_complete) =>
+            Step::SignChange
+                if state.is_change_decided
+                    && state.is_preparation_stored
+                    && !(self.awaits_approved_input && state.awaits_input()) =>
             {
-                &mut next.is_retirement_proposed
+                &mut next.is_retired
             }
-            Step::DecideRetirement if state.is_retirement_proposed => &mut next.is_retired,
             Step::StopOldQuorum => &mut next.is_old_quorum_stopped,
             Step::RestartNewParties => {
-                (next.has_signatures, next.has_denial) = (false, false);
+                (next.has_preparation, next.has_denial) = (false, false);
                 return Some(next);
             }
             _ => return None,
@@ -162,11 +193,11 @@ impl Model for DroppingChangeModel {
             Property::always(NO_LOSS, |_, state: &State| {
                 !state.is_retired || state.is_input_moved || state.is_change_decided
             }),
+            Property::always(NO_APPROVED_LOSS, |_, state: &State| {
+                !state.is_retired || state.is_input_moved || !state.is_approved_before_decision
+            }),
             Property::always(NO_FREEZE, |model: &Self, state: &State| {
-                let steps = [Step::ProposeRetirement, Step::DecideRetirement];
-                let last = (steps.into_iter()).fold(*state, |state, step| {
-                    model.next_state(&state, step).unwrap_or(state)
-                });
+                let last = model.next_state(state, Step::SignChange).unwrap_or(*state);
                 !state.is_change_decided || last.is_retired
             }),
             Property::sometimes("the input is dropped", |_, state: &State| {
@@ -185,12 +216,25 @@ fn a_dropping_change_loses_no_input_and_freezes_no_roster() {
 }
 
 #[test]
-fn a_concurrent_approval_loses_no_input() {
+fn a_restart_that_forgets_a_denial_freezes_no_roster() {
     let model = DroppingChangeModel {
-        has_concurrent_approval: true,
+        has_lost_item: true,
         ..RULES
     };
-    assert!(!model.detects_violation(NO_LOSS));
+    model.checker().spawn_bfs().join().assert_properties();
+}
+
+#[test]
+fn an_altered_party_gets_no_input_erased_after_a_withdrawal() {
+    for property in [NO_LOSS, NO_APPROVED_LOSS] {
+        let model = DroppingChangeModel {
+            has_altered_party: true,
+            has_concurrent_approval: true,
+            has_lost_item: true,
+            ..RULES
+        };
+        assert!(!model.detects_violation(property), "{property}");
+    }
 }
 
 #[test]
@@ -204,39 +248,28 @@ fn a_concurrent_approval_freezes_no_roster() {
 }
 
 #[test]
-#[should_panic(expected = "the roster is frozen")]
-fn a_restart_that_forgets_a_denial_freezes_no_roster() {
-    let model = DroppingChangeModel {
-        has_lost_item: true,
-        ..RULES
-    };
-    assert!(!model.detects_violation(NO_FREEZE), "the roster is frozen");
-}
-
-#[test]
-fn model_detects_a_decision_without_a_stored_certificate() {
+fn model_detects_a_decision_without_a_stored_preparation() {
     for evidence in [Evidence::ResponsiveOldQuorum, Evidence::Signatures] {
         assert!(DroppingChangeModel { evidence, ..RULES }.detects_violation(NO_FREEZE));
     }
 }
 
 #[test]
-fn model_detects_a_retirement_that_an_incomplete_party_proposes() {
+fn model_detects_a_retirement_that_is_signed_in_advance() {
     let model = DroppingChangeModel {
-        proposes_if_complete: false,
+        is_preparation_certificate: true,
+        has_altered_party: true,
         ..RULES
     };
     assert!(model.detects_violation(NO_LOSS));
 }
 
-/// An altered party proposes whether or not it is complete, and its peers accept the stored certificate.
 #[test]
-#[should_panic(expected = "the unapproved input is erased")]
-fn an_altered_party_gets_no_input_erased_after_a_withdrawal() {
+fn model_detects_a_change_that_is_signed_before_an_approved_input_has_moved() {
     let model = DroppingChangeModel {
-        proposes_if_complete: false,
+        awaits_approved_input: false,
+        has_concurrent_approval: true,
         ..RULES
     };
-    let is_erased = model.detects_violation(NO_LOSS);
-    assert!(!is_erased, "the unapproved input is erased");
+    assert!(model.detects_violation(NO_APPROVED_LOSS));
 }

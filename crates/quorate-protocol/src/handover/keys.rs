@@ -19,6 +19,7 @@ const NONCE: u8 = 1;
 const RETIREMENT: u8 = 2;
 const READINESS: u8 = 3;
 const CERTIFICATE: u8 = 4;
+const PREPARATION: u8 = 5;
 
 pub(crate) fn build_seal_rules() -> SealRules {
     SealRules {
@@ -29,7 +30,7 @@ pub(crate) fn build_seal_rules() -> SealRules {
 
 /// Returns whether `value` needs a proof in the register `key`. Every reader verifies a retirement itself.
 pub(crate) fn select_proof_requirement(key: &RegisterKey, value: &[u8]) -> ProofRequirement {
-    match key.group == GROUP && *key != build_retirement_key() && *key != build_certificate_key() {
+    match key.group == GROUP && !matches!(key.index.kind, RETIREMENT | CERTIFICATE | PREPARATION) {
         true => ProofRequirement::Always,
         false => select_directory_requirement(key, value),
     }
@@ -122,8 +123,12 @@ pub(crate) fn build_nonce_key(party: PartyId) -> RegisterKey {
     RegisterKey::new(GROUP, RegisterIndex { kind, fields })
 }
 
-/// Returns the register that stores the certificate for [`build_retirement_key`] until a further change is decided.
-/// Its decision retires nothing.
+/// Returns the register that stores the old parties' signatures on [`super::message::RetirementPrepared`].
+pub(super) fn build_preparation_key() -> RegisterKey {
+    RegisterKey::new(GROUP, RegisterIndex::from_kind(PREPARATION))
+}
+
+/// Returns the register in which release 0.5.0 stored the certificate for [`build_retirement_key`] in advance.
 pub(super) fn build_certificate_key() -> RegisterKey {
     RegisterKey::new(GROUP, RegisterIndex::from_kind(CERTIFICATE))
 }

@@ -5,7 +5,7 @@ use quorate_agreement::register::{HeldRemovals, LogPage, LogPosition, UnprovenRe
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{BankSet, Digest, PartyId, PartySet};
 use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,8 @@ pub struct Progress {
     pub(crate) nonce: Option<Digest>,
     /// Whether it holds the replacement of everything that the old epoch stores.
     pub(crate) is_complete: bool,
+    /// If it lacks only unapproved inputs, which a further change would drop, the digest of their banks.
+    pub(crate) awaited_banks: Option<Digest>,
     /// On [`crate::directory::PartyPrepared`], with `is_ready`.
     pub(crate) preparation: Option<Signature>,
     /// On [`PartyReady`], once that holds.
@@ -119,6 +121,8 @@ pub struct Status {
     pub(crate) report: Option<Report>,
     /// On [`EpochRetired`].
     pub(crate) retirement: Option<Signature>,
+    /// On [`RetirementPrepared`].
+    pub(crate) prepared_retirement: Option<Signature>,
 }
 
 /// The state of a party that knows every decision to which it has contributed.
@@ -136,6 +140,28 @@ pub(crate) struct EpochRetired(pub Digest);
 
 impl Signable for EpochRetired {
     const CONTEXT: &'static str = "quorate v4 epoch retired";
+}
+
+/// Like [`EpochRetired`], but those parties may lack the unapproved inputs of some banks. It retires nothing, because
+/// the change that drops them can still be withdrawn.
+#[derive(Serialize)]
+pub(crate) struct RetirementPrepared {
+    pub successor: Digest,
+    /// See [`Progress::awaited_banks`].
+    pub awaited_banks: Digest,
+}
+
+impl RetirementPrepared {
+    pub(crate) fn new(successor: Digest, awaited_banks: &BankSet) -> Self {
+        Self {
+            successor,
+            awaited_banks: Digest::from_value("quorate v6 awaited banks", awaited_banks),
+        }
+    }
+}
+
+impl Signable for RetirementPrepared {
+    const CONTEXT: &'static str = "quorate v6 retirement prepared";
 }
 
 /// The messages for other epochs that have not been polled yet.

@@ -20,7 +20,7 @@ use super::keys::{
     SealVerdict, admit_values, build_nonce_key, build_seal_rules, has_ready_quorum,
     propose_readiness, propose_value,
 };
-use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, Status};
+use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, RetirementPrepared, Status};
 use super::outcomes::list_outcomes;
 use super::{layers, results};
 use crate::context::Context;
@@ -57,6 +57,8 @@ pub(crate) struct HandoverSource {
     log: LogCopy,
     report: Option<Report>,
     retirement: Option<Signature>,
+    /// With [`Progress::awaited_banks`].
+    prepared_retirement: Option<(Digest, Signature)>,
     blobs: BlobServer,
 }
 
@@ -76,6 +78,7 @@ impl HandoverSource {
             log: LogCopy::default(),
             report: None,
             retirement: None,
+            prepared_retirement: None,
             blobs: BlobServer::default(),
         }
     }
@@ -383,8 +386,15 @@ impl HandoverSource {
     }
 
     fn sign_retirement(&mut self, directory: &mut Directory, successor: &Roster) {
-        if self.retirement.is_some() || !self.has_quorum(successor, |progress| progress.is_complete)
-        {
+        let is_complete = self.has_quorum(successor, |progress| progress.is_complete);
+        let awaited_banks = (self.iter_progress(successor))
+            .filter_map(|(_, progress)| progress.awaited_banks)
+            .find(|&banks| {
+                self.has_quorum(successor, |progress| {
+                    progress.is_complete || progress.awaited_banks == Some(banks)
+                })
+            });
+        if self.retirement.is_some() || !(is_complete || awaited_banks.is_some()) {
             return;
         }
         let registers = directory.get_registers_mut();
@@ -396,9 +406,16 @@ impl HandoverSource {
         // These decisions let a signer confirm the retirement, also after a restart.
         let has_all_nonces = (successor.get_parties().iter())
             .all(|party| registers.has_durable_decision(build_nonce_key(party)));
-        let statement = EpochRetired(successor.get_epoch());
-        self.retirement = has_all_nonces
-            .then(|| sign_statement(directory.get_roster(), &self.identity, &statement));
+        let (roster, successor) = (directory.get_roster(), successor.get_epoch());
+        if has_all_nonces && is_complete {
+            self.retirement = Some(sign_statement(roster, &self.identity, &EpochRetired(successor)));
+        } else if let Some(awaited_banks) = awaited_banks.filter(|_| has_all_nonces)
+            && self.prepared_retirement.is_none_or(|(banks, _)| banks != awaited_banks)
+        {
+            let statement = RetirementPrepared { successor, awaited_banks };
+            let signature = sign_statement(roster, &self.identity, &statement);
+            self.prepared_retirement = Some((awaited_banks, signature));
+        }
     }
 
     /// Answers each announcement, and sends a status again when more than its log and its size have changed.
@@ -419,6 +436,7 @@ impl HandoverSource {
                     .clone()
                     .filter(|_| is_decided && new_party.progress.nonce.is_some()),
                 retirement: self.retirement,
+                prepared_retirement: self.prepared_retirement.map(|(_, signature)| signature),
             };
             if let Some(sent_status) = &mut new_party.sent_status {
                 (sent_status.log_end, sent_status.blob_bytes) = (status.log_end, status.blob_bytes);

@@ -2,19 +2,19 @@
 
 use std::time::Duration;
 
-use quorate_agreement::register::RegisterKey;
 use quorate_api::statement::{Signatures, verify_statement};
 use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, REPAIR_DELAY};
-use quorate_types::identity::Identity;
-use quorate_types::ids::PartyId;
+use quorate_types::identity::{Identity, Signature};
+use quorate_types::ids::{BankSet, PartyId};
 use quorate_types::roster::Roster;
+use quorate_types::signed::Signable;
 use quorate_types::time::Timestamp;
 
 use super::blobs::BlobDownloads;
 use super::inputs::ApprovalSender;
-use super::keys::{build_certificate_key, build_retirement_key, propose_value};
+use super::keys::{build_certificate_key, build_preparation_key, build_retirement_key, propose_value};
 use super::layers;
-use super::message::{Answer, EpochRetired, Progress, Query};
+use super::message::{Answer, EpochRetired, Progress, Query, RetirementPrepared, Status};
 use super::outcomes::OutcomeQueries;
 use super::predecessor::Predecessor;
 use crate::context::Context;
@@ -34,7 +34,8 @@ pub(crate) struct HandoverTarget {
     synced_at: Option<Timestamp>,
     /// Whether the retirement waited for nothing but approvals of banks at the last announcement.
     lacks_only_approvals: bool,
-    has_decided_certificate: bool,
+    /// Once a register has the old parties' signatures on [`RetirementPrepared`], the banks whose inputs were awaited then.
+    prepared_banks: Option<BankSet>,
 }
 
 impl HandoverTarget {
@@ -50,7 +51,7 @@ impl HandoverTarget {
             outcomes: OutcomeQueries::default(),
             synced_at: None,
             lacks_only_approvals: false,
-            has_decided_certificate: false,
+            prepared_banks: None,
         })
     }
 
@@ -59,9 +60,9 @@ impl HandoverTarget {
         self.lacks_only_approvals && inputs.drops_awaited_inputs(successor)
     }
 
-    /// Returns whether this epoch can decide the retirement without any further signature of an old party.
-    pub(crate) fn has_decided_certificate(&self) -> bool {
-        self.has_decided_certificate
+    /// Returns whether this epoch can sign a dropping change without any further signature of an old party.
+    pub(crate) fn is_retirement_prepared(&self) -> bool {
+        self.prepared_banks.is_some()
     }
 
     /// Returns how much later deadlines pass, so that the uploads which the seal has interrupted can be repeated.
@@ -91,7 +92,7 @@ impl HandoverTarget {
                 let sender = predecessor.roster.expect_party_member(party);
                 // The retirement stops the sender, so its signature counts only after its setting is decided.
                 if !(resources.directory).record_inherited_retention(sender, &setting) {
-                    status.retirement = None;
+                    (status.retirement, status.prepared_retirement) = (None, None);
                 }
                 predecessor.record_status(context.now, party, *status)
             }
@@ -170,23 +171,26 @@ impl HandoverTarget {
         let awaits_approval =
             (resources.inputs.get_reshared()).is_some_and(ResharedInputs::awaits_approval);
         self.lacks_only_approvals = has_data && awaits_approval;
-        // The old parties also sign ahead of a change that can still be withdrawn. So a certificate alone does not
-        // prove that no input is awaited, and only a complete party proposes the retirement.
-        let certificate_key = match (has_data, awaits_approval) {
-            (true, false) => Some(build_retirement_key()),
-            (true, true) if is_unblocked => Some(build_certificate_key()),
-            _ => None,
-        };
+        let is_complete = has_data && !awaits_approval;
+        let awaited_banks = (resources.inputs.get_reshared())
+            .filter(|_| self.lacks_only_approvals && is_unblocked)
+            .map(ResharedInputs::list_awaited_banks);
+        let epoch = resources.directory.get_roster().get_epoch();
         let progress = Progress {
             is_ready: true,
             linked_peers: context.responsive_peers,
             nonce: None,
             preparation: Some(self.predecessor.preparation),
             readiness: Some(self.predecessor.readiness),
-            is_complete: certificate_key.is_some(),
+            is_complete,
+            awaited_banks: (awaited_banks.as_ref()).map(|banks| RetirementPrepared::new(epoch, banks).awaited_banks),
         };
         self.predecessor.announce_progress(now, progress);
-        self.advance_retirement(&mut resources.directory, certificate_key)
+        self.advance_preparation(&mut resources.directory, awaited_banks);
+        if runs.missing_old_party_count > 0 && self.may_sign_successor(context, resources) {
+            resources.directory.record_retirement();
+        }
+        self.advance_retirement(&mut resources.directory, is_complete)
     }
 
     /// Connects the resharing with the owners of its items.
@@ -241,39 +245,81 @@ impl HandoverTarget {
         }
     }
 
-    /// Old stores are erased only after a register has the certificate, which they could not sign again.
-    /// Proposes the certificate for the register `key`.
-    fn advance_retirement(
-        &mut self,
-        directory: &mut Directory,
-        key: Option<RegisterKey>,
+    /// Returns the signatures of 2t+1 old parties on `statement` that `select` finds in their statuses.
+    fn collect_signatures(
+        &self,
+        statement: &impl Signable,
+        select: impl Fn(&Status) -> Option<Signature>,
     ) -> Option<Signatures> {
-        let (roster, statement) = (
-            &self.predecessor.roster,
-            EpochRetired(directory.get_roster().get_epoch()),
-        );
-        let is_valid =
-            |signatures: &Signatures| signatures.verify_quorum(roster, &statement).is_ok();
+        let roster = &self.predecessor.roster;
         let signatures = (self.predecessor.iter_statuses())
-            .filter_map(|(party, status)| Some((party, status.retirement?)))
+            .filter_map(|(party, status)| Some((party, select(status)?)))
             .filter(|(party, signature)| {
-                verify_statement(roster, *party, &statement, signature).is_ok()
+                verify_statement(roster, *party, statement, signature).is_ok()
             });
-        let own_certificate = Some(Signatures(signatures.collect())).filter(is_valid);
+        let signatures = Vec::from_iter(signatures);
+        (signatures.len() >= roster.get_parameters().get_quorum_size())
+            .then_some(Signatures(signatures))
+    }
+
+    /// Reads the stored preparation of the retirement, or proposes that for `awaited_banks`.
+    fn advance_preparation(&mut self, directory: &mut Directory, awaited_banks: Option<BankSet>) {
+        if self.prepared_banks.is_some() {
+            return;
+        }
+        let epoch = directory.get_roster().get_epoch();
+        let own_value = awaited_banks.and_then(|banks| {
+            let statement = RetirementPrepared::new(epoch, &banks);
+            let signatures = self.collect_signatures(&statement, |status| status.prepared_retirement);
+            Some((signatures?, banks))
+        });
+        let is_valid = |(signatures, banks): &(Signatures, BankSet)| {
+            let statement = RetirementPrepared::new(epoch, banks);
+            (signatures.verify_quorum(&self.predecessor.roster, &statement)).is_ok()
+        };
+        let (registers, key) = (directory.get_registers_mut(), build_preparation_key());
+        match (registers.get_decision(&key), own_value) {
+            // An altered party may have stored an invalid value.
+            (Some(value), own_value) => {
+                let stored_value = postcard::from_bytes(value).ok().filter(is_valid);
+                self.prepared_banks = stored_value.or(own_value).map(|(_, banks)| banks);
+            }
+            (None, Some(value)) => propose_value(registers, key, &value),
+            (None, None) => {}
+        }
+    }
+
+    /// Returns whether a decided change of the parties drops all that the prepared retirement has waited for.
+    /// The signatures on that change then prove the retirement.
+    fn may_sign_successor(&self, context: &mut Context, resources: &mut Resources) -> bool {
+        let (content, directory) = (&mut resources.content, &mut resources.directory);
+        directory.is_synced()
+            && directory.get_members().find_decided_successor().is_some()
+            && !directory.has_unknown_needs(content)
+            && (self.prepared_banks.as_ref().zip(resources.inputs.get_reshared_mut()))
+                .is_some_and(|(banks, inputs)| {
+                    !inputs.awaits_input_of(context, (content, directory), banks)
+                })
+    }
+
+    /// Returns the decided certificate, and otherwise proposes one if this party `is_complete`. Old stores are erased
+    /// only after a register has the certificate, which they could not sign again.
+    fn advance_retirement(&self, directory: &mut Directory, is_complete: bool) -> Option<Signatures> {
+        let statement = EpochRetired(directory.get_roster().get_epoch());
+        let is_valid = |signatures: &Signatures| {
+            (signatures.verify_quorum(&self.predecessor.roster, &statement)).is_ok()
+        };
         let registers = directory.get_registers_mut();
         let read_certificate = |key| {
             let value = registers.get_decision(&key)?;
             Some(postcard::from_bytes(value).ok().filter(is_valid))
         };
-        let stored_certificate = read_certificate(build_certificate_key());
-        let is_stored = stored_certificate.is_some();
-        let certificate = stored_certificate.flatten().or(own_certificate);
-        self.has_decided_certificate = is_stored && certificate.is_some();
+        let certificate = (self.collect_signatures(&statement, |status| status.retirement))
+            .or_else(|| read_certificate(build_certificate_key()).flatten());
         if let Some(decided_certificate) = read_certificate(build_retirement_key()) {
             return decided_certificate.or(certificate);
         }
-        let key = key.filter(|key| registers.get_decision(key).is_none())?;
-        propose_value(registers, key, &certificate?);
+        propose_value(registers, build_retirement_key(), &certificate.filter(|_| is_complete)?);
         None
     }
 }

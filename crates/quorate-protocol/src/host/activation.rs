@@ -320,6 +320,7 @@ impl Activation {
                 linked_peers,
                 nonce,
                 is_complete: false,
+                awaited_banks: None,
             };
             self.predecessor.announce_progress(now, progress);
         }

@@ -77,6 +77,7 @@ fn a_store_that_is_marked_as_the_first_is_damaged_if_another_nonce_is_decided() 
                 nonce: Some(decision),
                 report: None,
                 retirement: None,
+                prepared_retirement: None,
             };
             activation.handle_answer(START_TIME, PartyId(party), Answer::Status(status.into()));
         }

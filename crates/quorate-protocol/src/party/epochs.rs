@@ -24,7 +24,7 @@ impl Components {
                 let ends_wait = (resources.inputs.get_reshared())
                     .is_some_and(|inputs| target.is_unblocked_by(inputs, successor));
                 is_unblocked |= ends_wait;
-                ends_wait && target.has_decided_certificate()
+                ends_wait && target.is_retirement_prepared()
             })
         };
         self.source

@@ -19,14 +19,14 @@ fn count_saved_inputs(simulation: &Simulation) -> usize {
     simulation.count_events(|kind| matches!(kind, EventKind::SubmitEnded(_, SubmitOutcome::Saved)))
 }
 
-fn wait_for_inputs(simulation: &mut Simulation, count: usize) -> TestResult {
+pub fn wait_for_inputs(simulation: &mut Simulation, count: usize) -> TestResult {
     simulation.run_until("the inputs are saved", TIMEOUT, |simulation| {
         count_saved_inputs(simulation) >= count
     })
 }
 
 /// Returns a job to which bank 0 submits after `delay`, and all others at once.
-fn build_open_job(id: &str, bank_count: usize, delay: Duration) -> JobScript {
+pub fn build_open_job(id: &str, bank_count: usize, delay: Duration) -> JobScript {
     let mut script = JobScript::new(id, SHAPE, BankSet::with_all(bank_count).iter());
     (script.submissions[0].delay, script.deadline) = (delay, delay + TIMEOUT);
     script

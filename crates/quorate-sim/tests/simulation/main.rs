@@ -12,6 +12,7 @@ mod corrections;
 mod corrupted_fields;
 mod deadline_hops;
 mod dealt;
+mod dropping_changes;
 mod faults_during_changes;
 mod faulty_memory;
 mod filtered_programs;

@@ -21,7 +21,7 @@ use quorate_circuit::stage::InputId;
 use quorate_component::peers::timeouts::{BLOB_WRITE_RETRY_DELAY, PULL_INTERVAL};
 use quorate_component::storage::{StoredState, WriteId};
 use quorate_transfer::content::{Content, Urgency};
-use quorate_types::ids::{Digest, encode_value};
+use quorate_types::ids::{BankSet, Digest, encode_value};
 use quorate_types::roster::LiveRoster;
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
@@ -135,6 +135,23 @@ impl ResharedInputs {
     /// Returns whether the previous epoch must keep an input until its bank approves.
     pub(crate) fn awaits_approval(&self) -> bool {
         self.queue.awaits_approval()
+    }
+
+    /// Returns the banks of such inputs.
+    pub(crate) fn list_awaited_banks(&self) -> BankSet {
+        self.queue.list_awaited_banks()
+    }
+
+    /// Returns whether the previous epoch must keep an unapproved input, or an approved one of `banks`.
+    pub(crate) fn awaits_input_of(
+        &mut self,
+        context: &mut Context,
+        (content, directory): (&mut Content, &mut Directory),
+        banks: &BankSet,
+    ) -> bool {
+        self.next_scan_at = context.now;
+        self.scan_inputs(context, content, directory);
+        self.queue.awaits_approval() || self.queue.has_pending_input(banks)
     }
 
     /// Returns whether the change to `successor` erases all such inputs.

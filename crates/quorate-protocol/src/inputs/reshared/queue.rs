@@ -6,7 +6,7 @@ use quorate_api::roster_change::RosterApproval;
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_component::peers::timeouts::RESULT_HOLDER_TIMEOUT;
 use quorate_transfer::content::Urgency;
-use quorate_types::ids::{BankId, Digest};
+use quorate_types::ids::{BankId, BankSet, Digest};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
@@ -169,6 +169,18 @@ impl MoveQueue {
     /// Returns whether the change to `successor` erases all such inputs.
     pub(super) fn drops_awaited_inputs(&self, successor: &Roster) -> bool {
         (self.iter_awaited_inputs()).all(|need| is_dropped_by(need, successor))
+    }
+
+    /// Returns the banks of those inputs.
+    pub(super) fn list_awaited_banks(&self) -> BankSet {
+        self.iter_awaited_inputs().map(|need| need.bank).collect()
+    }
+
+    /// Returns whether an approved input of one of `banks` has yet to move.
+    pub(super) fn has_pending_input(&self, banks: &BankSet) -> bool {
+        (self.inputs.iter()).any(|(&header, input)| {
+            banks.contains(input.need.bank) && self.get_state(header) == Some(MoveState::Pending)
+        })
     }
 
     fn iter_awaited_inputs(&self) -> impl Iterator<Item = &NeededInput> {
