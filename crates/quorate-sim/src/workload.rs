@@ -48,6 +48,8 @@ pub(crate) struct Workload {
     pub policy: Policy,
     pub forgeries: Arc<Mutex<Forgeries>>,
     pub specifications: Specifications,
+    /// Whether a rollback beyond the assumptions may have let the parties decide two flag keys.
+    pub has_lost_decisions: bool,
 }
 
 impl Workload {
@@ -253,7 +255,7 @@ impl Workload {
         let event = match outcome {
             Ok((result, output)) => {
                 self.record_list(&result.job);
-                assert_skipping_banks(&result);
+                assert_skipping_banks(&result, self.has_lost_decisions);
                 // No other client may have read the list that a late input was made for.
                 let records = result.certificate.plan.inputs.iter().flatten();
                 for record in records.filter(|record| record.missed_occurrence.is_some()) {
@@ -543,16 +545,16 @@ pub(crate) fn add_skipped_ids(bank: BankId, values: Vec<i64>) -> InputValues {
 }
 
 /// Checks that the recipient has decrypted the flag of every input, in whichever epoch that was saved.
-fn assert_skipping_banks(result: &JobResult) {
+/// If the parties `may_lack_key`, a flag may be unknown, but not wrong.
+fn assert_skipping_banks(result: &JobResult, may_lack_key: bool) {
     let banks = result.certificate.plan.get_included_banks();
-    let expected = (banks.into_iter().zip(&result.included_banks))
-        .filter(|&(bank, _)| result.job.counterparties.is_some() && is_skipping_bank(bank));
-    let expected = Vec::from_iter(expected.map(|(_, name)| name.clone()));
-    assert_eq!(
-        (&result.skipping_banks, &result.possibly_skipping_banks),
-        (&expected, &Vec::new()),
-        "{result:?}"
-    );
+    for (bank, name) in banks.into_iter().zip(&result.included_banks) {
+        let expected = result.job.counterparties.is_some() && is_skipping_bank(bank);
+        match result.possibly_skipping_banks.contains(name) {
+            true => assert!(may_lack_key, "{result:?} has no flag of {name}"),
+            false => assert_eq!(result.skipping_banks.contains(name), expected, "{name}"),
+        }
+    }
 }
 
 /// A result that does not decode gets the digest of an empty one, which no oracle computes.

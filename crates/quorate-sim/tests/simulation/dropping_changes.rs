@@ -104,7 +104,7 @@ fn a_restart_that_forgets_a_denial_freezes_no_roster() -> TestResult {
         drops_unapproved_inputs: true,
         ..rekey_parties([1])
     }]);
-    let decision_key = encode_value(&([&b"m"[..], &3u32.to_be_bytes()].concat(), [0u8; 4]));
+    let decision_key = encode_value(&("m3", [0u8; 4]));
     simulation.run_until("the change is decided", TIMEOUT, |simulation| {
         (simulation.iter_records(PartyId(0), 2))
             .any(|(key, value)| key.ends_with(&decision_key) && value[0] == ENTRY_RECORD)
