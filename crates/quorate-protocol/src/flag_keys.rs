@@ -259,7 +259,8 @@ impl FlagKeys {
         let dealings = &mut self.collections.get_mut(&version)?.dealings;
         let claim = dealing.as_ref().map(|(key, _)| *key);
         dealings.insert(dealer, dealing);
-        let has_claim = |dealing: &Option<(_, Dealing)>| dealing.as_ref().map(|(key, _)| *key) == claim;
+        let has_claim =
+            |dealing: &Option<(_, Dealing)>| dealing.as_ref().map(|(key, _)| *key) == claim;
         let matching = dealings.iter().filter(|(_, dealing)| has_claim(dealing));
         (matching.count() > dealers.get_parameters().threshold).then_some(())?;
         let value = Vec::from_iter(

@@ -14,8 +14,9 @@ use crate::list_variant::ListVariant;
 use crate::oracle::generate_amounts;
 use crate::scenario::{FIRST_CHUNKED_SEED, Scenario};
 use crate::script::{JobScript, SubmissionScript};
-use crate::workload::{add_skipped_ids, 
-    COMMAND_TIMEOUT, MAX_AGE_PERIOD_COUNT, MAX_SUBMIT_ATTEMPT_COUNT, Workload, parse_id,
+use crate::workload::{
+    COMMAND_TIMEOUT, MAX_AGE_PERIOD_COUNT, MAX_SUBMIT_ATTEMPT_COUNT, Workload, add_skipped_ids,
+    parse_id,
 };
 
 /// Every second range of this many seeds has late inputs.

@@ -254,12 +254,17 @@ impl Simulation {
         epoch_version: u32,
     ) -> impl Iterator<Item = (&[u8], &[u8])> {
         let store = (self.machines[machine.to_index()].disk.image).get_store(epoch_version);
-        (store.into_iter().flat_map(|store| &store.records)).map(|(key, value)| (&key[..], &value[..]))
+        (store.into_iter().flat_map(|store| &store.records))
+            .map(|(key, value)| (&key[..], &value[..]))
     }
 
     /// Passes the encoded `answer` to a query for the chain from `sender` to all running processes.
     pub fn send_chain_answer(&mut self, sender: MemberId, answer: &[u8]) {
-        for host in self.machines.iter_mut().flat_map(|machine| &mut machine.host) {
+        for host in self
+            .machines
+            .iter_mut()
+            .flat_map(|machine| &mut machine.host)
+        {
             let answer = postcard::from_bytes(answer).expect("`answer` is a chain answer");
             host.handle_chain_answer(sender, answer);
         }

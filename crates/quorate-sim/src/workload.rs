@@ -10,8 +10,8 @@ use quorate_api::request::RequestBody;
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportParameters, ReportView, TopKAlgorithm};
 use quorate_client::{
-    AmendmentOptions, Channel, Client, ClientError, Environment, InputValues, Job, JobId, JobParameters,
-    JobResult, JobState, JobStatus, ListSource, Policy, RestatementOptions, Series,
+    AmendmentOptions, Channel, Client, ClientError, Environment, InputValues, Job, JobId,
+    JobParameters, JobResult, JobState, JobStatus, ListSource, Policy, RestatementOptions, Series,
 };
 use quorate_files::{Counterparty, CounterpartyList};
 use quorate_types::identity::Identity;

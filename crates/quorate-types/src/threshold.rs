@@ -108,7 +108,12 @@ impl EncryptionKey {
     }
 
     /// Encrypts `byte`. The parties decrypt it only under the same `context`. Nobody can if this key is malformed.
-    pub fn encrypt_byte(self, context: Digest, byte: u8, random: &mut impl CryptoRng) -> Ciphertext {
+    pub fn encrypt_byte(
+        self,
+        context: Digest,
+        byte: u8,
+        random: &mut impl CryptoRng,
+    ) -> Ciphertext {
         let ephemeral = SigningKey::from_bytes(&draw_secret(random));
         let key = (CompressedEdwardsY(self.0).decompress())
             .filter(|point| !point.is_small_order())
@@ -160,8 +165,9 @@ impl KeyShare {
         let ephemeral = Identity::generate_keys(random);
         let mask_share = |party| {
             let point = to_abscissa(party);
-            let higher_terms = (coefficients.iter())
-                .fold(Scalar::ZERO, |sum, coefficient| (sum + *coefficient.0) * point);
+            let higher_terms = (coefficients.iter()).fold(Scalar::ZERO, |sum, coefficient| {
+                (sum + *coefficient.0) * point
+            });
             let keys = roster.get_member(roster.expect_party_member(party))?.keys;
             let mask = derive_scalar(&ephemeral.derive_pairwise_secret(keys.sealing_key));
             Some((*self.0 + higher_terms + mask).to_bytes())

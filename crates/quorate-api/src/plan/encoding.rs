@@ -136,7 +136,10 @@ impl From<EncodedRecord> for InputRecord {
                 missed,
                 commitment,
             ))
-            | VersionedFields::EncryptedFlag(UpgradedFields(occurrence, terms, has_skipped_ids, recipients, missed, commitment), _) => {
+            | VersionedFields::EncryptedFlag(
+                UpgradedFields(occurrence, terms, has_skipped_ids, recipients, missed, commitment),
+                _,
+            ) => {
                 (approved_recipients, missed_occurrence, file_commitment) =
                     (recipients, missed, commitment);
                 (occurrence, terms, has_skipped_ids)
@@ -148,7 +151,8 @@ impl From<EncodedRecord> for InputRecord {
             committed_at,
             occurrence,
             terms,
-            skip_flag: (encrypted_flag.or(has_skipped_ids.map(SkipFlag::Plain))).unwrap_or_default(),
+            skip_flag: (encrypted_flag.or(has_skipped_ids.map(SkipFlag::Plain)))
+                .unwrap_or_default(),
             approved_recipients,
             missed_occurrence,
             file_commitment,

@@ -313,7 +313,10 @@ async fn read_late_input<E: Environment>(
         let amounts = Arc::new(Zeroizing::new(values.values.clone()));
         check_bounds(client, &job, amounts, status.slot_count, deadline).await?;
         job.late_terms = Some(
-            build_late_terms(client, [missed, &job], deadline).await?.into());
+            build_late_terms(client, [missed, &job], deadline)
+                .await?
+                .into(),
+        );
         job.exceeds_missed_list = has_unlisted_ids;
         read_slot(client, (&job.get_id(), true), false, deadline).await?;
         let latest = (PartyId(0), JobInstance::clone(&job.instance));

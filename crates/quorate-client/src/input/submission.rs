@@ -173,10 +173,17 @@ impl StoredInput {
             exceeds_missed_list: self.exceeds_missed_list,
         };
         let cause = "the slot's status has no `flag_key`";
-        let key = (self.status.flag_key).ok_or_else(|| Refusal::InvalidRequest(cause.to_owned()))?;
+        let key =
+            (self.status.flag_key).ok_or_else(|| Refusal::InvalidRequest(cause.to_owned()))?;
         let derive_mask = |nonce: &_| self.fingerprint.derive_flag_mask(nonce);
         let input = (self.bank, self.amounts_tag);
-        Ok(SkipFlag::encrypt_flags(key, input, flags, derive_mask, random))
+        Ok(SkipFlag::encrypt_flags(
+            key,
+            input,
+            flags,
+            derive_mask,
+            random,
+        ))
     }
 
     /// Returns whether this input refuses a job that the last input of the slot accepts.

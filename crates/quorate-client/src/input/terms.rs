@@ -76,10 +76,7 @@ pub(super) async fn build_late_terms<E: Environment>(
     let opened_at = missed.instance.get_opening_time();
     let [old, new] = [missed, job]
         .map(|job| InputRows::from_job(job.instance.get_specification(), &job.program));
-    let Some((old, new)) = old
-        .zip(new)
-        .filter(|(old, new)| old.list != new.list)
-    else {
+    let Some((old, new)) = old.zip(new).filter(|(old, new)| old.list != new.list) else {
         return Ok(LateTerms::new(opened_at, &[]));
     };
     let party = (client.roster.get_party(client.member)).unwrap_or(PartyId(0));

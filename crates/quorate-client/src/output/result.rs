@@ -285,7 +285,8 @@ fn combine_shares<E: Environment>(
         .map(|share| (share.party.to_share_index(), &share.elements[..]));
     let threshold = client.roster.get_parameters().threshold;
     let output = reconstruct_robustly(key.format.get_field(), threshold, vectors.collect())?;
-    let flag_shares = Vec::from_iter((matching.clone()).map(|share| (share.party, &share.flag_shares)));
+    let flag_shares =
+        Vec::from_iter((matching.clone()).map(|share| (share.party, &share.flag_shares)));
     Some(ReconstructedView {
         skip_flags: decrypt_flags(&plan, threshold, &flag_shares),
         view,

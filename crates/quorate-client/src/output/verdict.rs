@@ -167,10 +167,7 @@ fn build_export_verdict(export: Result<VerifiedExport, AuditError>) -> AuditVerd
     }
 }
 
-fn describe_document(
-    document: &AuditDocument,
-    usage: Option<InputUsage>,
-) -> String {
+fn describe_document(document: &AuditDocument, usage: Option<InputUsage>) -> String {
     let id = &document.job.id;
     if let Some(plan) = &document.plan {
         return format!(

@@ -226,7 +226,9 @@ impl Slot {
             position: end.position,
             revision_count: end.fresh_count,
             amounts_tag: end.get_fresh_record().map(|record| record.amounts_tag),
-            skip_flag: (end.get_fresh_record()).map(|record| record.skip_flag.clone()).unwrap_or_default(),
+            skip_flag: (end.get_fresh_record())
+                .map(|record| record.skip_flag.clone())
+                .unwrap_or_default(),
             file_commitment: (end.get_fresh_record()).and_then(|record| record.file_commitment),
             source_occurrence: (end.get_fresh_record())
                 .and_then(InputRecord::get_source_occurrence),

@@ -51,7 +51,7 @@ use serde::{Deserialize, Serialize};
 
 /// The version of the record log and of the state file. It stands for all data of a party, so it must
 /// rise whenever an earlier release would misread a record or a blob, and thus delete it as unused.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 /// Where a party stores its data, and how much. The `[storage]` table of `party.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

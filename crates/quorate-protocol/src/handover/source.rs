@@ -20,7 +20,9 @@ use super::keys::{
     SealVerdict, admit_values, build_nonce_key, build_seal_rules, has_ready_quorum,
     propose_readiness, propose_value,
 };
-use super::message::{Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, RetirementPrepared, Status};
+use super::message::{
+    Answer, EpochRetired, HandoverOutbox, Progress, Query, Report, RetirementPrepared, Status,
+};
 use super::outcomes::list_outcomes;
 use super::{layers, results};
 use crate::context::Context;
@@ -408,11 +410,20 @@ impl HandoverSource {
             .all(|party| registers.has_durable_decision(build_nonce_key(party)));
         let (roster, successor) = (directory.get_roster(), successor.get_epoch());
         if has_all_nonces && is_complete {
-            self.retirement = Some(sign_statement(roster, &self.identity, &EpochRetired(successor)));
+            self.retirement = Some(sign_statement(
+                roster,
+                &self.identity,
+                &EpochRetired(successor),
+            ));
         } else if let Some(awaited_banks) = awaited_banks.filter(|_| has_all_nonces)
-            && self.prepared_retirement.is_none_or(|(banks, _)| banks != awaited_banks)
+            && self
+                .prepared_retirement
+                .is_none_or(|(banks, _)| banks != awaited_banks)
         {
-            let statement = RetirementPrepared { successor, awaited_banks };
+            let statement = RetirementPrepared {
+                successor,
+                awaited_banks,
+            };
             let signature = sign_statement(roster, &self.identity, &statement);
             self.prepared_retirement = Some((awaited_banks, signature));
         }

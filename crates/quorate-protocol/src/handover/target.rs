@@ -12,7 +12,9 @@ use quorate_types::time::Timestamp;
 
 use super::blobs::BlobDownloads;
 use super::inputs::ApprovalSender;
-use super::keys::{build_certificate_key, build_preparation_key, build_retirement_key, propose_value};
+use super::keys::{
+    build_certificate_key, build_preparation_key, build_retirement_key, propose_value,
+};
 use super::layers;
 use super::message::{Answer, EpochRetired, Progress, Query, RetirementPrepared, Status};
 use super::outcomes::OutcomeQueries;
@@ -99,7 +101,11 @@ impl HandoverTarget {
             Answer::Log(_) => {}
             Answer::FlagKey(dealing) => {
                 let registers = resources.directory.get_registers_mut();
-                flag_keys.handle_inherited_dealing(registers, (&predecessor.roster, party), *dealing);
+                flag_keys.handle_inherited_dealing(
+                    registers,
+                    (&predecessor.roster, party),
+                    *dealing,
+                );
             }
             Answer::Removals(removals) => {
                 let threshold = predecessor.roster.get_parameters().threshold;
@@ -167,7 +173,9 @@ impl HandoverTarget {
             && self
                 .outcomes
                 .send_queries(&resources.directory, &mut self.predecessor);
-        let has_data = have_jobs_ended && runs.check_inherited_data(context, resources) && flag_keys.has_inherited_keys();
+        let has_data = have_jobs_ended
+            && runs.check_inherited_data(context, resources)
+            && flag_keys.has_inherited_keys();
         let awaits_approval =
             (resources.inputs.get_reshared()).is_some_and(ResharedInputs::awaits_approval);
         self.lacks_only_approvals = has_data && awaits_approval;
@@ -183,7 +191,8 @@ impl HandoverTarget {
             preparation: Some(self.predecessor.preparation),
             readiness: Some(self.predecessor.readiness),
             is_complete,
-            awaited_banks: (awaited_banks.as_ref()).map(|banks| RetirementPrepared::new(epoch, banks).awaited_banks),
+            awaited_banks: (awaited_banks.as_ref())
+                .map(|banks| RetirementPrepared::new(epoch, banks).awaited_banks),
         };
         self.predecessor.announce_progress(now, progress);
         self.advance_preparation(&mut resources.directory, awaited_banks);
@@ -270,7 +279,8 @@ impl HandoverTarget {
         let epoch = directory.get_roster().get_epoch();
         let own_value = awaited_banks.and_then(|banks| {
             let statement = RetirementPrepared::new(epoch, &banks);
-            let signatures = self.collect_signatures(&statement, |status| status.prepared_retirement);
+            let signatures =
+                self.collect_signatures(&statement, |status| status.prepared_retirement);
             Some((signatures?, banks))
         });
         let is_valid = |(signatures, banks): &(Signatures, BankSet)| {
@@ -296,15 +306,22 @@ impl HandoverTarget {
         directory.is_synced()
             && directory.get_members().find_decided_successor().is_some()
             && !directory.has_unknown_needs(content)
-            && (self.prepared_banks.as_ref().zip(resources.inputs.get_reshared_mut()))
-                .is_some_and(|(banks, inputs)| {
-                    !inputs.awaits_input_of(context, (content, directory), banks)
-                })
+            && (self
+                .prepared_banks
+                .as_ref()
+                .zip(resources.inputs.get_reshared_mut()))
+            .is_some_and(|(banks, inputs)| {
+                !inputs.awaits_input_of(context, (content, directory), banks)
+            })
     }
 
     /// Returns the decided certificate, and otherwise proposes one if this party `is_complete`. Old stores are erased
     /// only after a register has the certificate, which they could not sign again.
-    fn advance_retirement(&self, directory: &mut Directory, is_complete: bool) -> Option<Signatures> {
+    fn advance_retirement(
+        &self,
+        directory: &mut Directory,
+        is_complete: bool,
+    ) -> Option<Signatures> {
         let statement = EpochRetired(directory.get_roster().get_epoch());
         let is_valid = |signatures: &Signatures| {
             (signatures.verify_quorum(&self.predecessor.roster, &statement)).is_ok()
@@ -319,7 +336,11 @@ impl HandoverTarget {
         if let Some(decided_certificate) = read_certificate(build_retirement_key()) {
             return decided_certificate.or(certificate);
         }
-        propose_value(registers, build_retirement_key(), &certificate.filter(|_| is_complete)?);
+        propose_value(
+            registers,
+            build_retirement_key(),
+            &certificate.filter(|_| is_complete)?,
+        );
         None
     }
 }

@@ -32,8 +32,12 @@ impl Components {
         self.source
             .deal_shares(context, (resources, &mut self.runs));
         if let Some(target) = &mut self.target
-            && let Some(certificate) =
-                target.handle_tick(context, (resources, &mut self.runs), &self.service.flag_keys, is_unblocked)
+            && let Some(certificate) = target.handle_tick(
+                context,
+                (resources, &mut self.runs),
+                &self.service.flag_keys,
+                is_unblocked,
+            )
         {
             self.retirement = Some(certificate);
         }
@@ -101,9 +105,13 @@ impl Party {
             let resources = (&mut components.resources, &mut components.runs);
             let flag_keys = &mut components.service.flag_keys;
             match (message, &mut components.target) {
-                (HandoverMessage::Query(query), _) => {
-                    (components.source).handle_query(context, resources, flag_keys, (successor, sender), query)
-                }
+                (HandoverMessage::Query(query), _) => (components.source).handle_query(
+                    context,
+                    resources,
+                    flag_keys,
+                    (successor, sender),
+                    query,
+                ),
                 (HandoverMessage::Answer(answer), Some(target)) => {
                     target.handle_answer(context, resources, flag_keys, sender, answer)
                 }

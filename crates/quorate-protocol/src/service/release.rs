@@ -203,7 +203,8 @@ impl Releases {
             self.deferred_jobs.insert(id.clone());
             return;
         }
-        let Some(flag_shares) = self.prepare_flag_shares(context, flag_keys, (id, &decided.value)) else {
+        let Some(flag_shares) = self.prepare_flag_shares(context, flag_keys, (id, &decided.value))
+        else {
             return;
         };
         let sealing_context =
@@ -231,7 +232,8 @@ impl Releases {
                 };
                 let sealed = seal_plaintext(sealing_context, &share).and_then(|share| {
                     let context = ResultShare::compute_flag_context(sealing_context);
-                    let flag_shares = (flag_shares.as_deref()).map(|data| seal_plaintext(context, data));
+                    let flag_shares =
+                        (flag_shares.as_deref()).map(|data| seal_plaintext(context, data));
                     Ok((share, flag_shares.transpose()?))
                 });
                 let body = match sealed {

@@ -55,11 +55,11 @@ fn only_the_result_names_the_bank_that_skipped_ids() {
     });
     let report = run_desk("job result daily --wait --certificate daily.json").stdout;
     assert!(report.contains("unlisted IDs: bank-02\n"), "{report}");
-    for arguments in [
-        "job list",
-        "job status daily --json",
-    ] {
-        let text = cluster.run_as(to_party(1), arguments).expect_success().stdout;
+    for arguments in ["job list", "job status daily --json"] {
+        let text = cluster
+            .run_as(to_party(1), arguments)
+            .expect_success()
+            .stdout;
         assert!(!text.contains("skip"), "{text}");
     }
     let verdict = cluster

@@ -1,7 +1,9 @@
 //! An added client gets a bank's input exactly if the bank has approved it and still lists it.
 
 use quorate_api::plan::JobFailure;
-use quorate_client::{AmendmentOptions, ClientError, InputValues, Job, Series, SubmitOptions, ValueReader};
+use quorate_client::{
+    AmendmentOptions, ClientError, InputValues, Job, Series, SubmitOptions, ValueReader,
+};
 
 use super::*;
 use crate::cluster::{build_parameters, build_values, get_total, sleep_seconds};
@@ -266,7 +268,8 @@ async fn an_added_recipient_learns_the_skip_flag_of_a_carried_input_also_with_a_
         skipped_ids: vec!["X".to_owned()],
         ..vec![1; 3].into()
     };
-    let submission = cluster.banks[BANK].submit_input(&series, values, false, cluster.get_deadline());
+    let submission =
+        cluster.banks[BANK].submit_input(&series, values, false, cluster.get_deadline());
     submission.await.unwrap();
     let roster = propose_auditor(cluster).await;
     approve_roster(cluster, &roster, [BANK]).await;
@@ -276,7 +279,10 @@ async fn an_added_recipient_learns_the_skip_flag_of_a_carried_input_also_with_a_
     let auditor = connect_client(cluster, &roster, derive_identity(2), &[]);
     let id = "hourly@2".parse().unwrap();
     let job = auditor.get_job(&id, cluster.get_deadline()).await.unwrap();
-    let result = auditor.get_result(&job, true, cluster.get_deadline()).await.unwrap();
+    let result = auditor
+        .get_result(&job, true, cluster.get_deadline())
+        .await
+        .unwrap();
     assert_eq!(result.stale_banks, ["bank-05"]);
     assert_eq!(result.skipping_banks, ["bank-05"]);
 }

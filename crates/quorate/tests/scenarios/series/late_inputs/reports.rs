@@ -116,7 +116,10 @@ async fn the_age_of_an_input_to_the_first_occurrence_counts_from_its_opening() {
 async fn only_recipients_learn_that_a_late_file_exceeds_the_missed_list() {
     let cluster = &Cluster::start_default().await;
     let series = create_series(cluster, 10 * PERIOD).await;
-    let list = ListSource::File("list".to_owned(), "counterparty_id\nC0\nNEW\nC1\nC2\n".into());
+    let list = ListSource::File(
+        "list".to_owned(),
+        "counterparty_id\nC0\nNEW\nC1\nC2\n".into(),
+    );
     let (id, options) = ("hourly".parse().unwrap(), AmendmentOptions::default());
     let amendment = (cluster.desk).amend_series(&id, options, Some(list), cluster.get_deadline());
     let occurrence = amendment.await.unwrap().instance.occurrence.unwrap();
