@@ -198,14 +198,15 @@ pub(super) struct EncodedPlan(JobInstance, Closing, Vec<EncodedInput>);
 #[derive(Serialize, Deserialize)]
 enum EncodedInput {
     Absent,
-    Included(InputRecord),
+    Included(Box<InputRecord>),
     Excluded,
 }
 
 impl From<Plan> for EncodedPlan {
     fn from(plan: Plan) -> Self {
-        let encode_input =
-            |input: Option<_>| input.map_or(EncodedInput::Absent, EncodedInput::Included);
+        let encode_input = |input: Option<_>| {
+            (input.map(Box::new)).map_or(EncodedInput::Absent, EncodedInput::Included)
+        };
         let mut inputs = Vec::from_iter(plan.inputs.into_iter().map(encode_input));
         for bank in plan.excluded_banks.iter() {
             if let Some(input) = inputs.get_mut(bank.to_index()) {
@@ -221,7 +222,7 @@ impl From<EncodedPlan> for Plan {
         let is_excluded = |&bank: &usize| matches!(inputs[bank], EncodedInput::Excluded);
         let excluded_banks = BankSet::from_indices((0..inputs.len()).filter(is_excluded));
         let inputs = inputs.into_iter().map(|input| match input {
-            EncodedInput::Included(record) => Some(record),
+            EncodedInput::Included(record) => Some(*record),
             EncodedInput::Absent | EncodedInput::Excluded => None,
         });
         Self {
