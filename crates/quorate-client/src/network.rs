@@ -26,7 +26,7 @@ use crate::error::ClientError;
 use crate::host::config_files::{ClientConfig, ConfigFiles};
 use crate::host::disk_cache::find_cache_directory;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
-use crate::input::submission_turn::{SubmissionTurn, count_turns};
+use crate::input::submission_turn::{SubmissionTurn, count_turns, is_crowded};
 use crate::roster::fetcher::ChainFetcher;
 use crate::roster::own_chain::{find_own_chain, load_own_chain};
 
@@ -70,9 +70,20 @@ impl ClientSetup {
         SubmissionTurn::wait_for_turn(turn_count, max_wait)
     }
 
-    /// Starts to connect for submissions, through the bank's own party or the nearest one. Needs a tokio runtime.
-    pub fn connect_for_submission(self) -> Result<NetworkClient, ClientError> {
-        self.connect_client(Dialing::Nearest)
+    /// Starts to connect for submissions, through the bank's own party or one other. Needs a tokio runtime.
+    ///
+    /// That is the nearest party, unless the bank has many inputs and a `spread_index`, and so do many other banks.
+    /// The gateways' uplinks then limit all banks, so each party should forward for equally many.
+    pub fn connect_for_submission(
+        self,
+        spread_index: Option<usize>,
+    ) -> Result<NetworkClient, ClientError> {
+        let (roster, member) = (&self.membership.roster, self.membership.member);
+        let dialing = match spread_index.filter(|_| is_crowded(roster, member)) {
+            Some(index) => Dialing::Spread(usize::from(member.0) + index),
+            None => Dialing::Nearest,
+        };
+        self.connect_client(dialing)
     }
 
     pub(crate) fn connect_client(self, dialing: Dialing) -> Result<NetworkClient, ClientError> {

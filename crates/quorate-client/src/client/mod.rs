@@ -285,7 +285,7 @@ impl NetworkClient {
     /// Like [`Self::connect_from_file`], for a process that makes one submission. It uses the open
     /// connections of the bank's own party or of the nearest one, and dials another only if that fails it.
     pub fn connect_for_submission(path: &Path) -> Result<Self, ClientError> {
-        ClientSetup::load_files(path)?.connect_for_submission()
+        ClientSetup::load_files(path)?.connect_for_submission(None)
     }
 
     /// Gives queued uploads a moment to reach the slower parties. Call it before the process exits.

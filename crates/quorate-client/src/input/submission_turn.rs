@@ -48,17 +48,30 @@ pub(crate) fn count_turns(roster: &Roster, member: MemberId) -> usize {
     }
 }
 
+/// Returns whether `member` is one of many banks without a party.
+pub(crate) fn is_crowded(roster: &Roster, member: MemberId) -> bool {
+    count_turns(roster, member) < MAX_TURN_COUNT
+}
+
 /// Lets a process submit an input until it is dropped.
+#[derive(Default)]
 pub struct SubmissionTurn {
     lock: Option<File>,
+    index: usize,
+    has_waited: bool,
 }
 
 impl SubmissionTurn {
+    /// Returns a number that differs among the host's concurrent submissions, unless this one started alone.
+    pub fn get_spread_index(&self) -> Option<usize> {
+        (self.index > 0 || self.has_waited).then_some(self.index)
+    }
+
     /// Blocks until fewer than `turn_count` processes of this user have a turn, but at most for about `max_wait`.
     pub(crate) fn wait_for_turn(turn_count: usize, max_wait: Duration) -> Self {
         match open_cache() {
             Some(cache) => Self::wait_in_queue(&cache, turn_count, max_wait),
-            None => Self { lock: None },
+            None => Self::default(),
         }
     }
 
@@ -81,7 +94,8 @@ impl SubmissionTurn {
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => std::thread::sleep(POLL_INTERVAL),
             }
-            if let Some(turn) = poll_turn() {
+            if let Some(mut turn) = poll_turn() {
+                turn.has_waited = true;
                 return turn;
             }
         }
@@ -96,7 +110,7 @@ impl SubmissionTurn {
     ) -> Option<Self> {
         match elapsed < max_wait {
             true => Self::take_turn(cache, turn_count, elapsed, is_host_saturated),
-            false => Some(Self { lock: None }),
+            false => Some(Self::default()),
         }
     }
 
@@ -110,9 +124,13 @@ impl SubmissionTurn {
         let extra_count = elapsed.div_duration_f32(EXTRA_TURN_INTERVAL) as usize;
         (0..turn_count + extra_count)
             .take_while(|&index| index != SATURATED_TURN_COUNT + extra_count || !is_saturated())
-            .map(|index| cache.try_lock(&index.to_string()))
-            .find(|outcome| !matches!(outcome, Err(TryLockError::WouldBlock)))
-            .map(|outcome| Self { lock: outcome.ok() })
+            .map(|index| (index, cache.try_lock(&index.to_string())))
+            .find(|(_, outcome)| !matches!(outcome, Err(TryLockError::WouldBlock)))
+            .map(|(index, outcome)| Self {
+                lock: outcome.ok(),
+                index,
+                has_waited: false,
+            })
     }
 }
 
@@ -177,7 +195,7 @@ impl SubmissionQueue {
             Some(cache) => {
                 SubmissionTurn::poll_turn(&cache, turn_count, started_at.elapsed(), max_wait)
             }
-            None => Some(SubmissionTurn { lock: None }),
+            None => Some(SubmissionTurn::default()),
         };
         loop {
             match run_blocking(poll_turn).await {

@@ -55,13 +55,15 @@ impl SubmissionOptions {
     }
 
     /// Runs `operation` with the client of `setup` and the deadline, then closes the client.
+    /// See [`ClientSetup::connect_for_submission`] for `spread_index`.
     pub fn run_with_client<T>(
         &self,
         setup: ClientSetup,
+        spread_index: Option<usize>,
         operation: impl AsyncFnOnce(&NetworkClient, Timestamp) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let connect = || {
-            let client = (setup.connect_for_submission()?)
+            let client = (setup.connect_for_submission(spread_index)?)
                 .with_upload_observer(show_fraction)
                 .with_wait_observer(show_activity);
             Ok(match self.timeout {

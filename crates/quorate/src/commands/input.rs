@@ -247,7 +247,7 @@ fn run_with_input<T>(
     }?;
     let setup = ClientSetup::load_files(&connection.config)?;
     show_activity("waiting for the bank's other submissions");
-    let _turn = setup.wait_for_turn(connection.compute_remaining_time() / 2);
+    let turn = setup.wait_for_turn(connection.compute_remaining_time() / 2);
     show_activity("parsing the file");
     let parse_file = move |_: &dyn Fn()| {
         let _turn = ParsingTurn::wait_for_turn();
@@ -255,7 +255,7 @@ fn run_with_input<T>(
     };
     // Parsing waits for nothing, so all of its time is progress.
     let file = read_with_progress_timeout(connection.compute_remaining_time(), parse_file)?;
-    connection.run_with_client(setup, async |client, deadline| {
+    connection.run_with_client(setup, turn.get_spread_index(), async |client, deadline| {
         let job = client.get_job_as_of(id, as_of, deadline).await?;
         tokio::select! {
             biased;
