@@ -24,6 +24,7 @@ from quorate.functions import (
     stack,
     where,
 )
+from quorate.manifest import InputOutcome, ManifestError
 from quorate.program import Program
 from quorate.records import (
     AmendmentCheck,
@@ -56,9 +57,11 @@ __all__ = [
     "Counterparty",
     "ExportSummary",
     "FailedJob",
+    "InputOutcome",
     "InvalidInputError",
     "JobFailedError",
     "JobStatus",
+    "ManifestError",
     "Program",
     "ProgramBuilder",
     "ProgramError",

@@ -1,9 +1,11 @@
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import timedelta
+from pathlib import Path
 from typing import Any, TypeAlias, TypeVar, final
 
 from quorate._tables import ArrayTable, CounterpartyTable, ExposureTable
+from quorate.errors import QuorateError
 
 _Path: TypeAlias = str | os.PathLike[str]
 _Outputs: TypeAlias = list[tuple[str, list[int], int, bytes]]
@@ -110,6 +112,9 @@ class Client:
         flags: tuple[bool, bool, bool],
         timeout: tuple[str, bool],
     ) -> tuple[str, list[str]]: ...
+    def submit_manifest(
+        self, path: _Path, timeout: tuple[str, bool]
+    ) -> list[tuple[str, Path, str | None, QuorateError | None]]: ...
     def get_report(
         self, id: str, report: str | None, should_wait: bool, timeout: str
     ) -> tuple[Iterator[tuple[int, str, str, str | None, str | None, list[str]]], str]: ...

@@ -25,6 +25,7 @@ from quorate._tables import (
 )
 from quorate.audit import ExportSummary
 from quorate.errors import InvalidInputError, QuorateError, SkippedIdsWarning
+from quorate.manifest import InputOutcome, ManifestError
 from quorate.program import BankArrays, Program, decode_outputs
 from quorate.records import (
     AmendmentCheck,
@@ -248,6 +249,27 @@ class Client:
         if skipped_ids:
             warnings.warn(SkippedIdsWarning(job_id, skipped_ids), stacklevel=2)
         return cast("AuditDocument", json.loads(receipt))
+
+    def submit_manifest(
+        self, path: str | os.PathLike[str], *, timeout: Duration | None = None
+    ) -> list[InputOutcome]:
+        """Saves all inputs that the TOML file at `path` lists, and returns their outcomes in order.
+
+        Each `[[input]]` table has `job`, `file` and any options of `submit_exposures`. An input
+        that fails does not stop the others. `ManifestError` then has the outcomes of all.
+        """
+        timer = self._start_timer(timeout, is_submission=True)
+        outcomes = []
+        for job, file, saved, error in self._get_client().submit_manifest(
+            path, (_format_remaining_time(timer), timer.is_progress_timeout)
+        ):
+            outcome = InputOutcome(job, file, error, **json.loads(saved or "{}"))
+            if outcome.skipped_ids:
+                warnings.warn(SkippedIdsWarning(job, outcome.skipped_ids), stacklevel=2)
+            outcomes.append(outcome)
+        if any(outcome.error for outcome in outcomes):
+            raise ManifestError(outcomes)
+        return outcomes
 
     def get_report(
         self,

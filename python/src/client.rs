@@ -18,6 +18,7 @@ use crate::error::{
     QuorateError, RefusedError, convert_client_error, convert_input_error, decode_json, encode_json,
 };
 use crate::list_orders::ListOrders;
+use crate::manifest::{EncodedOutcome, submit_manifest};
 use crate::program::{EncodedOutput, Program, encode_outputs};
 use crate::rows::Rows;
 use crate::runtime::{is_runtime_stopped, run_blocking, wait_for_future, wait_for_task};
@@ -357,6 +358,23 @@ impl Client {
         Ok((receipt, skipped_ids.try_iter().last().unwrap_or_default()))
     }
 
+    /// Returns the job and the file of each input of the manifest at `path`, with the JSON of the saved input or its error.
+    fn submit_manifest(
+        &self,
+        python: Python<'_>,
+        path: PathBuf,
+        timeout: SubmissionTimeout,
+    ) -> PyResult<Vec<EncodedOutcome>> {
+        let ((timeout, is_default), submissions) = (timeout, self.submissions.clone());
+        let outcomes = self.run_operation(python, &timeout, async move |client, deadline| {
+            let client = prepare_client(client, Duration::ZERO, is_default, deadline);
+            submit_manifest(client, submissions, path, deadline).await
+        })?;
+        (outcomes.into_iter())
+            .map(|outcome| outcome.encode_outcome(python))
+            .collect()
+    }
+
     /// Returns the JSON of the export's summary.
     fn export_audit(
         &self,
@@ -549,40 +567,35 @@ impl Client {
         build_reader: impl FnOnce(T, Job) -> PyResult<(ValueReader, Job)> + Send + 'static,
     ) -> PyResult<String> {
         let (id, submissions) = (parse_job_id(&id)?, self.submissions.clone());
-        let receipt =
-            self.run_operation(python, &timeout, async move |mut client, deadline| {
-                client = client.with_elapsed_time(elapsed);
-                if is_default {
-                    let timeout = deadline - client.compute_deadline(Default::default());
-                    client = client.with_progress_timeout(timeout);
+        let receipt = self.run_operation(python, &timeout, async move |client, deadline| {
+            let client = prepare_client(client, elapsed, is_default, deadline);
+            // The time between two requests must not show the number of rows.
+            let table = process_table(&client, deadline, parse_table).await?;
+            let job = (client.get_job_as_of(&id, as_of.as_deref(), deadline)).await?;
+            let compute_values = move || -> Result<_, ClientError> {
+                match build_reader(table, job) {
+                    Ok((reader, job)) => Ok(Ok((reader.read_values(&job)?, reader, job))),
+                    Err(error) => Ok(Err(error)),
                 }
-                // The time between two requests must not show the number of rows.
-                let table = process_table(&client, deadline, parse_table).await?;
-                let job = (client.get_job_as_of(&id, as_of.as_deref(), deadline)).await?;
-                let compute_values = move || -> Result<_, ClientError> {
-                    match build_reader(table, job) {
-                        Ok((reader, job)) => Ok(Ok((reader.read_values(&job)?, reader, job))),
-                        Err(error) => Ok(Err(error)),
-                    }
-                };
-                let (values, reader, job) = match client
-                    .run_computation("parsing the table", deadline, run_blocking(compute_values))
-                    .await??
-                {
-                    Ok(input) => input,
-                    Err(error) => return Ok(Err(error)),
-                };
-                let options = SubmitOptions {
-                    is_replacement,
-                    needs_proof: has_proof,
-                    amendment_reader: Some(reader.clone()),
-                    late_reader: carries_if_late.then_some(reader),
-                };
-                let source = has_proof.then(|| values.require_source()).transpose()?;
-                let receipt =
-                    (submissions.submit_input(&client, &job, values, options, deadline)).await?;
-                client.build_receipt_document(&receipt, source).map(Ok)
-            })??;
+            };
+            let (values, reader, job) = match client
+                .run_computation("parsing the table", deadline, run_blocking(compute_values))
+                .await??
+            {
+                Ok(input) => input,
+                Err(error) => return Ok(Err(error)),
+            };
+            let options = SubmitOptions {
+                is_replacement,
+                needs_proof: has_proof,
+                amendment_reader: Some(reader.clone()),
+                late_reader: carries_if_late.then_some(reader),
+            };
+            let source = has_proof.then(|| values.require_source()).transpose()?;
+            let receipt =
+                (submissions.submit_input(&client, &job, values, options, deadline)).await?;
+            client.build_receipt_document(&receipt, source).map(Ok)
+        })??;
         encode_json(&receipt)
     }
 
@@ -626,6 +639,21 @@ impl Client {
         }
         fields.to_string()
     }
+}
+
+/// Returns the client of a submission that started `elapsed` ago. Progress extends a default timeout.
+fn prepare_client(
+    client: NetworkClient,
+    elapsed: Duration,
+    is_default_timeout: bool,
+    deadline: Timestamp,
+) -> NetworkClient {
+    let timeout = deadline - client.compute_deadline(Duration::ZERO);
+    match is_default_timeout {
+        true => client.with_progress_timeout(timeout),
+        false => client,
+    }
+    .with_elapsed_time(elapsed)
 }
 
 /// Returns the rank, the ID, the name, the total, the limit and the missing banks of each row.

@@ -7,6 +7,7 @@ mod builder;
 mod client;
 mod error;
 mod list_orders;
+mod manifest;
 mod program;
 mod rows;
 mod runtime;

@@ -58,7 +58,7 @@ impl Permission {
             "/result" | "/changes" | "/results" | "/outputs" | "/v1/audit/export" if is_read => {
                 Self::ReadResults
             }
-            "/input" | "/input/check" | "/arrays" => Self::Submit,
+            "/input" | "/input/check" | "/arrays" | "/v1/inputs" => Self::Submit,
             _ => Self::Administer,
         }
     }

@@ -36,7 +36,7 @@ pub(crate) enum ErrorCode {
 }
 
 impl ErrorCode {
-    fn get_status(self) -> StatusCode {
+    pub(crate) fn get_status(self) -> StatusCode {
         match self {
             Self::InvalidRequest => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
@@ -56,6 +56,20 @@ impl ErrorCode {
             Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Self::Timeout => StatusCode::GATEWAY_TIMEOUT,
         }
+    }
+
+    /// Returns the response with this code's status and headers, and with `body`.
+    pub(crate) fn build_response(self, body: impl IntoResponse) -> Response {
+        let mut response = (self.get_status(), body).into_response();
+        // The request log reads the code. It never sees the message, which can hold an amount.
+        response.extensions_mut().insert(self);
+        let (name, value) = match self {
+            Self::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
+            Self::Unavailable => (header::RETRY_AFTER, "1"),
+            _ => return response,
+        };
+        (response.headers_mut()).insert(name, HeaderValue::from_static(value));
+        response
     }
 
     fn from_refusal(refusal: &Refusal) -> Self {
@@ -171,16 +185,6 @@ impl From<ClientError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let code = self.code;
-        let mut response = (code.get_status(), Json(self)).into_response();
-        // The request log reads the code. It never sees the message, which can hold an amount.
-        response.extensions_mut().insert(code);
-        let (name, value) = match code {
-            ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
-            ErrorCode::Unavailable => (header::RETRY_AFTER, "1"),
-            _ => return response,
-        };
-        (response.headers_mut()).insert(name, HeaderValue::from_static(value));
-        response
+        self.code.build_response(Json(self))
     }
 }

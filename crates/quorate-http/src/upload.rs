@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use axum::body::HttpBody;
+use axum::body::{Bytes, HttpBody};
 use axum::extract::Request;
 use axum::http::header;
 use http_body_util::BodyExt;
@@ -149,6 +149,11 @@ impl Upload {
     /// Frees the body, and keeps its reservation for the data that was parsed from it.
     pub(crate) fn into_permit(self) -> OwnedSemaphorePermit {
         self.permit
+    }
+
+    /// Returns the body and its reservation.
+    pub(crate) fn into_parts(self) -> (Bytes, OwnedSemaphorePermit) {
+        (Bytes::from_owner(self.bytes), self.permit)
     }
 
     pub(crate) fn parse_counterparties(

@@ -372,7 +372,8 @@ pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError
     parse_toml(path, &text)
 }
 
-fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
+/// Parses the content `text` of the TOML file at `path`.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
     // The parser's own message quotes the line, which is a secret if `path` is a key file.
     toml::from_str(text).map_err(|error| {
         let prefix = error

@@ -1,7 +1,8 @@
 //! Keeps counterparty lists, since consecutive jobs usually share one.
 
+use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use quorate_files::CounterpartyList;
 use crate::host::disk_cache::DiskCache;
 
 type Entry = Option<(ContentId, Arc<CounterpartyList>)>;
+type PendingList = tokio::sync::OnceCell<Arc<CounterpartyList>>;
 
 /// A smaller list is downloaded again, which takes about one round trip.
 const MIN_FILE_BYTES: u64 = 16 << 10;
@@ -22,6 +24,8 @@ const MAX_FILE_COUNT: usize = 512;
 #[derive(Clone, Default)]
 pub(crate) struct ListCache {
     entry: Arc<Mutex<Entry>>,
+    /// The lists that are being read. One operation fills a cell for all that need it.
+    pending_lists: Arc<Mutex<BTreeMap<ContentId, Weak<PendingList>>>>,
     disk: Option<DiskCache>,
     /// The blobs of the last list, unless they are written to disk. Its amendment reuses them.
     retained_blobs: Arc<Mutex<Vec<Blob>>>,
@@ -69,6 +73,14 @@ impl ListCache {
     pub(crate) fn get_list(&self, content: ContentId) -> Option<Arc<CounterpartyList>> {
         let (cached_content, list) = self.entry.lock().clone()?;
         (cached_content == content).then_some(list)
+    }
+
+    pub(crate) fn get_pending_list(&self, content: ContentId) -> Arc<PendingList> {
+        let mut lists = self.pending_lists.lock();
+        lists.retain(|_, list| list.strong_count() > 0);
+        let list = (lists.get(&content).and_then(Weak::upgrade)).unwrap_or_default();
+        lists.insert(content, Arc::downgrade(&list));
+        list
     }
 
     pub(crate) fn replace_list(&self, content: ContentId, list: &Arc<CounterpartyList>) {

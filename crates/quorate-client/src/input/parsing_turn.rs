@@ -19,11 +19,11 @@ pub struct ParsingTurn {
 }
 
 impl ParsingTurn {
-    /// Waits until few processes of this user have a turn, but at most 1.5 s.
-    pub fn wait_for_turn() -> Self {
+    /// Waits until few processes of this user have a turn, but at most 1.5 s or about `max_wait`.
+    pub fn wait_for_turn(max_wait: Duration) -> Self {
         let cache = find_cache_directory()
             .map(|directory| DiskCache::new(directory.join("turns"), TURN_COUNT));
-        for _ in 0..MAX_POLL_COUNT {
+        for _ in 0..MAX_POLL_COUNT.min(max_wait.div_duration_f32(POLL_INTERVAL) as usize) {
             for index in 0..TURN_COUNT {
                 match cache
                     .as_ref()

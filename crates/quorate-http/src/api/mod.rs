@@ -4,6 +4,7 @@ mod audit;
 mod cluster;
 mod inputs;
 mod jobs;
+mod manifest;
 mod programs;
 mod results;
 mod roster;
@@ -132,6 +133,7 @@ pub(crate) fn build_router(state: ApiState, authenticator: Authenticator) -> Rou
         .merge(roster::build_router())
         .merge(jobs::build_router())
         .merge(inputs::build_router())
+        .merge(manifest::build_router())
         .merge(results::build_router())
         .merge(programs::build_router())
         .merge(audit::build_router())

@@ -46,8 +46,23 @@ pub struct NoQuorumError {
 #[error("the input is saved, but its receipt is not; repeat the command to write it: {0}")]
 pub struct UnsavedReceiptError(pub anyhow::Error);
 
+/// Some inputs of a manifest have failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{failed_count} of {input_count} inputs have failed")]
+pub struct ManifestError {
+    /// The inputs whose exit status is not 0.
+    pub failed_count: usize,
+    /// All inputs.
+    pub input_count: usize,
+    /// The highest of their exit statuses.
+    pub exit_status: u8,
+}
+
 /// Returns the exit status for `error`.
 pub fn get_exit_status(error: &anyhow::Error) -> u8 {
+    if let Some(error) = error.downcast_ref::<ManifestError>() {
+        return error.exit_status;
+    }
     if let Some(error) = error.downcast_ref::<ClientError>() {
         return error.get_exit_status();
     }

@@ -1,27 +1,24 @@
 //! `quorate input`.
 
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quorate_api::job_id::JobId;
 use quorate_client::{
-    ClientSetup, InputValues, Job, NetworkClient, ParsingTurn, SubmitOptions, ValueReader,
+    ClientSetup, FileInput, FileSummary, InputSettings, Job, NetworkClient, ParsingTurn, SavedFile,
     format_time,
 };
-use quorate_files::{
-    CounterpartyList, Exposures, InputFile, InputOptions, TableLayout, format_amount,
-    read_file_bytes, read_file_with_progress,
-};
+use quorate_files::{CounterpartyList, InputFile, InputOptions, read_file_with_progress};
 use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
-use serde::Serialize;
+use zeroize::Zeroizing;
 
 use super::audit_file::AuditFile;
 use super::connection::{PROGRESS_TIMEOUT, SubmissionOptions};
-use super::exit_status::UnsavedReceiptError;
+use super::exit_status::{UnsavedReceiptError, UsageError};
 use super::file_options::InputArguments;
 use super::file_reading::{read_with_progress_timeout, read_within_timeout};
+use super::input_manifest::submit_manifest;
 use super::output::{print_progress, print_result};
 use super::progress_line::show_activity;
 use super::table::format_record;
@@ -40,9 +37,28 @@ pub enum InputCommand {
 #[derive(clap::Args)]
 pub struct SubmitCommand {
     /// The job; the ID of a series names the occurrence that opened last or opens within 5 s
-    id: JobId,
+    #[arg(required_unless_present = "manifest")]
+    id: Option<JobId>,
     /// The columns are counterparty_id and exposure for a report. A program has counterparty_id and its inputs by ID, or else input and value
-    file: PathBuf,
+    #[arg(required_unless_present = "manifest")]
+    file: Option<PathBuf>,
+    /// Save all inputs that this TOML file lists, each as an [[input]] table with job, file and any options
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["id", "file", "InputArguments"])]
+    manifest: Option<PathBuf>,
+    /// Print the outcome and the receipt of each input of the manifest as a JSON object
+    #[arg(long, conflicts_with_all = ["id", "file"])]
+    json: bool,
+    #[command(flatten)]
+    saving: SavingArguments,
+    #[command(flatten)]
+    connection: SubmissionOptions,
+    #[command(flatten)]
+    input: InputArguments,
+}
+
+/// How an input is saved, or each input of a manifest.
+#[derive(clap::Args)]
+pub struct SavingArguments {
     /// Replace an earlier input with other amounts, if the job has not closed
     #[arg(long)]
     replace: bool,
@@ -54,16 +70,12 @@ pub struct SubmitCommand {
     as_of: Option<String>,
     /// Save the signed receipt in this file or directory
     #[arg(long, value_name = "PATH")]
-    receipt: Option<PathBuf>,
+    pub receipt: Option<PathBuf>,
     /// Save a receipt that also shows FILE to be the input; its reader can test guesses of FILE
     #[arg(long, value_name = "PATH")]
-    proof: Option<PathBuf>,
+    pub proof: Option<PathBuf>,
     #[command(flatten)]
     approval: ApprovalOption,
-    #[command(flatten)]
-    connection: SubmissionOptions,
-    #[command(flatten)]
-    input: InputArguments,
 }
 
 /// The arguments of `input check`.
@@ -105,75 +117,70 @@ struct ApprovalOption {
     restate: bool,
 }
 
-#[derive(Serialize)]
-#[serde(untagged)]
-enum FileSummary {
-    Exposures {
-        row_count: usize,
-        total: String,
-        #[serde(flatten)]
-        layout: TableLayout,
-    },
-    Arrays {
-        element_count: usize,
-        #[serde(flatten)]
-        layout: TableLayout,
-    },
+/// Where the receipt and the proof of an input are written.
+#[derive(Default)]
+pub struct ReceiptFiles {
+    receipt: Option<AuditFile>,
+    proof: Option<AuditFile>,
+}
+
+impl ReceiptFiles {
+    /// Checks that the paths accept files. Call it before the input is submitted.
+    pub fn create_files(receipt: Option<&Path>, proof: Option<&Path>) -> anyhow::Result<Self> {
+        Ok(Self {
+            receipt: receipt.map(AuditFile::create_file).transpose()?,
+            proof: proof.map(AuditFile::create_file).transpose()?,
+        })
+    }
+
+    /// Writes the documents of `saved`.
+    pub async fn save_receipts(
+        self,
+        client: &NetworkClient,
+        saved: &SavedFile,
+        deadline: Timestamp,
+    ) -> anyhow::Result<()> {
+        for (file, source) in [(self.receipt, None), (self.proof, saved.source.clone())] {
+            let Some(mut file) = file else { continue };
+            let document = client.build_receipt_document(&saved.receipt, source)?;
+            (file.save_document(client, &document, deadline).await).map_err(UnsavedReceiptError)?;
+        }
+        Ok(())
+    }
+}
+
+impl SavingArguments {
+    /// Adds the arguments to `settings`, whose own values take precedence.
+    pub fn extend_settings(&self, settings: InputSettings) -> InputSettings {
+        InputSettings {
+            as_of: settings.as_of.or(self.as_of.clone()),
+            replace: settings.replace || self.replace,
+            carry_if_late: settings.carry_if_late || self.carry_if_late,
+            restate: settings.restate || self.approval.restate,
+            with_proof: settings.with_proof || self.proof.is_some(),
+            approve: settings.approve.or(self.approval.approve),
+        }
+    }
 }
 
 impl SubmitCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
-        let [receipt_file, proof_file] = [&self.receipt, &self.proof]
-            .map(|path| path.as_deref().map(AuditFile::create_file).transpose());
-        let (receipt_file, proof_file) = (receipt_file?, proof_file?);
+        if let Some(path) = &self.manifest {
+            return submit_manifest(path, &self.saving, &self.connection, self.json);
+        }
+        let (id, path) = (self.id.zip(self.file))
+            .ok_or_else(|| UsageError::new("expected ID and FILE, or --manifest"))?;
+        let (receipt, proof) = (self.saving.receipt.as_deref(), self.saving.proof.as_deref());
+        let files = ReceiptFiles::create_files(receipt, proof)?;
+        let settings = self.saving.extend_settings(InputSettings::default());
         run_with_input(
             &self.connection,
-            (&self.id, self.as_of.as_deref()),
-            true,
-            (&self.file, self.input.to_options()),
-            async |client, job, file, deadline| {
-                let job = self.approval.apply_to(job);
-                let (values, summary, reader) = read_values(client, &job, file)?;
-                let options = SubmitOptions {
-                    is_replacement: self.replace,
-                    needs_proof: proof_file.is_some(),
-                    amendment_reader: Some(reader.clone()),
-                    late_reader: self.carry_if_late.then_some(reader),
-                };
-                let (source, started_at) = (values.source.clone(), Instant::now());
-                let receipt = client.submit_input(&job, values, options, deadline).await?;
-                let content = match summary {
-                    FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
-                    FileSummary::Arrays { element_count, .. } => {
-                        format!("{element_count} elements")
-                    }
-                };
-                let (mut job, saved_at) = (describe_job(&job), receipt.record.committed_at);
-                // The submission may have corrected the client's wall time.
-                let is_repeated = client.get_wall_time() - saved_at > started_at.elapsed();
-                if receipt.record.missed_occurrence.is_some() {
-                    let id = receipt.job.get_id();
-                    // A proof also confirms a late input that a later one has replaced.
-                    job += &match is_repeated && proof_file.is_some() {
-                        true => format!(", as a late input to {id}"),
-                        false => format!(", as a late input that counts from {id} on"),
-                    };
-                }
-                print_progress(if is_repeated {
-                    let saved_at = format_time(saved_at);
-                    format!(
-                        "These {content} were already saved at {saved_at} for {job}; nothing changed"
-                    )
-                } else {
-                    format!("Saved {content} for {job}")
-                });
-                for (file, source) in [(receipt_file, None), (proof_file, source)] {
-                    let Some(mut file) = file else { continue };
-                    let document = client.build_receipt_document(&receipt, source)?;
-                    (file.save_document(client, &document, deadline).await)
-                        .map_err(UnsavedReceiptError)?;
-                }
-                Ok(())
+            (id, settings),
+            (&path, self.input.to_options()),
+            async |client, job, input, deadline| {
+                let saved = client.submit_file(job, input, None, deadline).await?;
+                report_saved_file(&saved, proof.is_some());
+                files.save_receipts(client, &saved, deadline).await
             },
         )
     }
@@ -183,15 +190,19 @@ impl CheckCommand {
     pub fn run_command(self) -> anyhow::Result<()> {
         let summary = if let Some((id, config)) = self.id.zip(self.config) {
             let timeout = self.timeout;
-            let connection = SubmissionOptions { config, timeout };
+            let settings = InputSettings {
+                as_of: self.as_of,
+                restate: self.approval.restate,
+                approve: self.approval.approve,
+                ..InputSettings::default()
+            };
             run_with_input(
-                &connection,
-                (&id, self.as_of.as_deref()),
-                false,
+                &SubmissionOptions { config, timeout },
+                (id, settings),
                 (&self.file, self.input.to_options()),
-                async |client, job, file, deadline| {
-                    let job = self.approval.apply_to(job);
-                    let (values, summary, _) = read_values(client, &job, file)?;
+                async |client, job, input, deadline| {
+                    let (values, summary, _) = client.read_file_values(&job, input.file)?;
+                    report_skipped_ids(&values.skipped_ids);
                     client.check_input(&job, values.values, deadline).await?;
                     print_progress(format_args!(
                         "The file and the policy fit {}",
@@ -212,19 +223,9 @@ impl CheckCommand {
                     "The IDs are not compared with a list; name a job or pass --counterparties",
                 ),
             }
-            summarize_exposures(&exposures)
+            FileSummary::from(&exposures)
         };
         Ok(print_result(&format_record(&summary, self.json)?)?)
-    }
-}
-
-impl ApprovalOption {
-    fn apply_to(&self, job: Job) -> Job {
-        let job = job.with_restatement_consent(self.restate);
-        match self.approve {
-            Some(digest) => job.with_approval(digest),
-            None => job,
-        }
     }
 }
 
@@ -232,74 +233,80 @@ impl ApprovalOption {
 /// contacted. The time between two messages would otherwise show the number of its rows.
 fn run_with_input<T>(
     connection: &SubmissionOptions,
-    (id, as_of): (&JobId, Option<&str>),
-    is_submission: bool,
+    (id, settings): (JobId, InputSettings),
     (path, options): (&Path, InputOptions),
-    operation: impl AsyncFnOnce(&NetworkClient, Job, InputFile, Timestamp) -> anyhow::Result<T>,
+    operation: impl AsyncFnOnce(&NetworkClient, Job, FileInput, Timestamp) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     quorate_node::disable_huge_pages();
-    let (file_name, path) = (path.display().to_string(), path.to_owned());
-    let bytes = match connection.timeout {
-        Some(mut timeout) => read_within_timeout(&mut timeout, move || Ok(read_file_bytes(&path)?)),
-        None => read_with_progress_timeout(PROGRESS_TIMEOUT, move |on_progress| {
-            Ok(read_file_with_progress(&path, on_progress)?)
-        }),
-    }?;
+    let bytes = read_input(connection, path)?;
     let setup = ClientSetup::load_files(&connection.config)?;
     show_activity("waiting for the bank's other submissions");
     let turn = setup.wait_for_turn(connection.compute_remaining_time() / 2);
     show_activity("parsing the file");
-    let parse_file = move |_: &dyn Fn()| {
-        let _turn = ParsingTurn::wait_for_turn();
-        Ok(InputFile::parse_bytes(&file_name, bytes, options)?)
-    };
-    // Parsing waits for nothing, so all of its time is progress.
-    let file = read_with_progress_timeout(connection.compute_remaining_time(), parse_file)?;
+    let parsing_turn = ParsingTurn::wait_for_turn(connection.compute_remaining_time() / 2);
+    let file = parse_input(connection, path, bytes, options)?;
+    drop(parsing_turn);
     connection.run_with_client(setup, turn.get_spread_index(), async |client, deadline| {
-        let job = client.get_job_as_of(id, as_of, deadline).await?;
-        tokio::select! {
-            biased;
-            never = client.announce_input(&job), if is_submission => match never {},
-            outcome = operation(client, job.clone(), file, deadline) => outcome,
-        }
+        let job = client.get_input_job(&id, &settings, deadline).await?;
+        let input = FileInput {
+            job: id,
+            file,
+            settings,
+        };
+        operation(client, job, input, deadline).await
     })
 }
 
-/// Returns the values that `file` contributes to `job`, and their reader for a later occurrence.
-fn read_values(
-    client: &NetworkClient,
-    job: &Job,
-    file: InputFile,
-) -> anyhow::Result<(InputValues, FileSummary, ValueReader)> {
-    let client = client.clone();
-    if job.get_custom_program().is_some() {
-        let (values, layout) = client.read_program_values(job, &file)?;
-        report_skipped_ids(&values.skipped_ids);
-        let summary = FileSummary::Arrays {
-            element_count: values.values.len(),
-            layout,
-        };
-        let reported_ids = values.skipped_ids.clone();
-        let reader = move |job: &Job| {
-            let (values, _) = client.read_program_values(job, &file)?;
-            if values.skipped_ids != reported_ids {
-                report_skipped_ids(&values.skipped_ids);
-            }
-            Ok(values)
-        };
-        return Ok((values, summary, ValueReader::new(reader)));
+/// Reads the file at `path` within the timeout of `connection`.
+pub fn read_input(
+    connection: &SubmissionOptions,
+    path: &Path,
+) -> anyhow::Result<Zeroizing<Vec<u8>>> {
+    let path = path.to_owned();
+    let read_file = move |on_progress: &dyn Fn()| Ok(read_file_with_progress(&path, on_progress)?);
+    match connection.timeout {
+        Some(_) => read_within_timeout(&mut connection.compute_remaining_time(), move || {
+            read_file(&|| ())
+        }),
+        None => read_with_progress_timeout(PROGRESS_TIMEOUT, read_file),
     }
-    let exposures = file.into_exposures()?;
-    let (summary, reported_ids) = (summarize_exposures(&exposures), OnceLock::new());
-    let reader = move |job: &Job| {
-        let values = client.compute_report_values(job, &exposures)?;
-        if reported_ids.get() != Some(&values.skipped_ids) {
-            report_skipped_ids(&values.skipped_ids);
-            reported_ids.get_or_init(|| values.skipped_ids.clone());
-        }
-        Ok(values)
+}
+
+/// Parses the `bytes` of the file at `path`. That waits for nothing, so only `--timeout` ends it.
+pub fn parse_input(
+    connection: &SubmissionOptions,
+    path: &Path,
+    bytes: Zeroizing<Vec<u8>>,
+    options: InputOptions,
+) -> anyhow::Result<InputFile> {
+    let file_name = path.display().to_string();
+    read_within_timeout(&mut connection.compute_remaining_time(), move || {
+        Ok(InputFile::parse_bytes(&file_name, bytes, options)?)
+    })
+}
+
+/// Tells the user what was saved. `has_proof` says whether a proof was requested.
+pub fn report_saved_file(saved: &SavedFile, has_proof: bool) {
+    report_skipped_ids(&saved.skipped_ids);
+    let content = match saved.summary {
+        FileSummary::Exposures { row_count, .. } => format!("{row_count} rows"),
+        FileSummary::Arrays { element_count, .. } => format!("{element_count} elements"),
     };
-    Ok((reader(job)?, summary, ValueReader::new(reader)))
+    let (mut job, record) = (describe_job(&saved.job), &saved.receipt.record);
+    if record.missed_occurrence.is_some() {
+        let id = saved.receipt.job.get_id();
+        // A proof also confirms a late input that a later one has replaced.
+        job += &match saved.is_repeated && has_proof {
+            true => format!(", as a late input to {id}"),
+            false => format!(", as a late input that counts from {id} on"),
+        };
+    }
+    print_progress(if saved.is_repeated {
+        let saved_at = format_time(record.committed_at);
+        format!("These {content} were already saved at {saved_at} for {job}; nothing changed")
+    } else {
+        format!("Saved {content} for {job}")
+    });
 }
 
 fn report_skipped_ids(ids: &[String]) {
@@ -307,14 +314,6 @@ fn report_skipped_ids(ids: &[String]) {
         print_progress(format_args!(
             "Skipped the IDs that are not in the list: {ids:?}"
         ));
-    }
-}
-
-fn summarize_exposures(exposures: &Exposures) -> FileSummary {
-    FileSummary::Exposures {
-        row_count: exposures.get_row_count(),
-        total: format_amount(exposures.get_total()),
-        layout: exposures.get_layout().clone(),
     }
 }
 

@@ -11,6 +11,7 @@ mod exit_status;
 mod file_options;
 mod file_reading;
 mod input;
+mod input_manifest;
 mod job;
 mod job_correction;
 mod job_creation;

@@ -60,6 +60,11 @@ pub fn show_fraction(fraction: f64) {
     }
 }
 
+/// Shows `summary` before the activity.
+pub fn show_summary(summary: String) {
+    LINE.lock().summary = summary;
+}
+
 /// Empties the line, because the command waits for nothing.
 pub fn end_progress() {
     let mut line = LINE.lock();

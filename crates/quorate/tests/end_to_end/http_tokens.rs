@@ -103,7 +103,15 @@ fn a_token_has_the_operations_of_its_role_until_it_is_revoked() {
             .filter(|name| !for_viewer.contains(name)),
     );
     writes.sort();
-    assert_eq!(writes, ["check_input", "submit_arrays", "submit_input"]);
+    assert_eq!(
+        writes,
+        [
+            "check_input",
+            "submit_arrays",
+            "submit_input",
+            "submit_manifest"
+        ]
+    );
 
     call_as(
         &desk,

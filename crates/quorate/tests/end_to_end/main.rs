@@ -35,6 +35,7 @@ mod late_inputs;
 mod lifecycle;
 mod list_programs;
 mod lost_results;
+mod manifests;
 mod members;
 mod monitoring;
 mod network;

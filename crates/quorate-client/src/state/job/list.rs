@@ -2,6 +2,7 @@
 
 use std::fs::TryLockError;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,7 +28,7 @@ const LOCK_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_SIZE_RATIO: u64 = 4;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Returns the rows of the list `root` of `job`.
+/// Returns the rows of the list `root` of `job`. Concurrent operations download and decode it once.
 pub(super) async fn download_list<E: Environment>(
     client: &Client<E>,
     job: &JobId,
@@ -38,6 +39,33 @@ pub(super) async fn download_list<E: Environment>(
     if let Some(list) = client.list_cache.get_list(root) {
         return Ok(list);
     }
+    let pending_list = client.list_cache.get_pending_list(root);
+    let is_reading = AtomicBool::new(false);
+    let read_list = || {
+        is_reading.store(true, Ordering::Relaxed);
+        Box::pin(read_list(client, job, root, first_party, deadline))
+    };
+    // The other operation may have a later deadline, or a job that the parties have deleted.
+    let timeout_at = deadline.min(client.compute_deadline(LOCK_PROGRESS_TIMEOUT));
+    let wait_for_timeout = async {
+        client.sleep_until(timeout_at).await;
+        !is_reading.load(Ordering::Relaxed)
+    };
+    tokio::select! {
+        biased;
+        outcome = pending_list.get_or_try_init(read_list) => return outcome.cloned(),
+        true = wait_for_timeout => {}
+    }
+    read_list().await
+}
+
+async fn read_list<E: Environment>(
+    client: &Client<E>,
+    job: &JobId,
+    root: ContentId,
+    first_party: PartyId,
+    deadline: Timestamp,
+) -> Result<Arc<CounterpartyList>, ClientError> {
     let stored = download_stored_list(client, job, root, first_party, deadline).await?;
     let decode_rows = move || {
         let rows = stored.iter_rows().map(|row| row.map(Counterparty::from));
