@@ -9,6 +9,7 @@ mod flag_keys;
 mod handover;
 pub mod host;
 mod inputs;
+mod inventory;
 pub mod key_setup;
 pub mod message;
 mod migration;

@@ -381,7 +381,7 @@ impl Party {
     /// Returns the number of shares of inputs that this party has to repair, or to get from the previous epoch.
     pub fn count_missing_shares(&self) -> usize {
         let resources = &self.components.resources;
-        resources.inputs.count_missing_shares(&resources.content)
+        crate::inventory::count_missing_shares(resources)
     }
 
     /// Returns the statistics for monitoring.

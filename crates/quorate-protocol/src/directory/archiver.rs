@@ -16,9 +16,6 @@ use super::{Directory, Job, JobRegisters};
 use crate::context::Context;
 use quorate_agreement::register::RemovalKind;
 
-/// How long a record outlives the announcement of its job, for the entry to arrive.
-const RECORD_PIN_DURATION: Duration = Duration::from_secs(3600);
-
 #[derive(Default)]
 pub(crate) struct Archiver {
     delay: Duration,
@@ -72,8 +69,7 @@ impl Archiver {
             .take(MAX_ANNOUNCED_ITEM_COUNT);
         let mut groups = Vec::new();
         for (group, entry, record) in Vec::from_iter(entries) {
-            let pinned_until = context.get_wall_time() + RECORD_PIN_DURATION;
-            if content.store_essential_blob(context, (entry.record.digest, record), pinned_until) {
+            if content.store_essential_blob(context, entry.record.digest, record) {
                 groups.push((group.into(), encode_versioned(&entry)));
             }
         }

@@ -102,17 +102,14 @@ impl Directory {
             self.archive.has_unknown_entry = true;
             return tracing::error!(job = %id, "an archive entry does not decode");
         };
-        content.add_reference(entry.record, context.now);
-        for &blob in &entry.public_blobs {
-            content.add_public_reference(blob, context.now);
-        }
+        entry.keep_blobs(context.now, content);
         // The entry may come from a backup that lacks the record, and has replaced the registers that it derives from.
         let digest = entry.record.digest;
         if !content.is_held(digest)
             && let Some(record) = self.jobs.get(id).and_then(Job::build_record)
             && let Some(data) = find_encoding(&record, digest)
         {
-            content.store_blob_with_priority(context, digest, data, Timestamp::default(), u8::MAX);
+            content.store_derived_blob(context, digest, data);
         }
         self.history.insert_job(id, entry.summary.opened_at);
         (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());
@@ -130,7 +127,7 @@ impl Directory {
                 (self.loads).add_job(context.now, id.clone(), entry.record.digest, true);
             }
             Some(_) => self.unload_job(id.clone()),
-            None => self.retained_blobs.release_blobs(context, content, id),
+            None => self.needs.release_uploads(context, content, id),
         }
     }
 
@@ -142,9 +139,7 @@ impl Directory {
         id: &JobId,
     ) -> Option<Vec<PlanDigest>> {
         let entry = self.archive.remove_job(id)?;
-        for blob in entry.iter_blobs() {
-            content.remove_reference(context, blob.digest);
-        }
+        entry.release_blobs(context, content);
         self.history.remove_job(id, entry.summary.opened_at);
         Some(entry.list_results())
     }
@@ -185,7 +180,7 @@ impl Directory {
         (digest, data): (Digest, &Bytes),
     ) -> Option<()> {
         let id = self.loads.finish_load(digest)?;
-        let job = Job::from_record(context.now, content, &self.roster, decode_versioned(data)?);
+        let job = Job::from_record(&self.roster, decode_versioned(data)?);
         self.insert_job(context, content, &id, job);
         self.changed_jobs.insert(id);
         Some(())

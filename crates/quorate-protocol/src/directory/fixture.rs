@@ -80,13 +80,9 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
         &MaskedBundles,
         quorate_circuit::COMPILER_VERSION,
     );
-    let job = Job::new(
-        context.now,
-        &mut content,
-        &directory.roster,
-        build_plan().job,
-        3,
-    );
+    let mut job = Job::new(&directory.roster, build_plan().job, 3);
+    job.keep_definition(context.now, &mut content);
+    directory.undecoded_jobs.insert(get_job_id());
     directory.jobs.insert(get_job_id(), job);
     directory.open_jobs.insert(get_job_id());
     Resources {

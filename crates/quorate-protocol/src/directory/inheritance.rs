@@ -1,6 +1,6 @@
 //! What a roster epoch takes over from its predecessor, whose log it starts with.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_agreement::register::{LogCopy, RegisterIndex, RegisterKey};
@@ -173,20 +173,6 @@ impl Directory {
             let slot = Slot::from_chain(values.collect());
             slot.find_end(Certainty::Decided).is_closed
         }))
-    }
-
-    /// Returns the programs, tables, lists and records, which every member may read.
-    pub(crate) fn list_public_blobs(&self) -> BTreeSet<Digest> {
-        let entries = (self.archive.iter_jobs()).filter_map(|id| self.archive.get_entry(id));
-        let job_blobs = self.jobs.values().flat_map(|job| {
-            (job.instance.get_specification().iter_content()).chain([job.get_program_blob()])
-        });
-        (entries.flat_map(|entry| Vec::from_iter(entry.iter_blobs())))
-            .chain(job_blobs)
-            .map(|id| id.digest)
-            .chain(self.jobs.values().filter_map(Job::get_record_digest))
-            .chain(self.retained_blobs.iter_blobs())
-            .collect()
     }
 
     /// Records that the previous epoch has retired.

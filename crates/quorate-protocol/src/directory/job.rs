@@ -1,18 +1,16 @@
 //! What a party knows about one job. Only the directory changes it.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_AMENDMENT_COUNT;
-use quorate_api::plan::{BundleId, Closing, JobFailure, SlotValue};
+use quorate_api::plan::{Closing, JobFailure, SlotValue};
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::{JobInstance, get_table_id};
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportSet, SetReport};
-use quorate_component::peers::timeouts::REPAIR_DELAY;
 use quorate_engine::decided_plan::{Candidate, Certainty, HashedPlan, Slot};
 use quorate_engine::preparation::{Claim, PreparedProgram};
 use quorate_transfer::content::Content;
@@ -21,13 +19,13 @@ use quorate_types::roster::{LiveRoster, Roster};
 use quorate_types::time::Timestamp;
 
 use super::amendments::MissedRange;
-use super::archive::{JobRecord, encode_versioned};
+use super::archive::JobRecord;
 use super::closing::{EndSupport, Ends};
 use super::input_refusals::InputRefusals;
+use super::needs::JobNeeds;
 use super::programs::ProgramNeed;
 use super::slots::Slots;
 use super::{InputLayouts, JobRegister};
-use crate::context::Context;
 
 /// The lifecycle of a job at one party. A job only moves to a later variant.
 #[derive(Clone)]
@@ -90,28 +88,17 @@ pub(crate) struct Job {
     pub input_refusals: InputRefusals,
     /// An invalid program sets it before the job ends.
     failure: Option<JobFailure>,
-    referenced_blobs: BTreeSet<Digest>,
-    /// The record that [`Self::store_record`] has referenced.
-    record_digest: Option<Digest>,
-    /// By bank and position, the referenced bundles that this party has a receipt for, or misses.
-    undecided_bundles: BTreeMap<(usize, u32), Vec<BundleId>>,
+    pub(super) needs: JobNeeds,
 }
 
 impl Job {
-    pub(super) fn new(
-        now: Timestamp,
-        content: &mut Content,
-        roster: &LiveRoster,
-        instance: JobInstance,
-        bank_count: usize,
-    ) -> Self {
-        let blobs = Vec::from_iter(instance.get_specification().iter_content());
+    pub(super) fn new(roster: &LiveRoster, instance: JobInstance, bank_count: usize) -> Self {
         let input_digest = instance.compute_digest();
         let added_bank_count = (instance.get_specification().find_roster(roster))
             .map_or(0, |defined| {
                 bank_count.saturating_sub(defined.get_bank_count())
             });
-        let mut job = Self {
+        Self {
             digest: match added_bank_count {
                 0 => input_digest,
                 count => JobDigest(Digest::from_value(
@@ -139,25 +126,12 @@ impl Job {
             input_layouts: None,
             input_refusals: InputRefusals::default(),
             failure: None,
-            referenced_blobs: BTreeSet::new(),
-            record_digest: None,
-            undecided_bundles: BTreeMap::new(),
-        };
-        for blob in blobs {
-            if job.referenced_blobs.insert(blob.digest) {
-                content.add_public_reference(blob, now + REPAIR_DELAY);
-            }
+            needs: JobNeeds::default(),
         }
-        job
     }
 
-    /// Returns an archived job. It references no input.
-    pub(super) fn from_record(
-        now: Timestamp,
-        content: &mut Content,
-        roster: &LiveRoster,
-        record: JobRecord,
-    ) -> Self {
+    /// Returns an archived job. It needs no input.
+    pub(super) fn from_record(roster: &LiveRoster, record: JobRecord) -> Self {
         let bank_count = record.slots.len();
         Self {
             slots: Slots::new(record.slots.into_iter().map(Slot::from_chain).collect()),
@@ -165,7 +139,7 @@ impl Job {
                 value: record.closing,
                 certainty: Certainty::Decided,
             }),
-            ..Self::new(now, content, roster, record.instance, bank_count)
+            ..Self::new(roster, record.instance, bank_count)
         }
     }
 
@@ -178,47 +152,13 @@ impl Job {
         })
     }
 
-    /// Stores and references the record of a job that will be archived, ahead of any result. A backup can copy the blobs any time
-    /// before the log, whose archive entry has then replaced the registers that the record derives from.
-    pub(super) fn store_record(&mut self, context: &mut Context, content: &mut Content) {
-        if (self.get_decided_closing()).is_some_and(|closing| !closing.is_end_of_series())
-            && self.report.is_none()
-            && let Some(record) = self.build_record()
-        {
-            let data = encode_versioned(&record);
-            let id = ContentId::from_bytes(&data);
-            if !content.is_held(id.digest) {
-                content.store_blob_with_priority(
-                    context,
-                    id.digest,
-                    data,
-                    Timestamp::default(),
-                    u8::MAX,
-                );
-            }
-            content.add_reference(id, context.now + REPAIR_DELAY);
-            self.record_digest = Some(id.digest);
-        }
-    }
-
-    /// Returns the digest of the record that [`Self::store_record`] has referenced.
-    pub(super) fn get_record_digest(&self) -> Option<Digest> {
-        self.record_digest
-    }
-
     /// Returns the job of this set's report with `index`. If `previous` has the same definition and bank count, they
     /// share one decoded table.
-    pub(super) fn derive_report(
-        &self,
-        now: Timestamp,
-        content: &mut Content,
-        index: u8,
-        previous: Option<&Self>,
-    ) -> Option<Self> {
+    pub(super) fn derive_report(&self, index: u8, previous: Option<&Self>) -> Option<Self> {
         let report = self.get_report_set()?.reports.get(usize::from(index))?;
         let previous = previous
             .filter(|job| job.get_report() == Some(report) && job.bank_count == self.bank_count);
-        let mut job = Self {
+        Some(Self {
             digest: self.digest.derive_report(Some(index)),
             missed_range: self.missed_range,
             report: Some((index, report.clone())),
@@ -226,10 +166,8 @@ impl Job {
             input_layouts: previous.and_then(|job| job.input_layouts.clone()),
             bank_count: self.bank_count,
             added_bank_count: self.added_bank_count,
-            ..Self::new(now, content, &self.roster, self.instance.clone(), 0)
-        };
-        job.reference_blobs(now, content, std::iter::once(get_table_id(report)));
-        Some(job)
+            ..Self::new(&self.roster, self.instance.clone(), 0)
+        })
     }
 
     /// Copies the closing and the plan of `set` to its report, which has no decided plan yet.
@@ -518,52 +456,6 @@ impl Job {
         )
     }
 
-    /// Returns the referenced blobs of input bundles.
-    pub(crate) fn iter_input_blobs(&self) -> impl Iterator<Item = Digest> {
-        let specification = self.instance.get_specification();
-        (self.referenced_blobs.iter().copied())
-            .filter(|_| self.report.is_none())
-            .filter(|digest| !specification.iter_content().any(|id| id.digest == *digest))
-            .chain(iter_blobs(self.undecided_bundles.values().flatten()))
-    }
-
-    /// Returns whether the specification, or a probable or decided value of a slot, names the blob `digest`.
-    pub(crate) fn references_blob(&self, digest: Digest) -> bool {
-        self.referenced_blobs.contains(&digest)
-    }
-
-    /// Returns the referenced bundles of `bank`.
-    pub(crate) fn iter_bank_bundles(&self, bank: usize) -> impl Iterator<Item = &BundleId> {
-        let records = (self.get_slots().get(bank).into_iter()).flat_map(Slot::iter_records);
-        let undecided = self.undecided_bundles.range((bank, 0)..(bank + 1, 0));
-        (records.map(|record| &record.bundle))
-            .filter(|bundle| self.referenced_blobs.contains(&bundle.header.digest))
-            .chain(undecided.flat_map(|(_, bundles)| bundles))
-    }
-
-    /// Replaces the bundles that this party keeps for the undecided `register`.
-    pub(super) fn set_undecided_bundles(
-        &mut self,
-        context: &mut Context,
-        content: &mut Content,
-        register: JobRegister,
-        mut bundles: Vec<BundleId>,
-    ) {
-        let JobRegister::Slot { bank, position } = register else {
-            return;
-        };
-        bundles.retain(|_| self.get_plan().is_none());
-        for id in bundles.iter().flat_map(BundleId::iter_content) {
-            content.add_reference(id, context.now + REPAIR_DELAY);
-        }
-        let replaced = match bundles.is_empty() {
-            true => self.undecided_bundles.remove(&(bank, position)),
-            false => self.undecided_bundles.insert((bank, position), bundles),
-        };
-        iter_blobs(replaced.iter().flatten())
-            .for_each(|digest| content.remove_reference(context, digest));
-    }
-
     /// Records the `value` of `register`, and returns whether the job as a whole may take a step.
     pub(super) fn record_value(
         &mut self,
@@ -595,7 +487,7 @@ impl Job {
             JobRegister::Slot { bank, position } if self.get_plan().is_none() => {
                 let value: SlotValue = postcard::from_bytes(value)?;
                 if let Some(record) = value.get_record().or(value.get_expired_record()) {
-                    self.reference_blobs(now, content, record.bundle.iter_content());
+                    self.keep_input(now, content, record);
                 }
                 return Ok(self
                     .slots
@@ -607,23 +499,8 @@ impl Job {
     }
 
     /// Moves a job without a decided plan to the phase that its deadline and its registers imply.
-    pub(super) fn advance_phase(
-        &mut self,
-        context: &mut Context,
-        content: &mut Content,
-        deadline_support: EndSupport,
-    ) {
+    pub(super) fn advance_phase(&mut self, deadline_support: EndSupport) {
         if let Some(plan) = self.build_plan(Certainty::Decided) {
-            let restored_inputs = (self.get_slots().iter().filter(|_| self.is_cancelled()))
-                .filter_map(Slot::find_replaced_late_record);
-            // No job takes an input from the last occurrence of a series.
-            let inputs = (plan.value.inputs.iter().flatten())
-                .chain(self.get_slots().iter().filter_map(Slot::get_expired_record))
-                .chain(restored_inputs)
-                .filter(|_| !plan.value.closing.is_end_of_series());
-            let planned_blobs = inputs.flat_map(|record| record.bundle.iter_content());
-            let digests = planned_blobs.map(|id| id.digest).collect();
-            self.release_inputs_except(context, content, &digests);
             (self.phase, self.ends) = (JobPhase::Running(plan), Ends::default());
             return;
         }
@@ -694,58 +571,4 @@ impl Job {
         }
         self.program_state.is_outcome_provisional &= self.failure.is_none();
     }
-
-    pub(super) fn release_blobs(mut self, context: &mut Context, content: &mut Content) {
-        if self.report.is_none() {
-            self.release_inputs(context, content);
-        }
-        for digest in self.referenced_blobs.into_iter().chain(self.record_digest) {
-            content.remove_reference(context, digest);
-        }
-    }
-
-    pub(super) fn release_inputs(&mut self, context: &mut Context, content: &mut Content) {
-        self.release_inputs_except(context, content, &BTreeSet::new());
-    }
-
-    fn release_inputs_except(
-        &mut self,
-        context: &mut Context,
-        content: &mut Content,
-        input_digests: &BTreeSet<Digest>,
-    ) {
-        let undecided_bundles = std::mem::take(&mut self.undecided_bundles);
-        for digest in iter_blobs(undecided_bundles.values().flatten()) {
-            content.remove_reference(context, digest);
-        }
-        let specification_blobs = self.instance.get_specification().iter_content();
-        let specification_digests: BTreeSet<_> = specification_blobs.map(|id| id.digest).collect();
-
-        self.referenced_blobs.retain(|digest| {
-            if specification_digests.contains(digest) {
-                return true;
-            }
-            content.unpin_blob(*digest);
-            let is_kept = input_digests.contains(digest);
-            if !is_kept {
-                content.remove_reference(context, *digest);
-            }
-            is_kept
-        });
-    }
-
-    fn reference_blobs(
-        &mut self,
-        now: Timestamp,
-        content: &mut Content,
-        blobs: impl Iterator<Item = ContentId>,
-    ) {
-        for id in blobs.filter(|id| self.referenced_blobs.insert(id.digest)) {
-            content.add_reference(id, now + REPAIR_DELAY);
-        }
-    }
-}
-
-fn iter_blobs<'a>(bundles: impl Iterator<Item = &'a BundleId>) -> impl Iterator<Item = Digest> {
-    bundles.flat_map(BundleId::iter_content).map(|id| id.digest)
 }

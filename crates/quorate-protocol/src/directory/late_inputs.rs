@@ -1,19 +1,15 @@
-//! Which occurrence can take a late input, whether that would displace a newer one, and how it outlives an added bank.
+//! Which occurrence can take a late input, and whether that would displace a newer one.
 
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_AMENDMENT_COUNT;
-use quorate_api::plan::{BundleId, InputRecord};
+use quorate_api::plan::InputRecord;
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::JobInstance;
-use quorate_component::peers::timeouts::REPAIR_DELAY;
 use quorate_engine::decided_plan::Certainty;
-use quorate_transfer::content::Content;
 use quorate_types::ids::BankId;
-use quorate_types::time::Timestamp;
 
 use super::amendments::{AmendmentChain, ProposalKind};
 use super::{Directory, Job};
-use crate::context::Context;
 
 /// The most occurrences that one request passes over.
 const MAX_SCAN_COUNT: usize = 1024;
@@ -58,36 +54,6 @@ impl Directory {
         earlier
             .inspect(|id| self.request_final_definition(id))
             .is_some()
-    }
-
-    /// Keeps the late inputs of the removed `job`, if it opens again with a slot for an added bank.
-    pub(super) fn hold_inputs(&mut self, now: Timestamp, content: &mut Content, job: &Job) {
-        let id = job.get_id();
-        if !job.is_amendable
-            || self.archive.contains_job(&id)
-            || self.check_not_deleted(&id).is_err()
-        {
-            return;
-        }
-        let bundles = (0..job.get_slots().len()).flat_map(|bank| job.iter_bank_bundles(bank));
-        for blob in bundles.flat_map(BundleId::iter_content) {
-            content.add_reference(blob, now + REPAIR_DELAY);
-            self.held_inputs
-                .entry(id.clone())
-                .or_default()
-                .push(blob.digest);
-        }
-    }
-
-    pub(super) fn release_held_inputs(
-        &mut self,
-        context: &mut Context,
-        content: &mut Content,
-        id: &JobId,
-    ) {
-        for digest in self.held_inputs.remove(id).unwrap_or_default() {
-            content.remove_reference(context, digest);
-        }
     }
 
     /// Refuses `record` for the next register in the slot of `bank` in `job`, if the input that it would replace

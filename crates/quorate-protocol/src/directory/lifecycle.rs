@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use quorate_agreement::register::RegisterKey;
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{BundleId, Closing, JobFailure, Plan, SlotValue};
+use quorate_api::plan::{BundleId, JobFailure, Plan, SlotValue};
 use quorate_api::request::AmendmentProposal;
 use quorate_api::specification::{JobInstance, Origin, get_table_id};
 use quorate_component::action::CLIENT_PRIORITY;
@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use super::amendments::{AmendmentChain, ProposalKind, encode_closing, read_amendments};
 
-use super::list_changes::{InputMaps, iter_carried_lists};
+use super::list_changes::InputMaps;
 use super::{Directory, FIRST_ENGINE_INDEX, Job, JobRegister, JobRegisters};
 use crate::context::Context;
 
@@ -52,25 +52,23 @@ impl Directory {
         self.changed_jobs.insert(id);
     }
 
-    /// Lets the job of `key` reference the bundles that this party has a receipt for, or misses, in that register.
+    /// Lets the job of `key` keep the bundles that this party has a receipt for, or misses, in that register.
     pub(super) fn update_undecided_bundles(
         &mut self,
         context: &mut Context,
         content: &mut Content,
         key: &RegisterKey,
     ) -> Option<()> {
-        let register @ JobRegister::Slot { bank, .. } = JobRegister::from_index(key.index)? else {
+        let JobRegister::Slot { bank, position } = JobRegister::from_index(key.index)? else {
             return None;
         };
         let id = JobId::from_group(&key.group)?;
-        let bundles = self
-            .registers
-            .iter_stored_values(key)
-            .filter_map(decode_bundle)
-            .collect();
-        self.jobs
-            .get_mut(&id)?
-            .set_undecided_bundles(context, content, register, bundles);
+        let bundles = Vec::from_iter(
+            self.registers
+                .iter_stored_values(key)
+                .filter_map(decode_bundle),
+        );
+        (self.jobs.get_mut(&id)?).keep_receipts(context, content, (bank, position), &bundles);
         self.mark_slot_changed(id, BankId::from_index(bank));
         Some(())
     }
@@ -107,27 +105,16 @@ impl Directory {
             return false;
         };
         let has_closing = job.get_decided_closing().is_some() || job.is_skipped();
-        let ends_series = job
-            .get_decided_closing()
-            .is_some_and(Closing::is_end_of_series);
-        let last_inputs = ends_series.then(|| Vec::from_iter(job.iter_input_blobs()));
         match id.get_report() {
             Some(_) => self.follow_set(id),
             None => {
                 let previous_support = job.ends.closing_support;
-                job.advance_phase(context, content, passed_times.get_end_support(job));
+                job.advance_phase(passed_times.get_end_support(job));
                 self.closing_window.record_permission(job, previous_support);
             }
         }
         let job = &self.jobs[id];
         let is_decided = job.get_plan().is_some();
-        // The plan that ends a series releases its inputs. Only the creator can cause that before the deadline.
-        for digest in last_inputs
-            .filter(|_| is_decided && !self.has_signed_cancellation(job))
-            .unwrap_or_default()
-        {
-            content.pin_blob(digest, job.instance.get_deadline());
-        }
         // A successor that has voted in every slot needs nothing from an undecided job.
         let has_all_votes =
             |job: &Job| job.is_closing() && job.has_ended_slots(Certainty::Probable);
@@ -135,17 +122,14 @@ impl Directory {
         let successors = (id.get_successor().into_iter()).chain(self.list_range_successors(job));
         let successors = Vec::from_iter(successors.filter(|id| has_closing && is_waiting(id)));
         self.changed_jobs.extend(successors);
-        if let Some(plan) = job.get_plan().map(|plan| plan.value.clone()) {
-            self.retained_blobs
-                .add_blobs(context.now, content, id, iter_carried_lists(&plan));
-            if !is_archived {
+        if let Some(plan) = job.get_plan() {
+            let slots = if is_archived { &[] } else { job.get_slots() };
+            (self.needs).keep_lists(context.now, content, id, (&plan.value, slots));
+            let is_signed = self.has_signed_cancellation(job);
+            if let Some(job) = self.jobs.get_mut(id).filter(|_| !is_archived) {
                 tracing::info!(job = %id, "the plan is decided");
-                let expired_lists = (job.get_slots().iter())
-                    .filter_map(|slot| Some(slot.get_expired_record()?.get_terms()?.rows?.list));
-                (self.retained_blobs).add_blobs(context.now, content, id, expired_lists);
-                if let Some(job) = self.jobs.get_mut(id) {
-                    job.store_record(context, content);
-                }
+                job.keep_planned_inputs(context, content, is_signed);
+                job.keep_record(context, content);
             }
             self.open_jobs.remove(id);
         } else {
@@ -167,21 +151,24 @@ impl Directory {
 
     /// Removes a job whose registers were deleted.
     pub(crate) fn remove_job(&mut self, context: &mut Context, content: &mut Content, id: JobId) {
-        self.release_held_inputs(context, content, &id);
+        self.needs.release_superseded_job(context, content, &id);
         if let Some(job) = self.jobs.remove(&id) {
-            self.hold_inputs(context.now, content, &job);
-            if !self.archive.contains_job(&id) {
+            let is_archived = self.archive.contains_job(&id);
+            if !is_archived {
                 tracing::info!(job = %id, "the job is removed");
                 self.history
                     .remove_job(&id, job.instance.get_opening_time());
             } else if id.get_report().is_none() {
-                self.retained_blobs.release_blobs(context, content, &id);
+                self.needs.release_uploads(context, content, &id);
             }
             self.history.skipped_queue.remove_job(&job);
-            job.release_blobs(context, content);
+            let opens_again =
+                job.is_amendable && !is_archived && self.check_not_deleted(&id).is_ok();
+            self.needs.remove_job(context, content, job, opens_again);
         }
         self.loads.remove_job(&id);
         self.open_jobs.remove(&id);
+        self.undecoded_jobs.remove(&id);
         self.list_changes.remove_job(&id);
         self.changed_jobs.extend(id.get_successor());
         self.changed_jobs.insert(id);
@@ -222,7 +209,7 @@ impl Directory {
 
     fn open_job(&mut self, context: &mut Context, content: &mut Content, id: &JobId) {
         if id.get_report().is_some() {
-            if let Some(job) = self.build_report_job(context.now, content, id) {
+            if let Some(job) = self.build_report_job(id) {
                 self.insert_job(context, content, id, job);
             }
             return;
@@ -247,7 +234,7 @@ impl Directory {
         let Some(bank_count) = self.count_slots(&instance, &chain) else {
             return;
         };
-        let mut job = Job::new(context.now, content, &self.roster, instance, bank_count);
+        let mut job = Job::new(&self.roster, instance, bank_count);
         job.follow_amendments(&chain);
         self.insert_job(context, content, id, job);
     }
@@ -265,6 +252,7 @@ impl Directory {
         } else if id.get_report().is_none() {
             self.history.insert_job(id, job.instance.get_opening_time());
         }
+        job.keep_definition(context.now, content);
         let missing_program = job
             .get_program()
             .is_none()
@@ -291,8 +279,9 @@ impl Directory {
                 self.update_undecided_bundles(context, content, &key);
             }
         }
-        self.release_held_inputs(context, content, id);
+        self.needs.release_superseded_job(context, content, id);
         if let Some(program) = missing_program {
+            self.undecoded_jobs.insert(id.clone());
             self.programs.add_job(program, id.clone());
             content.load_blob(context, program, CLIENT_PRIORITY);
         }
@@ -324,13 +313,13 @@ impl Directory {
     }
 
     /// Returns the job of the report `id`, if its set has that report.
-    fn build_report_job(&self, now: Timestamp, content: &mut Content, id: &JobId) -> Option<Job> {
+    fn build_report_job(&self, id: &JobId) -> Option<Job> {
         let set = self.jobs.get(&id.with_report(None))?;
         let mut neighbors = [id.get_predecessor(), id.get_successor()]
             .into_iter()
             .flatten();
         let neighbor = neighbors.find_map(|set| self.jobs.get(&set.with_report(id.get_report())));
-        set.derive_report(now, content, id.get_report()?, neighbor)
+        set.derive_report(id.get_report()?, neighbor)
     }
 
     /// Moves the report `id` to the phase of its set.
@@ -409,12 +398,12 @@ impl Directory {
         );
         if let Some(AmendmentProposal { definition, tables }) = chain.last.clone() {
             let blobs = definition.value.specification.iter_content().chain(tables);
-            self.retained_blobs.add_blobs(now, content, id, blobs);
+            self.needs.keep_uploads(now, content, id, blobs);
             let replaced = &self.jobs.get(id)?.instance;
             if replaced.definition != definition {
                 // A client may be about to download them, and no earlier job has those of the first occurrence.
                 let blobs = replaced.get_specification().iter_content();
-                self.retained_blobs.add_blobs(now, content, id, blobs);
+                self.needs.keep_uploads(now, content, id, blobs);
                 self.superseded_jobs.insert(id.clone());
                 return None;
             }
@@ -426,7 +415,7 @@ impl Directory {
                 .get_report_set()
                 .into_iter()
                 .flat_map(|set| &set.reports);
-            (self.retained_blobs).add_blobs(
+            self.needs.keep_uploads(
                 now,
                 content,
                 id,
@@ -480,8 +469,7 @@ impl Directory {
         else {
             return Ok(None);
         };
-        self.retained_blobs
-            .add_blobs(context.now, content, id, iter_carried_lists(plan));
+        self.needs.keep_lists(context.now, content, id, (plan, &[]));
         let Some(roster) = plan.closing.find_roster(&self.roster) else {
             return Ok(None);
         };
@@ -500,6 +488,7 @@ pub(super) fn decode_bundle(value: &Bytes) -> Option<BundleId> {
 #[cfg(test)]
 mod tests {
     use quorate_agreement::register::MAX_UNDECIDED_COUNT;
+    use quorate_api::plan::Closing;
     use quorate_api::specification::Restatement;
     use quorate_types::ids::PartyId;
 

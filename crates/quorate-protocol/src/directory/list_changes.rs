@@ -90,7 +90,6 @@ impl ListChanges {
             }
             *blob = Some(data.clone());
             if rows.rows.iter().any(|rows| rows.list.digest == digest) {
-                content.record_list(context.now, digest, data);
                 for chunk in Vec::from_iter(content.iter_list_blobs(digest)) {
                     if blobs.entry(chunk).or_default().is_none() {
                         content.load_blob(context, chunk, CLIENT_PRIORITY);

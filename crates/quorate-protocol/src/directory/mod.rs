@@ -28,13 +28,14 @@ mod keys;
 mod late_inputs;
 mod lifecycle;
 mod list_changes;
+mod log_position;
 mod members;
 mod needed_inputs;
+mod needs;
 mod newest_inputs;
 mod programs;
 mod queries;
 mod removal_rules;
-mod retained_blobs;
 mod retention;
 mod retention_period;
 mod revised_outcomes;
@@ -86,15 +87,17 @@ pub(crate) use self::job_id::{FIRST_ENGINE_INDEX, JobId, JobRegister, JobRegiste
 pub(crate) use self::keys::KeyEpochs;
 use self::list_changes::ListChanges;
 pub(crate) use self::list_changes::{ComparedLists, InputMaps};
+use self::log_position::LogPosition;
 use self::members::is_roster_key;
 pub(crate) use self::members::{Members, PartyPrepared, verify_late_approval};
 pub(crate) use self::needed_inputs::NeededInput;
+use self::needs::OccurrenceNeeds;
 pub(crate) use self::programs::{DecodedProgram, InputLayouts};
 use self::programs::{ProgramLoads, ProgramNeed, SharedPrograms};
 pub(crate) use self::removal_rules::REMOVAL_RULES;
-use self::retained_blobs::RetainedBlobs;
 pub(crate) use self::retention::Retention;
 pub(crate) use self::retention_period::{RetentionPeriod, RetentionSetting};
+pub(crate) use self::unknown_needs::Knowledge;
 use crate::context::Context;
 use crate::key_setup;
 
@@ -168,6 +171,8 @@ pub(crate) struct Directory {
     open_jobs: BTreeSet<JobId>,
     /// The jobs that are not in `jobs`, although they have a decided input or a decision to run.
     unopened_jobs: BTreeSet<JobId>,
+    /// The jobs whose programs have never been decoded.
+    undecoded_jobs: BTreeSet<JobId>,
     /// The jobs whose state or requests must be evaluated before the current event ends.
     changed_jobs: BTreeSet<JobId>,
     /// The slots of which the same holds. Their evaluation does not depend on the number of banks.
@@ -179,11 +184,10 @@ pub(crate) struct Directory {
     bundles: &'static dyn BundleScheme,
     compiler_version: u32,
     list_changes: ListChanges,
-    retained_blobs: RetainedBlobs,
+    needs: OccurrenceNeeds,
+    position: LogPosition,
     /// The jobs that must be removed, because an amendment or an archive entry replaces them.
     superseded_jobs: BTreeSet<JobId>,
-    /// The blobs of the late inputs of each superseded job, until it opens again.
-    held_inputs: BTreeMap<JobId, Vec<Digest>>,
     chain_ends: ChainEnds,
 }
 
@@ -219,12 +223,13 @@ impl Directory {
             end_time_proposals: EndTimeProposals::default(),
             open_jobs: BTreeSet::new(),
             unopened_jobs: BTreeSet::new(),
+            undecoded_jobs: BTreeSet::new(),
             programs: ProgramLoads::default(),
             shared_programs: SharedPrograms::default(),
             list_changes: ListChanges::default(),
-            retained_blobs: RetainedBlobs::default(),
+            needs: OccurrenceNeeds::default(),
+            position: LogPosition::default(),
             superseded_jobs: BTreeSet::new(),
-            held_inputs: BTreeMap::new(),
             chain_ends: ChainEnds::new(members.get_roster().get_version()),
             early_jobs: BTreeSet::new(),
             roster: members.get_roster().clone(),
@@ -307,6 +312,9 @@ impl Directory {
                 continue;
             };
             job.input_layouts.clone_from(&layouts);
+            if program.is_ok() {
+                self.undecoded_jobs.remove(&id);
+            }
             let need = job.get_program_need(&self.roster);
             let demand = (&*job, need);
             let admit_program =
@@ -540,7 +548,7 @@ impl Directory {
                 RegisterEvent::Deleted { group, .. } => {
                     self.keys.handle_deletion(&group);
                     if let Some(id) = JobId::from_group(&group) {
-                        self.retained_blobs.release_blobs(context, content, &id);
+                        self.needs.release_uploads(context, content, &id);
                         self.failure_times.remove_job(context, &id);
                         self.success_times.remove_job(context, &id);
                         let Some(plans) = self.remove_archived_job(context, content, &id) else {

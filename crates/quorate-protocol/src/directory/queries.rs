@@ -94,6 +94,16 @@ impl Directory {
         self.registers.has_recovered_decisions()
     }
 
+    /// See [`super::LogPosition::has_caught_up`].
+    pub(crate) fn has_caught_up(&self, now: Timestamp) -> bool {
+        self.position.has_caught_up(now, &self.registers)
+    }
+
+    /// See [`super::LogPosition::find_known_time`].
+    pub(crate) fn find_known_time(&self, time: Timestamp) -> Option<Timestamp> {
+        self.position.find_known_time(time)
+    }
+
     /// Returns whether the party has synchronized its registers and holds any PRSS keys it needs.
     pub(crate) fn is_ready(&self) -> bool {
         self.registers.is_synced() && self.keys.find_plan_epoch().is_some()
@@ -427,7 +437,7 @@ impl Directory {
                 .iter_content()
                 .chain([job.get_program_blob()])
         });
-        self.retained_blobs.contains_blob(id, digest) || blobs.any(|blob| blob.digest == digest)
+        self.needs.contains_upload(id, digest) || blobs.any(|blob| blob.digest == digest)
     }
 }
 
@@ -453,13 +463,7 @@ mod tests {
             occurrence: Some(occurrence),
             ..directory.jobs[&get_job_id()].instance.clone()
         });
-        let mut job = Job::new(
-            context.now,
-            &mut resources.content,
-            &directory.roster,
-            skipped,
-            3,
-        );
+        let mut job = Job::new(&directory.roster, skipped, 3);
         job.missed_range = Some(MissedRange::new(3, 3, 0));
         directory.jobs.insert(job.get_id(), job);
         assert_eq!(directory.find_carried_value(&current, 0), None);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
-use quorate_agreement::register::{RegisterKey, RemovalKind};
+use quorate_agreement::register::RemovalKind;
 use quorate_api::plan::Closing;
 use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_component::peers::ClockOffset;
@@ -15,7 +15,7 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::announcements::{MAX_ANNOUNCED_ITEM_COUNT, MAX_SCANNED_JOB_COUNT, SCAN_INTERVAL};
-use super::{Directory, GROUP_PREFIX, Job, JobId, JobRegister, JobRegisters};
+use super::{Directory, Job, JobRegisters, Knowledge};
 use crate::context::Context;
 
 /// How long a party must have been part of a quorum before it deletes anything, and how long a blob
@@ -95,13 +95,13 @@ impl Retention {
     pub(crate) fn take_orphaned_plans(
         &mut self,
         directory: &Directory,
+        content: &Content,
         list_plans: fn(PlanDigest) -> [PlanDigest; 2],
     ) -> Vec<PlanDigest> {
         if self.stored_plans.is_empty()
             || directory.registers.get_caught_up_time().is_none()
             || directory.iter_open_jobs().any(|(_, job)| job.is_closing())
-            || directory.iter_unopened_jobs().next().is_some()
-            || !directory.is_archive_indexed()
+            || !directory.knows_needs(content, Knowledge::Jobs)
         {
             return Vec::new();
         }
@@ -148,7 +148,8 @@ impl Retention {
             );
         }
         let horizon = deadlines.fold(cutoff, Timestamp::min);
-        content.sweep_blobs(context, horizon, has_unknown_references(directory, content));
+        let has_unknown_needs = !directory.knows_needs(content, Knowledge::Final);
+        content.sweep_blobs(context, horizon, has_unknown_needs);
     }
 
     /// Returns the register group and the tombstone of each job that is due for deletion.
@@ -210,26 +211,6 @@ impl Retention {
                 || context.now >= job.get_end_time()? + retention);
         is_expired.then_some(plan.closing)
     }
-}
-
-/// Returns whether a job may need a program, a table or a list that has no reference yet.
-fn has_unknown_references(directory: &Directory, content: &Content) -> bool {
-    let is_definition = |key: &RegisterKey| {
-        let register = JobRegister::from_index(key.index);
-        key.group.starts_with(GROUP_PREFIX)
-            && matches!(
-                register,
-                Some(JobRegister::Definition | JobRegister::Amendment { .. })
-            )
-            // The end of a chain names no blob, and stays undecided for good if its series has ended before.
-            && !directory.registers.has_endorsed_default(key)
-    };
-    // Even a lost program may be stored again. An archive entry names the tables of its job.
-    let lacks_program =
-        |(id, job): (&JobId, &Job)| !job.is_program_known() && !directory.archive.contains_job(id);
-    directory.has_unknown_needs(content)
-        || directory.jobs.iter().any(lacks_program)
-        || directory.registers.iter_voted_keys().any(is_definition)
 }
 
 #[cfg(test)]

@@ -1,46 +1,89 @@
-//! Whether the log names data that this party has no reference to yet.
+//! Whether the log names data for which this party has no need yet.
 //!
-//! References derive from the jobs in memory, from their decoded programs and from the manifests of their lists. Each
-//! of those can follow the log by any time. Until then, the lack of a reference proves nothing: the party must not
+//! Needs derive from the jobs in memory, from their decoded programs and from the manifests of their lists. Each
+//! of those can follow the log by any time. Until then, the lack of a need proves nothing: the party must not
 //! delete or deny a blob, or count as complete.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
+use quorate_agreement::register::RegisterKey;
 use quorate_api::plan::{Closing, SlotValue};
 use quorate_transfer::content::Content;
 
-use super::{Directory, Job, JobId, JobRegister, JobRegisters};
+use super::{Directory, GROUP_PREFIX, Job, JobId, JobRegister, JobRegisters};
+use crate::context::Context;
+
+/// How much a party knows of the needs of its log. Each level includes the earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Knowledge {
+    /// Every job with an input or a decision to run has opened, and every archive entry has decoded.
+    Jobs,
+    /// Every program and manifest has been read or is lost, so the party can tell whether it is complete.
+    Decided,
+    /// No program is lost, and no definition is undecided. So a public blob without a need may be deleted.
+    Final,
+}
 
 impl Directory {
-    /// Returns whether a decided job may need an input, a public blob or a result that this party does not know of.
-    pub(crate) fn has_unknown_needs(&self, content: &Content) -> bool {
-        !self.is_archive_indexed()
-            || content.has_unread_lists()
-            || self.iter_unopened_jobs().next().is_some()
-            || self.has_undecoded_program(content)
+    /// Returns whether the party knows the needs of its log up to `level`.
+    pub(crate) fn knows_needs(&self, content: &Content, level: Knowledge) -> bool {
+        !self.archive.has_unknown_entry
+            && self.iter_unopened_jobs().next().is_none()
+            && (level < Knowledge::Decided
+                || !(content.has_unread_lists() || self.has_undecoded_program(content)))
+            && (level < Knowledge::Final
+                || (self.iter_undecoded_jobs().next().is_none()
+                    && !self
+                        .registers
+                        .iter_voted_keys()
+                        .any(|key| self.may_name_upload(key))))
     }
 
-    /// Returns whether a job waits for a program that may name tables. An archive entry names those of its job.
+    /// Follows the contact with a quorum, and records up to which time the needs are known.
+    pub(crate) fn advance_position(&mut self, context: &mut Context, content: &Content) {
+        let has_quorum = self.has_quorum(context);
+        (self.position).handle_tick(context, &mut self.registers, has_quorum);
+        if self.position.is_sample_due(context.now)
+            && self.is_synced()
+            && self.knows_needs(content, Knowledge::Decided)
+        {
+            self.position.take_sample(context.now, &self.registers);
+        }
+    }
+
+    /// Yields the jobs whose programs may name tables. An archive entry names those of its job.
+    fn iter_undecoded_jobs(&self) -> impl Iterator<Item = &Job> {
+        let unarchived = (self.undecoded_jobs.iter()).filter(|id| !self.archive.contains_job(id));
+        (unarchived.map(|id| &self.jobs[id])).filter(|job| !job.is_program_known())
+    }
+
+    /// Returns whether a job waits for a program that no other job has decoded.
     fn has_undecoded_program(&self, content: &Content) -> bool {
-        let iter_jobs = || {
-            let jobs = self.jobs.iter();
-            jobs.filter_map(|(id, job)| id.get_report().is_none().then_some((id, job)))
-        };
         let get_digest = |job: &Job| job.get_program_blob().digest;
         // Each occurrence decodes the program of its series again.
         let decoded_programs = LazyCell::new(|| {
-            let jobs = iter_jobs().map(|(_, job)| job);
+            let jobs = self.jobs.values().filter(|job| job.get_report().is_none());
             let decoded = jobs.filter(|job| job.is_single() || job.get_report_set().is_some());
             BTreeSet::from_iter(decoded.map(get_digest))
         });
-        iter_jobs().any(|(id, job)| {
-            !job.is_program_known()
+        self.iter_undecoded_jobs().any(|job| {
+            job.get_report().is_none()
                 && !job.is_program_rejected()
-                && !self.archive.contains_job(id)
                 && !content.is_lost(get_digest(job))
                 && !decoded_programs.contains(&get_digest(job))
         })
+    }
+
+    /// Returns whether the undecided register `key` may get a definition. The end of a chain names no blob, and
+    /// stays undecided for good if its series has ended before.
+    fn may_name_upload(&self, key: &RegisterKey) -> bool {
+        key.group.starts_with(GROUP_PREFIX)
+            && matches!(
+                JobRegister::from_index(key.index),
+                Some(JobRegister::Definition | JobRegister::Amendment { .. })
+            )
+            && !self.registers.has_endorsed_default(key)
     }
 
     /// Yields the jobs that have a decided input or a decision to run, and have yet to open here. That is so for the
@@ -88,7 +131,6 @@ mod tests {
 
     use super::*;
     use crate::action::Outbox;
-    use crate::context::Context;
     use crate::directory::Retention;
     use crate::directory::fixture::*;
     use crate::runs::Resources;
@@ -98,7 +140,7 @@ mod tests {
         let (mut resources, id) = (create_resources(context), get_job_id());
         let (directory, successor) = (&mut resources.directory, id.get_successor().unwrap());
         install_report_program(directory);
-        assert!(!directory.has_unknown_needs(&resources.content));
+        assert!(directory.knows_needs(&resources.content, Knowledge::Decided));
         let series = id.with_occurrence(None);
         let mut decisions = vec![
             (
@@ -145,14 +187,14 @@ mod tests {
             ..StoredState::default()
         };
         let mut retention = Retention::new(Default::default(), &stored);
-        assert!(directory.has_unknown_needs(&resources.content));
+        assert!(!directory.knows_needs(&resources.content, Knowledge::Decided));
         assert_eq!(
-            retention.take_orphaned_plans(directory, |plan| [plan; 2]),
+            retention.take_orphaned_plans(directory, &resources.content, |plan| [plan; 2]),
             []
         );
         directory.unopened_jobs.clear();
         assert_eq!(
-            retention.take_orphaned_plans(directory, |plan| [plan; 2]),
+            retention.take_orphaned_plans(directory, &resources.content, |plan| [plan; 2]),
             [plan]
         );
     }

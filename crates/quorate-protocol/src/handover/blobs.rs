@@ -1,10 +1,10 @@
 //! Copies programs, lists and the records of archived jobs to the new parties.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_component::action::CLIENT_PRIORITY;
-use quorate_component::peers::timeouts::{FULL_ANNOUNCEMENT_INTERVAL, PAGE_TIMEOUTS};
+use quorate_component::peers::timeouts::PAGE_TIMEOUTS;
 use quorate_component::retry::Backoff;
 use quorate_transfer::content::{BlobCache, Content};
 use quorate_types::ids::{Digest, PartyId, PartySet};
@@ -13,6 +13,7 @@ use quorate_types::time::Timestamp;
 use super::message::{Answer, Query};
 use super::predecessor::Predecessor;
 use crate::context::Context;
+use crate::directory::Knowledge;
 use crate::runs::Resources;
 
 const RANGE_BYTES: u64 = 1 << 20;
@@ -24,8 +25,6 @@ const MAX_DOWNLOAD_COUNT: usize = 512;
 /// Serves the public blobs of an old party.
 #[derive(Default)]
 pub(super) struct BlobServer {
-    public_blobs: BTreeSet<Digest>,
-    next_listing_at: Timestamp,
     cache: BlobCache,
     /// By blob that is being loaded, the offset that each new party waits for.
     requests: BTreeMap<Digest, BTreeMap<PartyId, u64>>,
@@ -41,22 +40,18 @@ impl BlobServer {
         ranges: Vec<(Digest, u64)>,
     ) -> Vec<Answer> {
         let content = &mut resources.content;
-        let has_unknown_needs = resources.directory.has_unknown_needs(content);
+        let knows_needs = resources.directory.knows_needs(content, Knowledge::Decided);
         let mut answers = Vec::new();
         for (digest, offset) in ranges.into_iter().take(MAX_DOWNLOAD_COUNT) {
             if !content.is_referenced(digest) || content.is_lost(digest) {
-                if content.is_referenced(digest) || !has_unknown_needs {
+                if content.is_referenced(digest) || knows_needs {
                     answers.push(Answer::Denial(digest));
                 }
                 continue;
             }
-            if !self.public_blobs.contains(&digest) && context.now >= self.next_listing_at {
-                self.next_listing_at = context.now + FULL_ANNOUNCEMENT_INTERVAL;
-                self.public_blobs = resources.directory.list_public_blobs();
-            }
             if let Some(data) = self.cache.get_blob(context.now, digest) {
                 answers.push(build_range(digest, offset, &data));
-            } else if self.public_blobs.contains(&digest) || content.is_list_chunk(digest) {
+            } else if content.is_public(digest) {
                 self.requests
                     .entry(digest)
                     .or_default()

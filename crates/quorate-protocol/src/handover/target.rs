@@ -20,9 +20,10 @@ use super::message::{Answer, EpochRetired, Progress, Query, RetirementPrepared, 
 use super::outcomes::OutcomeQueries;
 use super::predecessor::Predecessor;
 use crate::context::Context;
-use crate::directory::Directory;
+use crate::directory::{Directory, Knowledge};
 use crate::flag_keys::FlagKeys;
 use crate::inputs::ResharedInputs;
+use crate::inventory::Inventory;
 use crate::resharing::{Item, Resharing, ResharingEvent};
 use crate::runs::{Resources, Runs};
 
@@ -173,8 +174,15 @@ impl HandoverTarget {
             && self
                 .outcomes
                 .send_queries(&resources.directory, &mut self.predecessor);
+        if let Some(inputs) = resources
+            .inputs
+            .get_reshared_mut()
+            .filter(|_| have_jobs_ended)
+        {
+            inputs.rescan_inputs(context, &mut resources.content, &mut resources.directory);
+        }
         let has_data = have_jobs_ended
-            && runs.check_inherited_data(context, resources)
+            && Inventory::new(context, resources, runs).has_inherited_items()
             && flag_keys.has_inherited_keys();
         let awaits_approval =
             (resources.inputs.get_reshared()).is_some_and(ResharedInputs::awaits_approval);
@@ -305,7 +313,7 @@ impl HandoverTarget {
         let (content, directory) = (&mut resources.content, &mut resources.directory);
         directory.is_synced()
             && directory.get_members().find_decided_successor().is_some()
-            && !directory.has_unknown_needs(content)
+            && directory.knows_needs(content, Knowledge::Decided)
             && (self
                 .prepared_banks
                 .as_ref()

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use quorate_api::dealt_bundle::DealtPart;
+use quorate_api::dealt_bundle::{DealtHeader, DealtPart};
 use quorate_api::input_shares::InputShares;
 use quorate_api::input_upload::ReceiverKeys;
 use quorate_api::pairwise_keys::PairwiseKeys;
@@ -85,9 +85,6 @@ impl InputStore for DealtInputs {
         request: InputRequest,
     ) {
         let (header, index) = (input.bundle.header.digest, request.input.part);
-        if content.is_referenced(header) {
-            self.headers.add_header(context.now, header);
-        }
         let reader = Reader::Job(request.consumer, request.input);
         let schedule = (request.priority, request.backoff);
         self.read_share(context, content, PartId { header, index }, reader, schedule);
@@ -95,10 +92,6 @@ impl InputStore for DealtInputs {
 
     fn take_due_retries(&mut self, now: Timestamp) -> Vec<InputRequest> {
         self.retries.take_due_requests(now)
-    }
-
-    fn is_loading(&self, content: &Content) -> bool {
-        self.headers.is_loading(content)
     }
 
     fn restart_loss_proof(&mut self, header: Digest) {
@@ -112,28 +105,16 @@ impl InputStore for DealtInputs {
             .any(|(id, _, digest)| self.repair.is_lost(id) && content.is_absent(digest))
     }
 
-    /// A stored header that is not decoded yet counts as one.
-    fn count_missing_shares(&self, content: &Content) -> usize {
-        let missing = self.iter_missing_parts(content);
-        missing.filter(|&(id, ..)| !self.repair.is_lost(id)).count()
-            + self.headers.iter_undecoded(content).count()
-    }
-
-    fn find_oldest_missing_time(&self, content: &Content) -> Option<Timestamp> {
-        let missing =
-            (self.iter_missing_parts(content)).filter(|&(id, ..)| !self.repair.is_lost(id));
-        let headers =
-            (missing.map(|(id, ..)| id.header)).chain(self.headers.iter_undecoded(content));
-        headers
-            .map(|header| self.headers.get_reference_time(header))
-            .min()
+    fn is_share_lost(&self, blob: Digest) -> bool {
+        self.iter_owned_parts(blob)
+            .any(|(id, ..)| self.repair.is_lost(id))
     }
 
     fn expedite_repair(&mut self, now: Timestamp, content: &Content) {
         let missing =
             (self.iter_missing_parts(content)).filter(|&(id, ..)| !self.repair.is_unavailable(id));
         let oldest = (missing.map(|(id, ..)| id)).k_smallest_by_key(EXPEDITED_ITEM_COUNT, |id| {
-            (self.headers.get_reference_time(id.header), *id)
+            (content.get_needed_time(id.header), *id)
         });
         self.expedited_parts = (oldest.collect(), now + EXPEDITED_REPAIR_DURATION);
     }
@@ -148,13 +129,9 @@ impl InputStore for DealtInputs {
         Some(parts.iter().filter_map(|part| part.correction).collect())
     }
 
-    fn retain_shares(&mut self, now: Timestamp, header: Digest) {
-        self.headers.add_header(now, header);
-    }
-
-    fn handle_released(&mut self, context: &Context, content: &mut Content, digest: Digest) {
+    fn handle_released(&mut self, context: &mut Context, content: &mut Content, digest: Digest) {
         if !content.is_referenced(digest) {
-            self.headers.remove_header(context, content, digest);
+            self.headers.set_parts(context, content, digest, None);
             self.readers.retain(|id, _| id.header != digest);
             self.checks.remove_header(digest);
         }
@@ -175,13 +152,12 @@ impl InputStore for DealtInputs {
         digest: Digest,
         data: &Bytes,
     ) {
-        let is_header =
-            (self.headers).decode_header(context, content, &self.roster, (digest, data));
+        // The parts are cached, so a read that faulty memory has corrupted is repeated.
+        if content.has_unknown_shares(digest) && Digest::from_bytes(data) == digest {
+            return self.decode_header(context, content, digest, data);
+        }
         for id in Vec::from_iter(self.readers.keys().copied()) {
-            if is_header && id.header == digest {
-                self.start_read(context, content, id);
-            } else if !is_header
-                && let Some(part) = self.get_part(id)
+            if let Some(part) = self.get_part(id)
                 && part.correction == Some(digest)
             {
                 let is_peer = |reader: &Reader| matches!(reader, Reader::Peer(..));
@@ -238,12 +214,12 @@ impl InputStore for DealtInputs {
                 unranked_count += usize::from(!is_lost);
             }
         }
+        missing_parts.retain(|id, _| !content.is_repair_postponed(id.header));
         self.repair.set_missing_parts(context, missing_parts);
     }
 
-    fn handle_tick(&mut self, context: &mut Context, content: &mut Content, directory: &Directory) {
+    fn handle_tick(&mut self, context: &mut Context, content: &mut Content, _: &Directory) {
         self.cache.expire_blobs(context.now);
-        (self.headers).handle_tick(context, content, directory.is_synced());
         self.repair
             .handle_tick(context, content.get_paused_urgency(context.now));
         let is_awaited = |id| {
@@ -363,7 +339,20 @@ impl DealtInputs {
         }
     }
 
-    /// Serves and repairs the reshared `parts` in place of those that `header` describes.
+    fn decode_header(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        digest: Digest,
+        data: &[u8],
+    ) {
+        let parts = DealtHeader::decode_parts(data, &self.roster, context.party).inspect_err(
+            |error| tracing::error!(%digest, %error, "an input header does not decode"),
+        );
+        self.set_parts(context, content, digest, parts.unwrap_or_default());
+    }
+
+    /// Serves and repairs `parts` as those of the input with `header`, which describes other ones if they are reshared.
     pub(super) fn set_parts(
         &mut self,
         context: &mut Context,
@@ -372,8 +361,8 @@ impl DealtInputs {
         parts: Vec<DealtPart>,
     ) {
         let ids = (0..parts.len()).map(|index| PartId { header, index });
-        self.headers.remove_header(context, content, header);
-        self.headers.insert_parts(content, header, parts);
+        self.headers
+            .set_parts(context, content, header, Some(parts));
         for id in ids {
             if self.readers.contains_key(&id) {
                 self.start_read(context, content, id);
@@ -420,8 +409,7 @@ impl DealtInputs {
         (priority, backoff): (u64, Backoff),
     ) {
         (self.readers.entry(id).or_default()).insert(reader, (priority, backoff));
-        if self.get_part(id).is_none() && content.is_referenced(id.header) {
-            self.headers.add_header(Timestamp::default(), id.header);
+        if self.get_part(id).is_none() {
             content.load_blob(context, id.header, priority);
         }
         self.start_read(context, content, id);
@@ -456,13 +444,17 @@ impl DealtInputs {
         &self,
         content: &Content,
     ) -> impl Iterator<Item = (PartId, DealtPart, Digest)> {
-        content
-            .iter_missing_private_blobs()
-            .flat_map(move |digest| {
-                (self.headers.iter_owners(digest))
-                    .flat_map(|header| self.iter_corrections(header))
-                    .filter(move |&(.., correction)| correction == digest)
-            })
+        (content.iter_missing_shares()).flat_map(|digest| self.iter_owned_parts(digest))
+    }
+
+    /// Returns the parts whose correction is `blob`.
+    pub(super) fn iter_owned_parts(
+        &self,
+        blob: Digest,
+    ) -> impl Iterator<Item = (PartId, DealtPart, Digest)> {
+        (self.headers.iter_owners(blob))
+            .flat_map(|header| self.iter_corrections(header))
+            .filter(move |&(.., correction)| correction == blob)
     }
 
     fn has_share(&self, content: &Content, id: PartId) -> bool {

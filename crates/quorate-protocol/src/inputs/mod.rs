@@ -148,9 +148,6 @@ pub(crate) trait InputStore: Send {
 
     fn handle_run_ended(&mut self, plan: PlanDigest) {}
 
-    /// Keeps this party's shares of the input whose `header` a job references.
-    fn retain_shares(&mut self, now: Timestamp, header: Digest) {}
-
     fn handle_blob(
         &mut self,
         context: &mut Context,
@@ -160,7 +157,7 @@ pub(crate) trait InputStore: Send {
     );
 
     /// Handles that the blob `digest` has lost its last reference.
-    fn handle_released(&mut self, context: &Context, content: &mut Content, digest: Digest) {}
+    fn handle_released(&mut self, context: &mut Context, content: &mut Content, digest: Digest) {}
 
     fn handle_computed(
         &mut self,
@@ -196,11 +193,6 @@ pub(crate) trait InputStore: Send {
     /// Repairs the oldest missing shares like those that a client waits for.
     fn expedite_repair(&mut self, now: Timestamp, content: &Content) {}
 
-    /// Returns the number of retained shares that are neither durable nor lost.
-    fn count_missing_shares(&self, content: &Content) -> usize {
-        0
-    }
-
     /// Returns the blobs besides its own that hold this party's share of the referenced `header`, or
     /// `None` until they are known.
     fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
@@ -215,19 +207,14 @@ pub(crate) trait InputStore: Send {
         (blobs.collect(), share_blobs.is_some())
     }
 
-    /// Returns whether a stored blob may be a share that nothing retains yet.
-    fn is_loading(&self, content: &Content) -> bool {
-        false
-    }
-
-    /// Returns a time before which no share of [`Self::count_missing_shares`] was retained, if there is any.
-    fn find_oldest_missing_time(&self, content: &Content) -> Option<Timestamp> {
-        None
-    }
-
     /// Returns whether this party lacks a share of the input with this `header`, and too few responsive
     /// parties have theirs to restore it.
     fn is_unavailable(&self, header: Digest) -> bool {
+        false
+    }
+
+    /// Returns whether too few parties hold their shares to restore the one in the missing `blob`.
+    fn is_share_lost(&self, blob: Digest) -> bool {
         false
     }
 

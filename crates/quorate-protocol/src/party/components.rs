@@ -37,6 +37,7 @@ use crate::inputs::{
     Consumer, DealtInputs, InputOutput, InputRequest, InputStore, InputSums, MaskedInputs,
     ResharedInputs,
 };
+use crate::inventory::Inventory;
 use crate::key_setup::KeySetup;
 use crate::message::{DirectoryMessage, Message};
 use crate::migration::register_index::migrate_index;
@@ -279,12 +280,19 @@ impl Components {
         resources.directory.get_registers_mut().handle_tick(context);
         self.service.handle_tick(context, resources);
         resources.content.handle_tick(context);
+        (resources.directory).advance_position(context, &resources.content);
         self.runs.advance_repair(context, resources);
         self.runs.advance_inputs(context, resources);
         resources.directory.handle_tick(context);
         resources.directory.advance_skipped_queue(context);
         resources.directory.detect_lost_blobs(&resources.content);
         self.runs.advance_archive(context, resources);
+        if self.runs.result_check.has_marker()
+            && !resources.results.has_unchecked_files()
+            && Inventory::new(context, resources, &self.runs).is_complete()
+        {
+            self.runs.result_check.delete_marker(context);
+        }
         let (engine, results) = (&resources.engine, &resources.results);
         let get_result_time =
             |context: &Context, plan| self.runs.get_result_time(context, (engine, results), plan);
@@ -535,6 +543,11 @@ impl Components {
                 (self.source).handle_blob(context.now, directory, digest, &data);
                 self.service.send_content(context, digest, &data);
             }
+            content::Event::InputNeeded(digest) => {
+                if let Some(inputs) = resources.inputs.get_reshared_mut() {
+                    inputs.add_input_blob(digest);
+                }
+            }
             content::Event::Released(digest) => {
                 resources.inputs.handle_released(context, content, digest)
             }
@@ -568,7 +581,7 @@ impl Components {
             }
             Command::DeleteResults(plans) => {
                 for plan in plans {
-                    resources.delete_plan(context, plan);
+                    resources.delete_plan(context, plan, None);
                 }
             }
             Command::RemoveJobs(ids) => {
@@ -590,12 +603,12 @@ impl Components {
         let Some(cutoff) = retention.poll_scan(context, directory) else {
             return;
         };
-        if !resources.inputs.is_loading(&resources.content) {
-            retention.sweep_blobs(context, directory, &mut resources.content, cutoff);
-        }
+        retention.sweep_blobs(context, directory, &mut resources.content, cutoff);
         // These are the checkpoints of jobs that were deleted before the engine got their plans.
-        for plan in retention.take_orphaned_plans(directory, list_snapshot_names) {
-            resources.delete_plan(context, plan);
+        for plan in
+            retention.take_orphaned_plans(directory, &resources.content, list_snapshot_names)
+        {
+            resources.delete_plan(context, plan, None);
         }
         retention.delete_agreed_groups(context, &mut resources.directory, cutoff);
     }

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::directory::{Command, Members};
 use crate::handover::keys::{build_nonce_key, build_retirement_key};
 use crate::handover::{Envelope, HandoverMessage, HandoverTarget};
+use crate::inventory::Inventory;
 use crate::resharing::ResharingOutput;
 
 impl Components {
@@ -232,9 +233,8 @@ impl Party {
     pub(crate) fn check_all_shares(&mut self, now: Timestamp) -> bool {
         let mut has_all_shares = false;
         self.run_handler(now, |context, components| {
-            let (runs, resources) = (&components.runs, &components.resources);
             has_all_shares =
-                runs.count_missing_blobs(context, resources) == 0 && !resources.has_lost_shares();
+                Inventory::new(context, &components.resources, &components.runs).has_all_shares();
         });
         has_all_shares
     }
@@ -255,7 +255,7 @@ impl Party {
             let resources = &mut components.resources;
             match name {
                 BlobName::Result(plan) => resources.results.scrub_file(context, plan),
-                BlobName::Content(digest) => resources.content.scrub_blob(context, digest),
+                BlobName::Content(digest) => resources.content.read_file(context, digest),
                 BlobName::Checkpoint(_) => {}
             }
         });

@@ -146,9 +146,9 @@ impl Results {
         self.queue.is_lost(plan)
     }
 
-    /// Returns whether [`Self::is_lost`] holds for any plan.
-    pub(crate) fn has_lost_results(&self) -> bool {
-        self.queue.has_lost_results()
+    /// Returns the number of plans for which [`Self::has_current_loss_proof`] holds.
+    pub(crate) fn count_lost_results(&self) -> usize {
+        self.queue.count_lost_results()
     }
 
     /// Like [`Self::is_lost`], but only if no party has started since the proof.

@@ -114,8 +114,8 @@ impl ResultQueue {
         self.lost_plans.contains_key(&plan)
     }
 
-    pub(super) fn has_lost_results(&self) -> bool {
-        !self.lost_plans.is_empty()
+    pub(super) fn count_lost_results(&self) -> usize {
+        (self.lost_plans.values().filter(|&&is_current| is_current)).count()
     }
 
     pub(super) fn has_current_loss_proof(&self, plan: PlanDigest) -> bool {
@@ -132,11 +132,6 @@ impl ResultQueue {
 
     /// Returns the number of missing results without a current proof of their loss.
     pub(super) fn count_missing_results(&self) -> usize {
-        self.missing_plans.len()
-            - self
-                .lost_plans
-                .values()
-                .filter(|&&is_current| is_current)
-                .count()
+        self.missing_plans.len() - self.count_lost_results()
     }
 }

@@ -177,7 +177,7 @@ impl Runs {
                 .find_result_owner(plan.digest)
             {
                 Some(_) => resources.engine.unload_job(context, plan.digest),
-                None => resources.delete_plan(context, plan.digest),
+                None => resources.delete_plan(context, plan.digest, Some(id)),
             }
         }
     }

@@ -1,7 +1,5 @@
 //! The jobs that run in another roster epoch.
 
-use std::collections::BTreeSet;
-
 use quorate_api::job_id::JobId;
 use quorate_api::plan::JobFailure;
 use quorate_api::request::{JobState, JobView, StoredProgress};
@@ -12,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Resources, Runs};
 use crate::context::Context;
-use crate::directory::{InheritedOutcome, Job};
+use crate::directory::InheritedOutcome;
 
 /// The fields of an old party's [`JobView`] that no later status may fall behind.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -127,29 +125,6 @@ impl Runs {
                 (directory.find_decided_end_time(&view.id, false)).or(view.finished_at);
         }
         progress.confirmed_at >= requested_at
-    }
-
-    /// Returns whether this party holds every input, public blob and result that the previous epoch may have and
-    /// that is still needed, or has proven its loss. The inherited jobs must have ended.
-    pub(crate) fn check_inherited_data(
-        &self,
-        context: &mut Context,
-        resources: &mut Resources,
-    ) -> bool {
-        if resources.directory.has_unknown_needs(&resources.content)
-            || self.count_old_items(context, resources) > 0
-        {
-            return false;
-        }
-        let (directory, content) = (&mut resources.directory, &mut resources.content);
-        // An inherited input is never a missing blob, so those of inputs are uploads to this epoch.
-        let mut missing_blobs = BTreeSet::from_iter(content.iter_missing_blobs());
-        for digest in directory.iter_jobs().flat_map(Job::iter_input_blobs) {
-            missing_blobs.remove(&digest);
-        }
-        missing_blobs.is_empty()
-            && (resources.inputs.get_reshared_mut())
-                .is_some_and(|inputs| inputs.check_completeness(context, content, directory))
     }
 
     /// Returns whether the engine must not get the job `id`, because the previous epoch has its plan or the next

@@ -11,7 +11,6 @@ mod outcomes;
 mod plan_program;
 mod preparation;
 mod randomness;
-mod register_lag;
 mod repair;
 mod resources;
 mod result_check;
@@ -34,7 +33,6 @@ use self::backlog::Backlog;
 pub(crate) use self::inherited::RunProgress;
 pub(crate) use self::outcomes::{FailureQuery, FailureVote, Outcomes};
 pub(crate) use self::randomness::Randomness;
-use self::register_lag::RegisterLag;
 pub(crate) use self::repair::LostInputs;
 use self::repair::RepairOrder;
 pub(crate) use self::resources::Resources;
@@ -66,8 +64,7 @@ pub(crate) struct Runs {
     /// It changes with the start of any party.
     incarnation_digest: Option<u64>,
     next_result_check_at: Timestamp,
-    result_check: ResultCheck,
-    register_lag: RegisterLag,
+    pub(crate) result_check: ResultCheck,
     /// The plans of the unarchived jobs that have finished in an earlier roster epoch.
     inherited_results: BTreeSet<PlanDigest>,
     /// The plans of the unarchived jobs that have a result, although they cannot run again.
@@ -97,7 +94,6 @@ impl Runs {
             incarnation_digest: None,
             next_result_check_at: Timestamp::default(),
             result_check: ResultCheck::default(),
-            register_lag: RegisterLag::default(),
             inherited_results: BTreeSet::new(),
             unrunnable_results: BTreeSet::new(),
             inherited_progress: BTreeMap::new(),
@@ -185,20 +181,8 @@ impl Runs {
         resources: &mut Resources,
         (id, bank): (&JobId, BankId),
     ) {
-        let Resources {
-            directory,
-            content,
-            inputs,
-            ..
-        } = resources;
-        let bank = bank.to_index();
-        directory.propose_slot_ends(context, content, id, bank);
-        let Some(job) = directory.get_job(id) else {
-            return;
-        };
-        for bundle in job.iter_bank_bundles(bank) {
-            inputs.retain_shares(context.now, bundle.header.digest);
-        }
+        let (directory, bank) = (&mut resources.directory, bank.to_index());
+        directory.propose_slot_ends(context, &mut resources.content, id, bank);
         if directory.is_synced() {
             resources.load_early_inputs(context, id, bank..bank + 1);
         }
@@ -311,8 +295,6 @@ impl Runs {
     }
 
     pub(crate) fn advance_repair(&mut self, context: &mut Context, resources: &mut Resources) {
-        (self.register_lag).handle_tick(context, &mut resources.directory);
-        (self.register_lag).take_sample(context.now, &resources.directory, &resources.content);
         for id in (self.repair_order).handle_tick(context, resources, &self.backlog) {
             self.keep_result_without_inputs(context, resources, &id);
         }
@@ -324,12 +306,6 @@ impl Runs {
         self.advance_results(context, resources);
         self.limit_programs(resources);
         archive::unload_unused_jobs(context.now, &mut resources.directory);
-        if self.result_check.has_marker()
-            && !resources.results.has_unchecked_files()
-            && self.count_missing_blobs(context, resources) == 0
-        {
-            self.result_check.delete_marker(context);
-        }
     }
 
     /// Lets the ended jobs drop their decoded programs while all programs exceed their part of the budget.
@@ -405,46 +381,24 @@ impl Runs {
         self.repair_order.handle_message(message);
     }
 
-    /// Returns the number of blobs, input shares and results that the party must keep, and has neither
-    /// verified nor proven lost. Registers that may lag count as one, since they can name any number, and so do
-    /// unknown needs.
-    pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
-        self.repair_order.count_missing_blobs(context, resources)
-            + self.count_old_items(context, resources)
-            + usize::from(resources.directory.has_unknown_needs(&resources.content))
-    }
-
-    /// Returns an age such that the party holds everything that was decided longer ago, if it knows one.
-    pub(crate) fn find_complete_age(
+    /// Returns the number of finished jobs whose snapshots this party has discarded, or has yet to read.
+    pub(crate) fn count_missing_snapshots(
         &self,
         context: &Context,
         resources: &Resources,
-    ) -> Option<Duration> {
-        if self.count_old_items(context, resources) > 0 {
-            return None;
-        }
-        // What the party does not know of yet gets its reference later than now.
-        let has_unknown_needs = resources.directory.has_unknown_needs(&resources.content);
-        match (self
-            .repair_order
-            .find_oldest_missing_time(context, resources))
-        .or(has_unknown_needs.then_some(context.now))
-        {
-            Some(time) => Some(context.now - self.register_lag.find_known_time(time)?),
-            None => Some(Duration::ZERO),
-        }
+    ) -> usize {
+        let discarded_results = (self.iter_discarded_results(resources))
+            .filter(|&(plan, _)| resources.engine.may_lack_result(context, plan));
+        discarded_results.count() + self.result_check.count_plans()
     }
 
-    /// Returns the part of [`Self::count_missing_blobs`] that may have been decided at any time.
-    fn count_old_items(&self, context: &Context, resources: &Resources) -> usize {
-        let discarded_results = self
-            .iter_discarded_results(resources)
-            .filter(|&(plan, _)| resources.engine.may_lack_result(context, plan));
-        discarded_results.count()
-            + resources.count_missed_inputs()
-            + resources.results.count_missing_results()
-            + self.result_check.count_plans()
-            + usize::from(!(self.register_lag).has_caught_up(context, &resources.directory))
+    /// Yields when this party learned the plan of each unended job of which peers may have a result.
+    pub(crate) fn iter_pending_results(
+        &self,
+        context: &Context,
+        resources: &Resources,
+    ) -> impl Iterator<Item = Timestamp> {
+        self.repair_order.iter_pending_results(context, resources)
     }
 
     /// Lets a deferred or missing result of `plan` that a client waits for go first.

@@ -1,4 +1,4 @@
-//! Repairs the inputs of unended jobs first, counts what is missing, and ends jobs with lost inputs.
+//! Repairs the inputs of unended jobs first, and ends jobs with lost inputs.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
@@ -60,14 +60,11 @@ pub(super) struct RepairOrder {
 
 impl RepairOrder {
     /// Applies a change of the job `id`, which may have been deleted.
-    pub(crate) fn update_job(&mut self, now: Timestamp, resources: &mut Resources, id: &JobId) {
+    pub(crate) fn update_job(&mut self, now: Timestamp, resources: &Resources, id: &JobId) {
         if let Some(job) = self.jobs.get(id) {
             self.order.remove(&(job.rank, id.clone()));
         }
         let job = resources.directory.get_job(id);
-        for digest in job.into_iter().flat_map(Job::iter_input_blobs) {
-            resources.inputs.retain_shares(now, digest);
-        }
         // An archived job has no inputs, and the archive repair counts its results.
         let is_archived = resources.directory.get_archive().contains_job(id);
         let Some(job) = job.filter(|job| !job.has_ended() && !is_archived) else {
@@ -150,36 +147,11 @@ impl RepairOrder {
         lost_input_ids
     }
 
-    pub(crate) fn count_missing_blobs(&self, context: &Context, resources: &Resources) -> usize {
-        resources.content.get_missing_count()
-            + resources.inputs.count_missing_shares(&resources.content)
-            + self.iter_missing_results(context, resources).count()
-    }
-
-    /// Returns a time before which the party knew of nothing that [`Self::count_missing_blobs`] counts,
-    /// if that is anything.
-    pub(crate) fn find_oldest_missing_time(
+    pub(super) fn iter_pending_results(
         &self,
         context: &Context,
         resources: &Resources,
-    ) -> Option<Timestamp> {
-        let results = self.iter_missing_results(context, resources);
-        (results.map(|job| job.planned_at.unwrap_or_default()))
-            .chain(resources.content.find_oldest_missing_time())
-            .chain(
-                resources
-                    .inputs
-                    .find_oldest_missing_time(&resources.content),
-            )
-            .min()
-    }
-
-    /// Returns the jobs of which peers may have a result.
-    fn iter_missing_results(
-        &self,
-        context: &Context,
-        resources: &Resources,
-    ) -> impl Iterator<Item = &UnendedJob> {
+    ) -> impl Iterator<Item = Timestamp> {
         let may_lack_result = |job: &Job| {
             job.get_report_set().is_none()
                 && (job.get_plan())
@@ -187,7 +159,7 @@ impl RepairOrder {
         };
         (self.iter_planned_ids())
             .filter(move |id| resources.directory.get_job(id).is_some_and(may_lack_result))
-            .filter_map(|id| self.jobs.get(id))
+            .map(|id| self.jobs[id].planned_at.unwrap_or_default())
     }
 
     /// Returns the cause of the failure of the job `id`, if inputs of it were reported as lost.
@@ -230,7 +202,7 @@ impl RepairOrder {
         let (directory, content) = (&resources.directory, &mut resources.content);
         let ranks = LazyCell::new(|| self.rank_input_blobs(directory, backlog));
         // Before the sync, ended jobs look open.
-        if directory.is_synced() && content.get_missing_count() > 0 {
+        if directory.is_synced() && content.iter_missing_blobs().any(|blob| !blob.is_lost) {
             for (rank, job) in (0..).zip(self.iter_scanned_jobs(directory)) {
                 for id in job.instance.get_specification().iter_content() {
                     content.prioritize_repair(id.digest, rank);

@@ -69,8 +69,24 @@ impl Resources {
         find_run_status(context, (&self.engine, &self.results), plan)
     }
 
-    /// Deletes the snapshots and the result of `plan`.
-    pub(crate) fn delete_plan(&mut self, context: &mut Context, plan: PlanDigest) {
+    /// Deletes the snapshots and the result of `plan`, which the job `id` has had, if any. No archive entry may
+    /// list it, and no job that is neither archived nor deleted may have decided it.
+    pub(crate) fn delete_plan(
+        &mut self,
+        context: &mut Context,
+        plan: PlanDigest,
+        id: Option<&JobId>,
+    ) {
+        let (directory, archive) = (&self.directory, self.directory.get_archive());
+        let is_decided = |id| {
+            (directory.get_job(id).and_then(Job::get_plan)).is_some_and(|own| own.digest == plan)
+                && !archive.contains_job(id)
+                && directory.check_not_deleted(id).is_ok()
+        };
+        if archive.find_result_owner(plan).is_some() || id.is_some_and(is_decided) {
+            debug_assert!(false, "the result of {plan:?} of job {id:?} is needed");
+            return tracing::error!(job = ?id, ?plan, "the deletion of a needed result was refused");
+        }
         self.engine.remove_job(context, plan);
         self.results.remove_result(context, plan);
     }
@@ -79,19 +95,6 @@ impl Resources {
     pub(crate) fn is_input_lost(&self, bundle: &BundleId) -> bool {
         (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
             || self.inputs.is_lost(&self.content, bundle.header.digest)
-    }
-
-    /// Returns whether a result, or an input that a job still references, is proven to be gone. An input that a
-    /// change of the parties has dropped does not count.
-    pub(crate) fn has_lost_shares(&self) -> bool {
-        let reshared = self.inputs.get_reshared();
-        let is_dropped = |header| reshared.is_some_and(|inputs| inputs.is_dropped(header));
-        let has_lost_input = |job: &Job| {
-            (0..job.get_slots().len())
-                .flat_map(|bank| job.iter_bank_bundles(bank))
-                .any(|bundle| self.is_input_lost(bundle) && !is_dropped(bundle.header.digest))
-        };
-        self.results.has_lost_results() || self.directory.iter_jobs().any(has_lost_input)
     }
 
     /// See [`InputStore::list_blobs`].

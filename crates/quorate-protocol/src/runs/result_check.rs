@@ -27,7 +27,7 @@ enum Marker {
 }
 
 #[derive(Default)]
-pub(super) struct ResultCheck {
+pub(crate) struct ResultCheck {
     /// The names of the snapshots that have not been read.
     unchecked_names: BTreeSet<PlanDigest>,
     /// The started plans with such a snapshot.
@@ -65,7 +65,7 @@ impl ResultCheck {
         self.queue.len() + self.reads.len()
     }
 
-    pub(super) fn has_marker(&self) -> bool {
+    pub(crate) fn has_marker(&self) -> bool {
         self.marker != Marker::Absent
     }
 
@@ -104,7 +104,7 @@ impl ResultCheck {
     }
 
     /// Deletes the marker, because the party is complete. After a failure it only checks again.
-    pub(super) fn delete_marker(&mut self, context: &mut Context) {
+    pub(crate) fn delete_marker(&mut self, context: &mut Context) {
         self.marker = Marker::Absent;
         (context.outbox).write_records(vec![(UNCHECKED_FILES_KEY.into(), None)]);
     }

@@ -82,7 +82,7 @@ impl Reservations {
         };
         self.0.insert(id.clone(), reservation);
         let is_uncertain = || {
-            runs.may_lack_decisions(now, directory)
+            !directory.has_caught_up(now)
                 || reserved_count
                     + added_count
                     + count_unknown_reports(directory, runs)

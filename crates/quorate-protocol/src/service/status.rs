@@ -18,6 +18,7 @@ use quorate_types::time::Timestamp;
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
 use crate::directory::{ArchiveEntry, Directory, Job};
+use crate::inventory::Inventory;
 use crate::runs::{Resources, Runs};
 
 /// What the party's process observes. It is only reported to clients.
@@ -181,15 +182,15 @@ pub(super) fn get_party_status(
     host: &HostStatus,
 ) -> ResponseBody {
     let directory = &resources.directory;
+    let inventory = Inventory::new(context, resources, runs);
     let rejoining_job_count = resources.engine.count_rejoining_jobs();
     ResponseBody::PartyStatus(Box::new(PartyStatus {
         is_ready: directory.can_serve(context.responsive_peers),
         responsive_peers: context.responsive_peers,
         key_epoch: directory.get_keys().get_latest_epoch(),
         active_job_count: runs.count_active_jobs(directory),
-        missing_blob_count: runs.count_missing_blobs(context, resources)
-            + usize::from(host.has_predecessor),
-        complete_age: (runs.find_complete_age(context, resources))
+        missing_blob_count: inventory.count_missing_items() + usize::from(host.has_predecessor),
+        complete_age: (inventory.find_complete_age())
             .filter(|_| !host.has_predecessor && rejoining_job_count == Some(0)),
         missing_old_party_count: runs.missing_old_party_count,
         recovering_job_count: resources.engine.count_recovering_jobs(context),

@@ -339,7 +339,6 @@ impl Uploads {
                 priority,
             );
             if matches!(upload.uploader, Uploader::Client(_)) {
-                content.record_list(context.now, digest, &data);
                 content.pin_blob_durably(context, digest, upload.pinned_until);
             }
             remaining_blobs.insert(digest);

@@ -32,11 +32,11 @@ enum Phase {
     Verifying,
 }
 
-struct MissingBlob {
+struct Download {
     urgency: Urgency,
     sequence: u64,
-    /// The blob had no reference before this time. It is zero if the party has held the blob.
-    referenced_at: Timestamp,
+    /// That of the input which the blob belongs to.
+    header_prefix: Option<u64>,
     phase: Phase,
     data: PartialData,
     /// Allocated on first use, because a party with an empty disk queues every blob.
@@ -66,11 +66,13 @@ impl Request {
 type RequestKey = (Digest, u32);
 
 pub(super) struct Fetcher {
-    blobs: BTreeMap<Digest, MissingBlob>,
+    blobs: BTreeMap<Digest, Download>,
     blob_count: u64,
     fetched_bytes: u64,
     lost_blobs: BTreeSet<Digest>,
     delayed_blobs: BTreeSet<(Timestamp, Digest)>,
+    /// By the prefix of its header, until when no blob of an input is requested.
+    pub(super) postponed_inputs: BTreeMap<u64, Timestamp>,
     requests: BTreeMap<RequestKey, Request>,
     /// Indexed by [`Urgency::get_lane_index`].
     lanes: [Lane; 2],
@@ -90,6 +92,7 @@ impl Default for Fetcher {
             fetched_bytes: 0,
             lost_blobs: BTreeSet::new(),
             delayed_blobs: BTreeSet::new(),
+            postponed_inputs: BTreeMap::new(),
             requests: BTreeMap::new(),
             lanes: [
                 Lane::new(MAX_JOB_BYTES, INITIAL_JOB_WINDOW_BYTES),
@@ -103,9 +106,8 @@ impl Default for Fetcher {
 }
 
 impl Fetcher {
-    /// Returns the number of missing blobs that are not lost.
-    pub(super) fn get_missing_count(&self) -> usize {
-        self.blobs.len() - self.lost_blobs.len()
+    pub(super) fn contains_blob(&self, digest: Digest) -> bool {
+        self.blobs.contains_key(&digest)
     }
 
     pub(super) fn get_fetched_bytes(&self) -> u64 {
@@ -138,20 +140,6 @@ impl Fetcher {
         sources.is_some_and(|sources| sources.is_unavailable())
     }
 
-    /// Records that a queued blob had no reference before `time`.
-    pub(super) fn set_reference_time(&mut self, digest: Digest, time: Timestamp) {
-        if let Some(blob) = self.blobs.get_mut(&digest) {
-            blob.referenced_at = time;
-        }
-    }
-
-    /// Returns the missing blobs that are not lost, each with a time before which it had no reference.
-    pub(super) fn iter_reference_times(&self) -> impl Iterator<Item = (Digest, Timestamp)> {
-        (self.blobs.iter())
-            .filter(|(digest, _)| !self.is_lost(**digest))
-            .map(|(digest, blob)| (*digest, blob.referenced_at))
-    }
-
     /// Iterates over the missing blobs from `first` on that the previous roster epoch has not denied.
     pub(super) fn iter_inheritable(&self, first: Digest) -> impl Iterator<Item = Digest> {
         (self.blobs.range(first..))
@@ -175,10 +163,10 @@ impl Fetcher {
             return;
         }
         self.blob_count += 1;
-        let blob = MissingBlob {
+        let blob = Download {
             urgency,
             sequence: self.blob_count,
-            referenced_at: Timestamp::default(),
+            header_prefix: None,
             phase: Phase::DelayedUntil(not_before),
             data: PartialData::new(id.size_bytes),
             sources: None,
@@ -195,6 +183,12 @@ impl Fetcher {
             self.update_blob(digest, |blob| blob.urgency = urgency);
         }
         is_raised
+    }
+
+    pub(super) fn set_header_prefix(&mut self, digest: Digest, prefix: Option<u64>) {
+        if let Some(blob) = self.blobs.get_mut(&digest) {
+            blob.header_prefix = prefix;
+        }
     }
 
     /// Restricts the requests for a queued blob to `holders`.
@@ -306,6 +300,7 @@ impl Fetcher {
     }
 
     pub(super) fn handle_tick(&mut self, context: &mut Context) {
+        self.postponed_inputs.retain(|_, time| context.now < *time);
         let (mut cancelled_keys, is_link_slow) = (Vec::new(), self.is_link_slow(context));
         for (key, request) in &mut self.requests {
             let Some(blob) = self.blobs.get_mut(&key.0) else {
@@ -372,7 +367,12 @@ impl Fetcher {
                 return false;
             };
             let candidates = blob.get_sources().get_candidates(context);
-            if candidates.is_empty() {
+            if let Some(&time) = (blob.header_prefix)
+                .and_then(|prefix| self.postponed_inputs.get(&prefix))
+                .filter(|&&time| context.now < time)
+            {
+                self.update_blob(digest, |blob| blob.phase = Phase::DelayedUntil(time));
+            } else if candidates.is_empty() {
                 let time = context.now + blob.get_sources().finish_round(context);
                 self.update_blob(digest, |blob| blob.phase = Phase::DelayedUntil(time));
             } else if let Some(peer) = lane.choose_source(
@@ -438,7 +438,7 @@ impl Fetcher {
     }
 
     /// Applies `change`, and moves the blob to the queue that its new state implies.
-    fn update_blob(&mut self, digest: Digest, change: impl FnOnce(&mut MissingBlob)) {
+    fn update_blob(&mut self, digest: Digest, change: impl FnOnce(&mut Download)) {
         let Some(blob) = self.blobs.get_mut(&digest) else {
             return;
         };
@@ -508,7 +508,7 @@ impl Fetcher {
     }
 }
 
-impl MissingBlob {
+impl Download {
     fn get_sources(&mut self) -> &mut Sources {
         self.sources.get_or_insert_default()
     }

@@ -1,31 +1,21 @@
 //! The blobs of the previous roster epoch, which no peer may have yet.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use quorate_types::ids::Digest;
 
 use super::{Content, ContentId, Urgency, verify_blob};
 use crate::content::context::Context;
 
-#[derive(Default)]
-pub(super) struct InheritedBlobs {
-    /// The blobs of inputs that are sealed to earlier parties.
-    pub foreign_blobs: BTreeSet<Digest>,
-    /// The missing blobs that have been loaded while the previous epoch is a source.
-    pub awaited_blobs: BTreeSet<Digest>,
-}
-
 impl Content {
     /// Never fetches the blob `digest`, and never counts it as missing or lost.
     pub fn exclude_foreign_blob(&mut self, context: &mut Context, digest: Digest) {
-        self.inherited.foreign_blobs.insert(digest);
+        self.entries.mark_foreign(digest);
         self.fetcher.remove_blob(context, digest);
     }
 
     /// Returns whether [`Self::exclude_foreign_blob`] was called for `digest`.
     pub fn is_foreign(&self, digest: Digest) -> bool {
-        self.inherited.foreign_blobs.contains(&digest)
+        self.entries.is_foreign(digest)
     }
 
     /// Returns the last argument of [`Self::set_predecessor`].
@@ -50,10 +40,10 @@ impl Content {
 
     /// Returns the inheritable blobs that a job or a client waits for.
     pub fn list_awaited_inheritable(&mut self) -> Vec<ContentId> {
-        let mut digests = std::mem::take(&mut self.inherited.awaited_blobs);
+        let mut digests = std::mem::take(&mut self.awaited_blobs);
         digests.retain(|&digest| self.is_inheritable(digest));
         let ids = Vec::from_iter(digests.iter().filter_map(|&digest| self.find_id(digest)));
-        self.inherited.awaited_blobs = digests;
+        self.awaited_blobs = digests;
         ids
     }
 
@@ -64,13 +54,13 @@ impl Content {
 
     /// Stores the concatenation of `chunks` if it is the missing blob `digest`.
     pub fn offer_blob(&self, context: &mut Context, digest: Digest, chunks: Vec<Bytes>) {
-        let priority = (self.entries.get(&digest)).and_then(|entry| entry.load_priority);
+        let priority = self.entries.get_entry(digest).load_priority;
         let urgency = priority.map_or(Urgency::LOWEST, Urgency::Needed);
         verify_blob(context, digest, urgency, chunks);
     }
 
     fn find_id(&self, digest: Digest) -> Option<ContentId> {
-        let size_bytes = self.entries.get(&digest)?.size_bytes;
+        let size_bytes = self.entries.get_entry(digest).size_bytes;
         (self.is_referenced(digest)).then_some(ContentId { digest, size_bytes })
     }
 }

@@ -1,31 +1,31 @@
 //! Immutable blobs, named by their hash and replicated to every party.
 //!
-//! The owner references the blobs that the party must hold. A referenced blob that is missing or
+//! The owner adds a [`Need`] for each blob that the party must hold. A replicated blob that is missing or
 //! corrupted is fetched from a peer: in the background, or in job order once it is loaded. Blob
 //! data stays in memory only while it is being hashed, written or sent.
 
 mod cache;
-mod check;
 mod context;
+mod derived;
+mod entries;
 mod fetcher;
 mod inherited;
 mod lane;
-mod lifetime;
-mod lists;
-mod logged_copies;
 mod message;
-mod pins;
+mod needs;
 mod sources;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod volatile;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use quorate_api::content_id::ContentId;
+use quorate_component::action::CLIENT_PRIORITY;
 use quorate_component::peers::timeouts::BLOB_WRITE_RETRY_DELAY;
 pub use quorate_component::retry::{
     CHUNK_BYTES, PartialData, RequestStart, RequestWindow, count_chunks, get_byte_range,
@@ -37,13 +37,12 @@ use quorate_types::ids::{Digest, PartyId};
 use quorate_types::time::Timestamp;
 
 pub use self::cache::BlobCache;
-use self::check::FileCheck;
+use self::derived::DerivedBlobs;
+use self::entries::{Entries, FileState, Index};
 use self::fetcher::Fetcher;
-use self::inherited::InheritedBlobs;
-use self::lists::Lists;
-use self::logged_copies::LoggedCopies;
 use self::message::PeerRequest;
 pub use self::message::{Message, Urgency, cancel_chunks};
+pub use self::needs::{BlobKind, MissingBlob, Need, NeedSet};
 pub use self::sources::LOSS_ROUND_COUNT;
 use crate::content::context::{Action, Context};
 
@@ -51,6 +50,10 @@ use crate::content::context::{Action, Context};
 pub const EXPEDITED_ITEM_COUNT: usize = 8;
 /// One stored blob is read per interval, so that corruption is found before the blob is needed.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds the memory of the files that are read in the background, and the delay that they add to other reads.
+const MAX_FILE_READ_COUNT: usize = 2;
+/// The same bound for headers, which are small.
+const MAX_HEADER_READ_COUNT: usize = 256;
 /// For this long after a start with a damaged disk, missing blobs were lost and are not in flight.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 
@@ -67,54 +70,23 @@ pub enum Event {
     Loaded(Digest, Bytes),
     /// A write of the blob has ended.
     Stored(Digest, Result<(), WriteError>),
-    /// The last reference to the blob was removed.
+    /// The blob is now needed as a part or the header of an input.
+    InputNeeded(Digest),
+    /// A replicated blob has lost its last need.
     Released(Digest),
-}
-
-/// What the party knows about the file of a blob.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum FileState {
-    #[default]
-    Absent,
-    Durable,
-    /// The last read failed. The file is kept and read again, and a peer's copy may replace it.
-    Unreadable,
-}
-
-#[derive(Default)]
-struct Entry {
-    size_bytes: u64,
-    reference_count: usize,
-    /// An unreferenced blob is kept until the sweep horizon passes this time.
-    pinned_until: Timestamp,
-    /// Whether the blob is kept without being fetched, because no peer has it.
-    is_private: bool,
-    /// Whether a job has referenced the blob as an input, so that it is no program, table or list.
-    is_input: bool,
-    file: FileState,
-    has_failed_write: bool,
-    unwritten_data: Option<Bytes>,
-    is_reading: bool,
-    load_priority: Option<u64>,
-    peer_requests: Vec<PeerRequest>,
 }
 
 /// The blobs of one party.
 pub struct Content {
-    entries: BTreeMap<Digest, Entry>,
-    /// Includes every entry that is neither referenced nor private.
-    sweep_candidates: BTreeSet<Digest>,
+    entries: Entries,
     /// The end of each pin that has a record.
     durable_pins: BTreeMap<Digest, Timestamp>,
-    /// The private blobs that are not durable.
-    missing_private_blobs: BTreeSet<Digest>,
-    file_check: FileCheck,
-    lists: Lists,
-    logged_copies: LoggedCopies,
+    derived_blobs: DerivedBlobs,
     writes: BTreeMap<WriteId, Digest>,
     unwritten_bytes: usize,
     fetcher: Fetcher,
-    inherited: InheritedBlobs,
+    /// The missing blobs that have been loaded while the previous roster epoch is a source.
+    awaited_blobs: BTreeSet<Digest>,
     cache: BlobCache,
     volatile_blobs: BTreeMap<Digest, Bytes>,
     volatile_fetches: BTreeSet<Digest>,
@@ -128,30 +100,24 @@ pub struct Content {
 }
 
 impl Content {
-    /// Indexes the blobs of `stored`. They have no reference yet.
+    /// Indexes the blobs of `stored`. They have no need yet.
     pub fn new(now: Timestamp, stored: &StoredState) -> Self {
-        let entries = stored.blobs.iter().filter_map(|name| match name {
-            BlobName::Content(digest) => {
-                let entry = Entry {
-                    file: FileState::Durable,
-                    ..Entry::default()
-                };
-                Some((*digest, entry))
+        let (mut entries, is_unchecked) = (Entries::default(), stored.has_unchecked_files());
+        for name in &stored.blobs {
+            if let BlobName::Content(digest) = *name {
+                entries.insert_entry(digest, |entry| {
+                    (entry.file, entry.is_unchecked) = (FileState::Durable, is_unchecked)
+                });
             }
-            _ => None,
-        });
+        }
         let mut content = Self {
+            entries,
             durable_pins: BTreeMap::new(),
-            sweep_candidates: entries.clone().map(|(digest, _)| digest).collect(),
-            file_check: FileCheck::new(stored, entries.clone().map(|(digest, _)| digest)),
-            entries: entries.collect(),
-            missing_private_blobs: BTreeSet::new(),
-            lists: Lists::default(),
-            logged_copies: LoggedCopies::new(),
+            derived_blobs: DerivedBlobs::new(),
             writes: BTreeMap::new(),
             unwritten_bytes: 0,
             fetcher: Fetcher::default(),
-            inherited: InheritedBlobs::default(),
+            awaited_blobs: BTreeSet::new(),
             cache: BlobCache::default(),
             volatile_blobs: BTreeMap::new(),
             volatile_fetches: BTreeSet::new(),
@@ -165,7 +131,7 @@ impl Content {
             },
             events: VecDeque::new(),
         };
-        content.restore_logged_copies(stored);
+        content.restore_derived_blobs(stored);
         content.restore_pins(stored);
         content
     }
@@ -177,13 +143,18 @@ impl Content {
 
     /// Returns whether the blob is on disk.
     pub fn is_durable(&self, digest: Digest) -> bool {
-        (self.entries.get(&digest)).is_some_and(|entry| entry.is_durable())
+        self.entries.get_entry(digest).is_durable()
+    }
+
+    /// Returns whether the blob is on disk, and has been read if the disk was restored.
+    pub fn is_held(&self, digest: Digest) -> bool {
+        self.entries.get_entry(digest).is_held()
     }
 
     /// Returns whether the blob is on disk or being written.
     pub fn is_stored(&self, digest: Digest) -> bool {
-        (self.entries.get(&digest))
-            .is_some_and(|entry| entry.is_durable() || entry.unwritten_data.is_some())
+        let entry = self.entries.get_entry(digest);
+        entry.is_durable() || entry.unwritten_data.is_some()
     }
 
     /// Returns the total size of the blobs whose writes have not ended.
@@ -191,38 +162,7 @@ impl Content {
         self.unwritten_bytes
     }
 
-    /// Returns the private blobs that are not durable.
-    pub fn iter_missing_private_blobs(&self) -> impl Iterator<Item = Digest> {
-        self.missing_private_blobs.iter().copied()
-    }
-
-    /// Returns the number of referenced blobs that are neither durable nor lost, and of unchecked files
-    /// and unread lists.
-    pub fn get_missing_count(&self) -> usize {
-        (self.fetcher.get_missing_count()).saturating_sub(self.volatile_fetches.len())
-            + self.iter_unwritten_blobs().count()
-            + self.file_check.count_files()
-            + self.iter_unread_lists().count()
-    }
-
-    /// Yields the blobs that [`Self::get_missing_count`] counts, some of them twice.
-    pub fn iter_missing_blobs(&self) -> impl Iterator<Item = Digest> {
-        let fetched = (self
-            .fetcher
-            .iter_reference_times()
-            .map(|(digest, _)| digest))
-        .filter(|digest| !self.volatile_fetches.contains(digest));
-        (fetched.chain(self.iter_unwritten_blobs()))
-            .chain(self.file_check.iter_files())
-            .chain(self.iter_unread_lists())
-    }
-
-    fn iter_unwritten_blobs(&self) -> impl Iterator<Item = Digest> {
-        (self.writes.values().copied())
-            .filter(|&digest| self.is_referenced(digest) && !self.is_durable(digest))
-    }
-
-    /// Returns whether this party has no file of a referenced blob, and every other party has
+    /// Returns whether this party has no file of a needed blob, and every other party has
     /// repeatedly said the same. An error or an unresponsive party never counts as such an answer.
     pub fn is_lost(&self, digest: Digest) -> bool {
         self.fetcher.is_lost(digest) && self.is_absent(digest)
@@ -235,9 +175,40 @@ impl Content {
 
     /// Returns whether the party has no copy of the blob, not even an unreadable one.
     pub fn is_absent(&self, digest: Digest) -> bool {
-        (self.entries.get(&digest))
-            .is_none_or(|entry| entry.file == FileState::Absent && entry.unwritten_data.is_none())
-            && !self.logged_copies.contains_key(&digest)
+        self.entries.get_entry(digest).file == FileState::Absent && self.get_data(digest).is_none()
+    }
+
+    /// Returns whether no responsive peer has a missing blob.
+    pub fn is_unavailable(&self, digest: Digest) -> bool {
+        self.fetcher.is_unavailable(digest)
+    }
+
+    /// Repairs a missing blob before those with a greater `rank` or with none.
+    pub fn prioritize_repair(&mut self, digest: Digest, rank: u64) {
+        self.fetcher.raise_urgency(digest, Urgency::Repair(rank));
+    }
+
+    /// Requests no blob or share of the input with `header` before `time`, because its upload is under way.
+    /// That also holds for a blob that a job waits for, and for one that is needed only later.
+    pub fn postpone_repair(&mut self, header: Digest, time: Timestamp) {
+        (self.fetcher.postponed_inputs).insert(header.to_prefix(), time);
+    }
+
+    /// Returns whether [`Self::postpone_repair`] applies to `header`, as of the last tick.
+    pub fn is_repair_postponed(&self, header: Digest) -> bool {
+        (self.fetcher.postponed_inputs).contains_key(&header.to_prefix())
+    }
+
+    /// Fetches the oldest missing blobs like those that a client waits for.
+    pub fn expedite_repair(&mut self) {
+        let blobs = self.iter_missing_blobs().filter(|blob| {
+            self.fetcher.contains_blob(blob.digest)
+                && !(blob.is_lost || self.is_unavailable(blob.digest))
+        });
+        let oldest = blobs.k_smallest_by_key(EXPEDITED_ITEM_COUNT, |blob| blob.needed_since);
+        for blob in Vec::from_iter(oldest) {
+            (self.fetcher).raise_urgency(blob.digest, Urgency::Needed(CLIENT_PRIORITY));
+        }
     }
 
     /// Returns the total size of the chunks that peers have delivered.
@@ -297,18 +268,15 @@ impl Content {
         pinned_until: Timestamp,
         priority: u8,
     ) {
-        self.examine_written_blob(context.now, digest, &data);
-        self.sweep_candidates.insert(digest);
-        let entry = self.entries.entry(digest).or_default();
-        entry.pinned_until = entry.pinned_until.max(pinned_until);
-        if entry.unwritten_data.is_some() {
+        let is_writing = self.entries.insert_entry(digest, |entry| {
+            entry.pinned_until = entry.pinned_until.max(pinned_until);
+            entry.unwritten_data.replace(data.clone()).is_some()
+        });
+        if is_writing {
             return;
         }
-        if entry.load_priority.take().is_some() {
-            self.events.push_back(Event::Loaded(digest, data.clone()));
-        }
+        self.deliver_data(context, digest, &data);
         self.unwritten_bytes += data.len();
-        entry.unwritten_data = Some(data.clone());
         let write =
             context
                 .outbox
@@ -317,36 +285,33 @@ impl Content {
         self.fetcher.remove_blob(context, digest);
     }
 
-    /// Emits [`Event::Loaded`] with a referenced blob, from the disk or from a peer.
+    /// Emits [`Event::Loaded`] with a needed blob, from the disk or from a peer.
     pub fn load_blob(&mut self, context: &mut Context, digest: Digest, priority: u64) {
-        let logged_data = self.get_logged_copy(digest).cloned();
-        let entry = self.entries.get_mut(&digest);
-        let Some(entry) = entry.filter(|entry| entry.reference_count > 0) else {
+        if !self.is_referenced(digest) {
             return;
-        };
-        if let Some(data) = entry.unwritten_data.clone().or(logged_data) {
+        }
+        if let Some(data) = self.get_data(digest) {
             return self.events.push_back(Event::Loaded(digest, data));
         }
-        entry.load_priority = Some(priority.min(entry.load_priority.unwrap_or(u64::MAX)));
-        if entry.is_durable() {
-            entry.start_read(context, digest);
-        } else {
-            self.fetch_blob(context, digest, Duration::ZERO);
+        self.entries.insert_entry(digest, |entry| {
+            entry.load_priority = Some(priority.min(entry.load_priority.unwrap_or(u64::MAX)))
+        });
+        match self.is_durable(digest) {
+            true => self.read_file(context, digest),
+            false => self.fetch_blob(context, digest, Duration::ZERO),
         }
     }
 
     /// Emits [`Event::Loaded`] with a blob that no peer has, as soon as it is stored here.
     pub fn load_private_blob(&mut self, context: &mut Context, digest: Digest) {
-        self.sweep_candidates.insert(digest);
-        let entry = self.entries.entry(digest).or_default();
-        entry.pinned_until = entry.pinned_until.max(context.get_wall_time());
-        if let Some(data) = &entry.unwritten_data {
-            return self.events.push_back(Event::Loaded(digest, data.clone()));
+        if let Some(data) = self.get_data(digest) {
+            return self.events.push_back(Event::Loaded(digest, data));
         }
-        entry.load_priority = Some(u64::MAX);
-        if entry.is_durable() {
-            entry.start_read(context, digest);
-        }
+        self.entries.insert_entry(digest, |entry| {
+            entry.pinned_until = entry.pinned_until.max(context.get_wall_time());
+            entry.load_priority = Some(u64::MAX);
+        });
+        self.read_file(context, digest);
     }
 
     /// Handles a message from `peer`.
@@ -362,10 +327,10 @@ impl Content {
                 },
             ),
             Message::Cancel(digest, chunks) => {
-                if let Some(entry) = self.entries.get_mut(&digest) {
+                self.entries.update_entry(digest, |entry| {
                     (entry.peer_requests)
-                        .retain(|request| request.peer != peer || request.chunks != chunks);
-                }
+                        .retain(|request| request.peer != peer || request.chunks != chunks)
+                });
                 cancel_chunks(context, peer, digest.to_prefix(), chunks);
             }
             Message::Missing(digest) => self.fetcher.handle_refusal(context, peer, digest, true),
@@ -392,7 +357,7 @@ impl Content {
                 self.hold_volatile_blob(digest, data.clone());
                 self.events.push_back(Event::Loaded(digest, data));
             }
-            Some(data) if self.entries.contains_key(&digest) => {
+            Some(data) if self.entries.contains_entry(digest) => {
                 self.store_blob(context, digest, data, Timestamp::default())
             }
             Some(_) => {}
@@ -411,16 +376,16 @@ impl Content {
         let Some(digest) = self.writes.remove(&write) else {
             return self.finish_logged_copy(write, result.is_ok());
         };
-        if let Some(entry) = self.entries.get_mut(&digest) {
+        self.entries.update_entry(digest, |entry| {
             self.unwritten_bytes -= entry.unwritten_data.take().map_or(0, |data| data.len());
             entry.has_failed_write = result.is_err();
             if result.is_ok() {
                 entry.file = FileState::Durable;
-                self.missing_private_blobs.remove(&digest);
             }
-        }
-        if result.is_err() {
-            self.repair_paused_until = context.now + BLOB_WRITE_RETRY_DELAY;
+        });
+        match result {
+            Ok(()) => self.remove_derived_blob(context, digest),
+            Err(_) => self.repair_paused_until = context.now + BLOB_WRITE_RETRY_DELAY,
         }
         if !self.is_durable(digest) {
             self.fetch_blob(context, digest, BLOB_WRITE_RETRY_DELAY);
@@ -430,56 +395,54 @@ impl Content {
 
     /// Handles the result of a read. The party repeats a read that failed.
     pub fn handle_read(&mut self, context: &mut Context, digest: Digest, result: ReadResult) {
-        self.finish_file_check(context, digest);
-        let data = result.as_ref().ok().cloned();
-        self.finish_read(context, digest, result);
-        self.finish_list_read(context, digest, data.as_deref());
-    }
-
-    fn finish_read(&mut self, context: &mut Context, digest: Digest, result: ReadResult) {
-        let Some(entry) = self.entries.get_mut(&digest) else {
-            return;
-        };
-        entry.is_reading = false;
-        entry.file = match result {
+        let file = match result {
             Ok(_) => FileState::Durable,
             Err(ReadError::Failed(_)) => FileState::Unreadable,
             Err(ReadError::Missing | ReadError::Corrupted) => FileState::Absent,
         };
-        if entry.is_private && !entry.is_durable() {
-            self.missing_private_blobs.insert(digest);
+        let Some(requests) = self.entries.update_entry(digest, |entry| {
+            (entry.file, entry.is_reading, entry.is_unchecked) = (file, false, false);
+            std::mem::take(&mut entry.peer_requests)
+        }) else {
+            return;
+        };
+        if let Ok(data) = result {
+            self.fetcher.remove_blob(context, digest);
+            for request in requests {
+                if request.send_chunks(context, digest, &data) {
+                    self.cache.insert_blob(context.now, digest, data.clone());
+                }
+            }
+            self.deliver_data(context, digest, &data);
         } else {
-            self.missing_private_blobs.remove(&digest);
-        }
-        let requests = std::mem::take(&mut entry.peer_requests);
-        let Ok(data) = result else {
-            if entry.file == FileState::Absent {
+            if file == FileState::Absent {
                 tracing::warn!(%digest, "a stored blob is missing or corrupted");
             }
             // A write that follows this read replaces the copy.
-            if entry.unwritten_data.is_none() {
+            if !self.is_stored(digest) {
                 self.fetch_blob(context, digest, Duration::ZERO);
             }
             for request in requests {
                 self.serve_blob(context, digest, request);
             }
-            return;
-        };
-        self.fetcher.remove_blob(context, digest);
-        for request in requests {
-            if request.send_chunks(context, digest, &data) {
-                self.cache.insert_blob(context.now, digest, data.clone());
-            }
         }
-        if entry.load_priority.take().is_some() {
-            self.events.push_back(Event::Loaded(digest, data));
+        self.read_indexed_files(context, Index::UnreadManifest, MAX_FILE_READ_COUNT);
+        self.read_indexed_files(context, Index::Unchecked, MAX_FILE_READ_COUNT);
+    }
+
+    /// Reads the file of `digest` if it is durable, which starts its repair if it is missing or corrupted.
+    pub fn read_file(&mut self, context: &mut Context, digest: Digest) {
+        let entry = self.entries.get_entry(digest);
+        if entry.is_durable() && !entry.is_reading {
+            (self.entries).insert_entry(digest, |entry| entry.is_reading = true);
+            (context.outbox).push_action(Action::ReadBlob(BlobName::Content(digest)));
         }
     }
 
-    /// Reads the file of `digest` as the scrub does, which starts its repair if it is missing.
-    pub fn scrub_blob(&mut self, context: &mut Context, digest: Digest) {
-        if let Some(entry) = (self.entries.get_mut(&digest)).filter(|entry| entry.is_durable()) {
-            entry.start_read(context, digest);
+    /// Reads the file of `digest` at once, if the disk was restored and it has not been read since.
+    pub fn check_file(&mut self, context: &mut Context, digest: Digest) {
+        if self.entries.get_entry(digest).is_unchecked {
+            self.read_file(context, digest);
         }
     }
 
@@ -489,20 +452,17 @@ impl Content {
         self.fetcher
             .set_paused_urgency(self.get_paused_urgency(context.now));
         self.fetcher.handle_tick(context);
-        self.start_file_checks(context);
-        self.start_list_reads(context);
+        self.read_indexed_files(context, Index::UnreadHeader, MAX_HEADER_READ_COUNT);
+        self.read_indexed_files(context, Index::UnreadManifest, MAX_FILE_READ_COUNT);
+        self.read_indexed_files(context, Index::Unchecked, MAX_FILE_READ_COUNT);
         if context.now < self.next_scrub_at {
             return;
         }
         self.next_scrub_at = context.now + SCRUB_INTERVAL;
-        self.replace_logged_copies(context);
-        let position = std::mem::take(&mut self.scrub_position);
-        let range = (Bound::Excluded(position), Bound::Unbounded);
-        let mut remaining = self.entries.range_mut(range);
-        if let Some((digest, entry)) = remaining.find(|(_, entry)| entry.is_durable()) {
-            self.scrub_position = *digest;
-            entry.start_read(context, *digest);
-        }
+        self.rewrite_derived_blobs(context);
+        self.scrub_position =
+            (self.entries.find_next_file(self.scrub_position)).unwrap_or_default();
+        self.read_file(context, self.scrub_position);
     }
 
     /// Repeats the requests to `peer`, which may have been lost.
@@ -510,12 +470,32 @@ impl Content {
         self.fetcher.handle_peer_returned(context, peer);
     }
 
+    /// Returns the blob if it is in memory until its file is written.
+    fn get_data(&self, digest: Digest) -> Option<Bytes> {
+        (self.entries.get_entry(digest).unwritten_data.clone())
+            .or_else(|| Some(self.derived_blobs.get(&digest)?.0.clone()))
+    }
+
+    /// Passes a blob that has been read or is being written to all that wait for it.
+    fn deliver_data(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
+        self.resolve_chunks(context, digest, data);
+        let is_awaited = (self.entries).insert_entry(digest, |entry| entry.load_priority.take());
+        if is_awaited.is_some() || self.has_unknown_shares(digest) {
+            self.events.push_back(Event::Loaded(digest, data.clone()));
+        }
+    }
+
+    fn read_indexed_files(&mut self, context: &mut Context, index: Index, max_count: usize) {
+        for digest in Vec::from_iter(self.entries.iter_index(index).take(max_count)) {
+            self.read_file(context, digest);
+        }
+    }
+
     fn fetch_blob(&mut self, context: &mut Context, digest: Digest, delay: Duration) {
-        let is_foreign = self.inherited.foreign_blobs.contains(&digest);
-        let entry = self.entries.get(&digest).filter(|_| !is_foreign);
-        if let Some(entry) = entry.filter(|entry| entry.reference_count > 0) {
+        let entry = self.entries.get_entry(digest);
+        if entry.is_replicated() && !self.is_foreign(digest) {
             if self.fetcher.has_predecessor && entry.load_priority.is_some() {
-                self.inherited.awaited_blobs.insert(digest);
+                self.awaited_blobs.insert(digest);
             }
             let size_bytes = entry.size_bytes;
             let urgency = entry.load_priority.map_or(Urgency::LOWEST, Urgency::Needed);
@@ -527,23 +507,21 @@ impl Content {
 
     fn serve_blob(&mut self, context: &mut Context, digest: Digest, request: PeerRequest) {
         let has_link = self.may_serve(context.now, request.urgency);
-        let logged_data = self.get_logged_copy(digest).cloned();
-        let entry = self.entries.get_mut(&digest);
         let data = (self.volatile_blobs.get(&digest).cloned())
-            .or(logged_data)
-            .or_else(|| entry.as_ref()?.unwritten_data.clone())
+            .or_else(|| self.get_data(digest))
             .or_else(|| self.cache.get_blob(context.now, digest));
-        let entry = entry.filter(|entry| entry.file != FileState::Absent);
-        match (data, entry) {
-            (None, None) => (context.outbox).send_control(request.peer, Message::Missing(digest)),
-            (Some(data), _) if has_link => {
-                request.send_chunks(context, digest, &data);
+        match (data, self.entries.get_entry(digest).file) {
+            (None, FileState::Absent) => {
+                (context.outbox).send_control(request.peer, Message::Missing(digest))
             }
-            (_, Some(entry)) if has_link && entry.is_durable() => {
-                if !entry.peer_requests.contains(&request) {
-                    entry.peer_requests.push(request);
-                }
-                entry.start_read(context, digest);
+            (Some(data), _) if has_link => _ = request.send_chunks(context, digest, &data),
+            (_, FileState::Durable) if has_link => {
+                self.entries.insert_entry(digest, |entry| {
+                    if !entry.peer_requests.contains(&request) {
+                        entry.peer_requests.push(request);
+                    }
+                });
+                self.read_file(context, digest);
             }
             _ => (context.outbox).send_control(request.peer, Message::Unavailable(digest)),
         }
@@ -556,17 +534,4 @@ fn verify_blob(context: &mut Context, digest: Digest, urgency: Urgency, chunks: 
         let data = (Digest::from_bytes(&data) == digest).then_some(data);
         TaskOutput { digest, data }
     });
-}
-
-impl Entry {
-    fn is_durable(&self) -> bool {
-        self.file == FileState::Durable
-    }
-
-    fn start_read(&mut self, context: &mut Context, digest: Digest) {
-        if !std::mem::replace(&mut self.is_reading, true) {
-            let name = BlobName::Content(digest);
-            context.outbox.push_action(Action::ReadBlob(name));
-        }
-    }
 }

@@ -84,8 +84,17 @@ impl Harness {
         }
     }
 
+    fn add_need(&mut self, id: ContentId, repair_at: Timestamp) {
+        (self.content).add_need(Need::new(BlobKind::Public, id), self.now, repair_at);
+    }
+
+    fn count_missing_blobs(&self) -> usize {
+        let blobs = self.content.iter_missing_blobs();
+        blobs.filter(|blob| !blob.is_lost).count()
+    }
+
     fn load_blob(&mut self, id: ContentId, priority: u64) {
-        self.content.add_reference(id, Timestamp(u64::MAX));
+        self.add_need(id, Timestamp(u64::MAX));
         self.run_event(|content, context| content.load_blob(context, id.digest, priority));
     }
 
@@ -111,7 +120,7 @@ impl Harness {
         // Per peer, the queued chunks with their untransmitted bytes.
         let mut queues = BTreeMap::<PartyId, VecDeque<(u32, usize)>>::new();
         let mut transmitted_bytes = 0;
-        while self.content.fetcher.get_missing_count() > 0 {
+        while self.content.fetcher.contains_blob(digest) {
             assert!(self.now - started_at < Duration::from_secs(1000));
             self.advance_time(TICK_INTERVAL);
             for (peer, message) in std::mem::take(&mut self.messages) {
@@ -241,7 +250,7 @@ fn a_fetch_skips_unresponsive_empty_and_corrupted_peers() {
     assert!(harness.content.is_durable(id.digest));
     harness.advance_time(Duration::from_secs(4));
     assert_eq!(
-        (harness.requests.len(), harness.content.get_missing_count()),
+        (harness.requests.len(), harness.count_missing_blobs()),
         (0, 0)
     );
 }
@@ -266,7 +275,7 @@ fn a_full_window_is_refilled_in_job_order_and_repair_comes_last() {
     let mut harness = Harness::new();
     let blobs: Vec<_> = (0..4).map(|index| build_blob(index, 40 << 20)).collect();
     harness.load_blob(blobs[0].0, 1);
-    harness.content.add_reference(blobs[3].0, harness.now);
+    harness.add_need(blobs[3].0, harness.now);
     harness.load_blob(blobs[2].0, 7);
     harness.load_blob(blobs[1].0, 3);
     harness.advance_time(TICK_INTERVAL);
@@ -286,7 +295,7 @@ fn a_full_window_is_refilled_in_job_order_and_repair_comes_last() {
     }
     order.dedup();
     assert_eq!(order, [0, 1, 2, 3]);
-    assert_eq!(harness.content.get_missing_count(), 0);
+    assert_eq!(harness.count_missing_blobs(), 0);
 }
 
 #[test]
@@ -294,7 +303,7 @@ fn a_blob_crosses_a_slow_link_about_once() {
     for bytes_per_second in [12_500, 125_000, 1_250_000] {
         let mut harness = Harness::new();
         let (id, data) = build_blob(1, 4_000_000);
-        harness.content.add_reference(id, harness.now);
+        harness.add_need(id, harness.now);
         let (time, transmitted_bytes) =
             harness.transfer_blob(&data, |_, busy_count| bytes_per_second / busy_count);
         assert!(harness.content.is_durable(id.digest));
@@ -333,7 +342,7 @@ fn a_volatile_blob_comes_from_its_sources_and_is_served_until_it_is_dropped() {
             Urgency::Ahead(0),
         )
     });
-    assert_eq!(harness.content.get_missing_count(), 0);
+    assert_eq!(harness.count_missing_blobs(), 0);
     assert_eq!(harness.requests, [(source, id.digest, 0..4)]);
     harness.transfer_blob(&data, |_, _| 50_000_000);
     assert_eq!(
@@ -359,7 +368,7 @@ fn a_reserved_link_carries_only_needed_blobs() {
     harness
         .content
         .reserve_link_until(harness.now + Duration::from_secs(5));
-    harness.content.add_reference(repaired, harness.now);
+    harness.add_need(repaired, harness.now);
     harness.advance_time(TICK_INTERVAL);
     harness.load_blob(needed, 0);
     let (peer, digest) = harness.take_request();
@@ -381,7 +390,7 @@ fn an_unreadable_blob_is_kept_and_is_not_reported_as_missing_to_peers() {
         let now = context.now;
         content.store_blob(context, id.digest, data.clone(), now)
     });
-    harness.content.add_reference(id, harness.now);
+    harness.add_need(id, harness.now);
     let build_fetch = |chunks| Message::Fetch(id.digest, chunks, Urgency::LOWEST);
     harness.deliver_message(PartyId(1), build_fetch(0..1));
     let failure = Err(ReadError::Failed("input/output error".into()));
@@ -395,7 +404,7 @@ fn an_unreadable_blob_is_kept_and_is_not_reported_as_missing_to_peers() {
     harness.run_event(|content, context| content.handle_read(context, id.digest, Ok(data.clone())));
     assert!(harness.content.is_durable(id.digest));
     assert_eq!(
-        (harness.content.get_missing_count(), harness.deletion_count),
+        (harness.count_missing_blobs(), harness.deletion_count),
         (0, 0)
     );
 
@@ -440,9 +449,7 @@ fn repair_waits_for_an_upload_in_flight() {
     let mut harness = Harness::new();
     let [(uploaded, data), (lost, _)] = [1, 2].map(|index| build_blob(index, 1));
     for id in [uploaded, lost] {
-        harness
-            .content
-            .add_reference(id, harness.now + Duration::from_secs(2));
+        harness.add_need(id, harness.now + Duration::from_secs(2));
     }
     harness.advance_time(Duration::from_secs(1));
     harness.run_event(|content, context| {
@@ -463,7 +470,7 @@ fn a_sweep_keeps_referenced_and_pinned_blobs_and_unrequested_data_is_dropped() {
             content.store_blob(context, id.digest, data, Timestamp(pinned_until))
         });
     }
-    harness.content.add_reference(blobs[0].0, harness.now);
+    harness.add_need(blobs[0].0, harness.now);
     harness.run_event(|content, context| content.sweep_blobs(context, Timestamp(20), false));
     harness.deliver_message(
         PartyId(1),
@@ -517,10 +524,11 @@ fn chunks_are_kept_before_their_manifest_is_read_and_until_it_is_released() {
     let sweep_blobs = |harness: &mut Harness| {
         harness
             .run_event(|content, context| content.sweep_blobs(context, Timestamp(u64::MAX), false));
-        (harness.deletion_count, harness.content.get_missing_count())
+        (harness.deletion_count, harness.count_missing_blobs())
     };
     harness.content = Content::new(harness.now, &stored);
-    (0..2).for_each(|_| harness.content.add_public_reference(root, harness.now));
+    let need = Need::from_upload(root);
+    (0..2).for_each(|_| harness.content.add_need(need, harness.now, harness.now));
     assert_eq!(sweep_blobs(harness), (0, 1));
     harness.advance_time(TICK_INTERVAL);
     assert_eq!(harness.read_count, 1);
@@ -534,8 +542,74 @@ fn chunks_are_kept_before_their_manifest_is_read_and_until_it_is_released() {
     for expected in [(1, 0), (4, 0)] {
         harness.run_event(|content, context| {
             assert!(content.check_list(context, root));
-            content.remove_reference(context, root.digest)
+            content.remove_need(context, need)
         });
         assert_eq!(sweep_blobs(harness), expected);
     }
+}
+
+#[test]
+fn a_postponed_input_is_requested_only_after_its_postponement() {
+    let mut harness = Harness::new();
+    let (header, (part, _)) = (Digest([7; 32]), build_blob(1, 100));
+    (harness.content).postpone_repair(header, harness.now + Duration::from_secs(1));
+    let need = Need::new(BlobKind::Input, part).with_header(header);
+    harness.content.add_need(need, harness.now, harness.now);
+    harness.run_event(|content, context| content.load_blob(context, part.digest, 0));
+    harness.advance_time(Duration::from_millis(900));
+    assert_eq!(harness.requests, []);
+    harness.advance_time(Duration::from_millis(200));
+    assert_eq!(harness.take_request().1, part.digest);
+}
+
+#[test]
+fn a_derived_blob_is_served_and_written_again_after_a_refused_write() {
+    let mut harness = Harness::new();
+    let (id, data) = build_blob(1, 100);
+    harness.write_outcome = Err(WriteError::DiskFull);
+    harness.add_need(id, harness.now);
+    harness.run_event(|content, context| content.store_derived_blob(context, id.digest, data));
+    harness.deliver_message(PartyId(1), Message::Fetch(id.digest, 0..1, Urgency::LOWEST));
+    assert!(matches!(harness.messages[..], [(_, Message::Data(..))]));
+    assert_eq!(harness.count_missing_blobs(), 1);
+    harness.write_outcome = Ok(());
+    harness.advance_time(SCRUB_INTERVAL);
+    assert_eq!(harness.count_missing_blobs(), 0);
+}
+
+#[test]
+fn a_share_is_kept_before_its_header_is_resolved_and_until_that_is_released() {
+    let mut harness = Harness::new();
+    let [(header, data), (share, share_data)] = [1, 2].map(|index| build_blob(index, 100));
+    let (need, absent_share) = (Need::new(BlobKind::Header, header), Digest([3; 32]));
+    harness.run_event(|content, context| {
+        content.store_blob(context, header.digest, data.clone(), Timestamp(u64::MAX));
+        content.store_blob(context, share.digest, share_data, Timestamp::default());
+        content.add_need(need, context.now, context.now);
+    });
+    let sweep_blobs = |harness: &mut Harness| {
+        harness
+            .run_event(|content, context| content.sweep_blobs(context, Timestamp(u64::MAX), false));
+        (harness.deletion_count, harness.count_missing_blobs())
+    };
+    assert_eq!(sweep_blobs(&mut harness), (0, 1));
+    harness.advance_time(TICK_INTERVAL);
+    harness.run_event(|content, context| {
+        content.handle_read(context, header.digest, Ok(data.clone()));
+        let last_event = std::iter::from_fn(|| content.poll_event()).last();
+        assert_eq!(last_event, Some(Event::Loaded(header.digest, data)));
+        content.resolve_shares(
+            context,
+            header.digest,
+            Some(vec![share.digest, absent_share]),
+        );
+    });
+    assert_eq!(sweep_blobs(&mut harness), (0, 1));
+    assert!(harness.content.iter_missing_shares().eq([absent_share]));
+    assert_eq!((harness.read_count, harness.requests.len()), (1, 0));
+    harness.run_event(|content, context| {
+        content.replace_input_pin(header.digest, Timestamp::default());
+        content.remove_need(context, need);
+    });
+    assert_eq!(sweep_blobs(&mut harness), (2, 0));
 }

@@ -130,10 +130,6 @@ impl ArchiveEntry {
         decode_versioned(&[data, &[0; 4]].concat())
     }
 
-    pub(crate) fn iter_blobs(&self) -> impl Iterator<Item = ContentId> {
-        std::iter::once(self.record).chain(self.public_blobs.iter().copied())
-    }
-
     /// Returns the failure of the report with this index, or that of the job.
     pub(crate) fn get_failure(&self, report: Option<u8>) -> Option<&JobFailure> {
         let failure = report.and_then(|index| self.report_failures.get(usize::from(index)));

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_component::storage::{RecordKey, StoredState, WriteId};
-use quorate_transfer::content::Content;
+use quorate_transfer::content::{BlobKind, Content, Need};
 use quorate_types::ids::{Digest, encode_value};
+use quorate_types::time::Timestamp;
 
 use super::replacement::Replacement;
 use crate::context::Context;
@@ -49,6 +50,24 @@ struct ShareFile {
     is_retained: bool,
 }
 
+impl ShareFile {
+    /// Keeps the blob, which no header names until its sharing is decided, or leaves it to the sweep.
+    fn set_retained(&mut self, context: &mut Context, content: &mut Content, is_retained: bool) {
+        let need = Need::from_digest(BlobKind::Optional, self.blob);
+        match (
+            std::mem::replace(&mut self.is_retained, is_retained),
+            is_retained,
+        ) {
+            (false, true) => content.add_need(need, context.now, context.now),
+            (true, false) => {
+                content.replace_input_pin(self.blob, Timestamp::default());
+                content.remove_need(context, need);
+            }
+            _ => {}
+        }
+    }
+}
+
 pub(super) struct ShareFiles {
     files: BTreeMap<FileId, ShareFile>,
     /// The records that are not durable, each with its write unless that has failed.
@@ -61,7 +80,7 @@ impl ShareFiles {
             let file = ShareFile {
                 replacement,
                 blob,
-                is_retained: true,
+                is_retained: false,
             };
             ((part, replacement.id), file)
         });
@@ -105,15 +124,15 @@ impl ShareFiles {
         (blob, data): (Digest, Bytes),
     ) {
         let (id, now) = ((part, replacement.id), context.get_wall_time());
-        let file = ShareFile {
+        let mut file = ShareFile {
             replacement,
             blob,
-            is_retained: true,
+            is_retained: false,
         };
-        if let Some(previous) = self.files.insert(id, file) {
-            content.release_private_blob(now, previous.blob);
+        file.set_retained(context, content, true);
+        if let Some(mut previous) = self.files.insert(id, file) {
+            previous.set_retained(context, content, false);
         }
-        content.retain_private_blob(blob);
         content.store_blob_with_priority(context, blob, data, now, u8::MAX);
         let write = write_record(context, id, &self.files[&id]);
         self.unwritten_records.insert(id, Some(write));
@@ -134,12 +153,8 @@ impl ShareFiles {
     ) {
         let mut deletions = Vec::new();
         self.files.retain(|&id, file| {
-            let was_retained = std::mem::replace(&mut file.is_retained, is_kept(content, id));
-            if file.is_retained {
-                content.retain_private_blob(file.blob);
-            } else if was_retained {
-                content.release_private_blob(context.get_wall_time(), file.blob);
-            } else if content.is_absent(file.blob) {
+            file.set_retained(context, content, is_kept(content, id));
+            if !file.is_retained && content.is_absent(file.blob) {
                 deletions.push((encode_key(id), None));
                 self.unwritten_records.remove(&id);
                 return false;

@@ -97,11 +97,6 @@ impl ResharedInputs {
         self.queue.lacks_approval(header)
     }
 
-    /// Returns whether the retirement of an earlier epoch erases the input with `header` on purpose.
-    pub(crate) fn is_dropped(&self, header: Digest) -> bool {
-        self.queue.is_dropped(header)
-    }
-
     /// Yields the blobs with this party's shares of the inputs that have moved.
     pub(crate) fn iter_moved_blobs(&self) -> impl Iterator<Item = Digest> {
         (self.replacements.keys())
@@ -119,17 +114,38 @@ impl ResharedInputs {
         self.queue.request_input(header);
     }
 
-    /// Returns whether this party holds every inherited input that a job needs now, or has proven its loss. An input
-    /// that waits for the approval of its bank does not count.
-    pub(crate) fn check_completeness(
+    /// Handles that a job needs the blob `digest` of an input, which may be inherited.
+    pub(crate) fn add_input_blob(&mut self, digest: Digest) {
+        if self.retained_blobs.insert(digest) {
+            self.unscanned_blobs.insert(digest);
+        }
+    }
+
+    /// Returns whether `blob` has this party's share of an input that has moved.
+    pub(crate) fn is_moved_share(&self, blob: Digest) -> bool {
+        self.shares.iter_owned_parts(blob).next().is_some()
+    }
+
+    /// Returns the numbers of inherited inputs that have yet to move, and that are lost. One that waits for the
+    /// approval of its bank, or that a change has dropped, does not count.
+    pub(crate) fn count_unmoved(&self, content: &Content) -> (usize, usize) {
+        let (pending_count, lost_count) = self.queue.count_inputs();
+        let unscanned = (self.unscanned_blobs.iter()).filter(|&&digest| content.is_foreign(digest));
+        (
+            pending_count + unscanned.count() + self.files.count_unwritten_records(),
+            lost_count,
+        )
+    }
+
+    /// Like [`Self::scan_inputs`], without waiting for its interval.
+    pub(crate) fn rescan_inputs(
         &mut self,
         context: &mut Context,
         content: &mut Content,
         directory: &mut Directory,
-    ) -> bool {
+    ) {
         self.next_scan_at = context.now;
         self.scan_inputs(context, content, directory);
-        self.count_missing_reshared(content) == 0
     }
 
     /// Returns whether the previous epoch must keep an input until its bank approves.

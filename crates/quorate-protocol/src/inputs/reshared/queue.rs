@@ -155,10 +155,17 @@ impl MoveQueue {
         })
     }
 
-    pub(super) fn iter_states(&self) -> impl Iterator<Item = MoveState> {
-        self.inputs
-            .keys()
-            .filter_map(|&header| self.get_state(header))
+    /// Returns the numbers of inputs that are pending, and that are lost although no change has dropped them.
+    pub(super) fn count_inputs(&self) -> (usize, usize) {
+        let iter_headers = |state| {
+            (self.inputs.keys()).filter(move |&&header| self.get_state(header) == Some(state))
+        };
+        let lost_headers =
+            iter_headers(MoveState::Lost).filter(|&&header| !self.is_dropped(header));
+        (
+            iter_headers(MoveState::Pending).count(),
+            lost_headers.count(),
+        )
     }
 
     /// Returns whether the previous epoch must keep an input until its bank approves.
@@ -197,7 +204,7 @@ impl MoveQueue {
     }
 
     /// Returns whether this or an earlier retirement need not have waited for the input with `header`, which has not moved.
-    pub(super) fn is_dropped(&self, header: Digest) -> bool {
+    fn is_dropped(&self, header: Digest) -> bool {
         self.lacks_approval(header)
             || (self.inputs.get(&header))
                 .is_some_and(|input| !input.awaits_approval || input.is_drop_decided)

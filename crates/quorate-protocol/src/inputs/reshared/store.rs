@@ -34,19 +34,6 @@ impl ResharedInputs {
     fn list_stores_mut(&mut self) -> [&mut dyn InputStore; 2] {
         [&mut *self.own_inputs, &mut self.shares]
     }
-
-    pub(super) fn count_missing_reshared(&self, content: &Content) -> usize {
-        (self
-            .queue
-            .iter_states()
-            .filter(|&state| state == MoveState::Pending))
-        .count()
-            + self.shares.count_missing_shares(content)
-            + self.files.count_unwritten_records()
-            + (self.unscanned_blobs.iter())
-                .filter(|&&digest| content.is_foreign(digest))
-                .count()
-    }
 }
 
 impl InputStore for ResharedInputs {
@@ -112,13 +99,6 @@ impl InputStore for ResharedInputs {
         self.own_inputs.handle_run_ended(plan);
     }
 
-    fn retain_shares(&mut self, now: Timestamp, header: Digest) {
-        self.own_inputs.retain_shares(now, header);
-        if self.retained_blobs.insert(header) {
-            self.unscanned_blobs.insert(header);
-        }
-    }
-
     fn handle_blob(
         &mut self,
         context: &mut Context,
@@ -131,7 +111,7 @@ impl InputStore for ResharedInputs {
         }
     }
 
-    fn handle_released(&mut self, context: &Context, content: &mut Content, digest: Digest) {
+    fn handle_released(&mut self, context: &mut Context, content: &mut Content, digest: Digest) {
         for store in self.list_stores_mut() {
             store.handle_released(context, content, digest);
         }
@@ -227,10 +207,6 @@ impl InputStore for ResharedInputs {
         }
     }
 
-    fn count_missing_shares(&self, content: &Content) -> usize {
-        self.own_inputs.count_missing_shares(content) + self.count_missing_reshared(content)
-    }
-
     /// An input that does not move by itself lacks its header, so that its bank's client submits it again.
     fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
         match self.queue.get_state(header) {
@@ -252,17 +228,12 @@ impl InputStore for ResharedInputs {
         blobs.map_or((Vec::new(), false), |blobs| (blobs, true))
     }
 
-    fn is_loading(&self, content: &Content) -> bool {
-        self.own_inputs.is_loading(content)
-    }
-
-    fn find_oldest_missing_time(&self, content: &Content) -> Option<Timestamp> {
-        ((self.count_missing_reshared(content) > 0).then(Timestamp::default))
-            .or_else(|| self.own_inputs.find_oldest_missing_time(content))
-    }
-
     fn is_unavailable(&self, header: Digest) -> bool {
         self.select_store(header).is_unavailable(header)
+    }
+
+    fn is_share_lost(&self, blob: Digest) -> bool {
+        self.own_inputs.is_share_lost(blob) || self.shares.is_share_lost(blob)
     }
 
     fn restart_loss_proof(&mut self, header: Digest) {

@@ -85,8 +85,7 @@ fn load_input(
             };
             let store = &mut stores[index];
             if tick == 0 {
-                store.headers.add_header(context.now, id.header);
-                store.handle_blob(context, content, id.header, &header);
+                store.decode_header(context, content, id.header, &header);
                 let reader = Reader::Job(
                     Consumer::Engine(PlanDigest::default()),
                     InputId::from_bank(0, 0),
