@@ -96,7 +96,7 @@ impl<'a> Inventory<'a> {
             (runs.iter_pending_results(context, resources)).map(|time| PendingResult.to_item(time)),
             // Whatever they are, the party learns of them later than now.
             once_with(has_unknown_needs)
-                .filter_map(|has_any| has_any.then(|| Decisions.to_item(context.now))),
+                .filter_map(|has_any| has_any.then_some(Decisions.to_item(context.now))),
         )
     }
 

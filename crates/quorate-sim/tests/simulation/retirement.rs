@@ -20,7 +20,9 @@ use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::lost_content::{fetch_state, wait_for_results};
-use crate::party_changes::{SECOND, SHAPE, TIMEOUT, rekey_parties, wait_for_retirement};
+use crate::party_changes::{
+    SECOND, SHAPE, TIMEOUT, rekey_parties, start_parties, wait_for_retirement,
+};
 
 const BANK_COUNT: usize = 6;
 const READ_DELAY: Duration = Duration::from_secs(15);
@@ -75,6 +77,30 @@ fn restart_before_tables_move(
     simulation.set_read_delay(old | new, None, Duration::ZERO);
     wait_for_retirement(simulation, 1, PartySet::default())?;
     simulation.finish_run().map(drop)
+}
+
+#[test]
+fn the_old_parties_retire_although_all_disks_of_both_epochs_have_refused_a_record() -> TestResult {
+    let mut simulation = start_parties(4, 1)?;
+    let (running, absent) = (select_parties(0..3), select_parties([3]));
+    simulation.start_fault(FaultKind::Kill, absent);
+    simulation.start_job(JobScript {
+        deadline: 10 * SECOND,
+        ..JobScript::new("job", SHAPE, BankSet::with_all(3).iter())
+    });
+    let fill_disks = |simulation: &mut Simulation| {
+        let fault = simulation.start_fault(FaultKind::FullDisk, running);
+        simulation.run_for(6 * SECOND);
+        simulation.end_fault(fault);
+    };
+    simulation.run_for(8 * SECOND);
+    fill_disks(&mut simulation);
+    simulation.start_party_changes(&[rekey_parties([0])]);
+    simulation.run_until("the epoch is sealed", TIMEOUT, |simulation| {
+        (simulation.get_statistics(PartyId(1))).is_some_and(|statistics| statistics.is_sealed)
+    })?;
+    fill_disks(&mut simulation);
+    wait_for_retirement(&mut simulation, 1, absent)
 }
 
 #[test]

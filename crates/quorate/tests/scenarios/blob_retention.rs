@@ -9,10 +9,11 @@ use quorate_api::specification::get_table_id;
 use quorate_circuit::Program;
 use quorate_client::JobOptions;
 use quorate_component::storage::BlobName;
+use quorate_protocol::directory::DirectoryConfig;
 use quorate_types::ids::Digest;
 
 use crate::amendments::{
-    REPORTS, amend_list, create_series, format_rows, submit_input, submit_inputs,
+    REPORTS, amend_list, choose_parameters, create_series, format_rows, submit_input, submit_inputs,
 };
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
 use crate::packet_filter::has_job_register;
@@ -144,6 +145,46 @@ async fn party_that_is_cut_off_while_a_series_ends_still_deletes_unused_content(
     assert!(list_blobs(cluster, 0).contains(&name));
     sleep_seconds(CREATION_PIN_SECONDS + DELETION_SECONDS).await;
     assert!(!list_blobs(cluster, 0).contains(&name));
+}
+
+/// Runs a dealt job long before its deadline, and expects that its deletion leaves only its program and its list.
+/// With `is_lagging`, party 3 stores its uploads and learns no decision until the job is archived.
+async fn verify_deletion_before_deadline(is_lagging: bool) {
+    let config = DirectoryConfig {
+        archive_delay: Duration::from_secs(3),
+        retention: Duration::from_secs(30),
+        ..DirectoryConfig::default()
+    };
+    let cluster = &Cluster::start_with_parameters(choose_parameters(true), config).await;
+    let mut parameters = build_parameters("job");
+    parameters.deadline = Duration::from_secs(30 * 24 * 3600);
+    let job = cluster.create_job(&parameters).await.unwrap();
+    sleep_seconds(1).await;
+    let expected_blobs = list_blobs(cluster, 0);
+    let run_job = async {
+        cluster.submit_inputs(&job, 0..4, 1).await;
+        assert_eq!(cluster.wait_for_total(&job).await, 4);
+        while cluster.count_archived_jobs()[..3] != [1; 3] {
+            sleep_seconds(1).await;
+        }
+    };
+    let is_dropped =
+        |_, receiver, message: &_| is_lagging && receiver == 3 && has_job_register(message, "job");
+    cluster.run_with_drops(is_dropped, run_job).await;
+    sleep_seconds(DELETION_SECONDS).await;
+    for index in 0..4 {
+        assert_eq!(list_blobs(cluster, index), expected_blobs, "index={index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_job_leaves_neither_shares_nor_its_record() {
+    verify_deletion_before_deadline(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn party_that_has_missed_the_slots_of_a_deleted_job_deletes_its_uploads() {
+    verify_deletion_before_deadline(true).await;
 }
 
 fn is_proposal(body: &RequestBody) -> bool {

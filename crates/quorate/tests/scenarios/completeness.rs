@@ -26,7 +26,7 @@ use quorate_protocol::results::ResultMessage;
 use crate::amendments::{
     choose_parameters, create_series, format_rows, restate_occurrence, submit_input, submit_inputs,
 };
-use crate::cluster::{Cluster, build_parameters, sleep_seconds};
+use crate::cluster::{Cluster, JOB_DEADLINE, build_parameters, sleep_seconds};
 use crate::world::LATENCY;
 
 /// Waits until every running party is ready and reports no missing blob.
@@ -52,6 +52,22 @@ pub async fn wipe_each_disk(cluster: &Cluster) {
         cluster.lock_world().wipe_disk(index);
         cluster.start_parties([index]);
     }
+    wait_until_complete(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_all_disks_have_refused_is_written_while_a_party_is_down() {
+    let cluster = &start_archiving_cluster(false, 3600).await;
+    let set_disks_full = |is_full| {
+        (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.is_disk_full = is_full)
+    };
+    cluster.stop_parties([3]);
+    let job = cluster.create_job(&build_parameters("job")).await.unwrap();
+    cluster.submit_inputs(&job, 0..3, 1).await;
+    set_disks_full(true);
+    tokio::time::sleep(JOB_DEADLINE + Duration::from_secs(3)).await;
+    set_disks_full(false);
+    assert_eq!(cluster.wait_for_total(&job).await, 3);
     wait_until_complete(cluster).await;
 }
 
