@@ -93,41 +93,34 @@ fn check_cluster(cluster: &TestCluster, has_earlier_documents: bool) {
         .verify_complete_result();
 }
 
-#[test]
-#[ignore = "second tier"]
-fn ended_jobs_of_0_1_0_keep_their_outcomes_and_proofs() {
-    check_ended_jobs("0.1.0-prss");
+/// Defines a module of second-tier tests, which each call `$check` with one archive.
+macro_rules! define_archive_tests {
+    ($module:ident: $check:ident, $($name:ident: $archive:literal),+) => {
+        mod $module {
+            $(
+                #[test]
+                #[ignore = "second tier"]
+                fn $name() {
+                    super::$check($archive);
+                }
+            )+
+        }
+    };
 }
 
-#[test]
-#[ignore = "second tier"]
-fn ended_jobs_of_0_1_0_keep_their_outcomes_and_proofs_with_dealt_randomness() {
-    check_ended_jobs("0.1.0-dealt");
-}
-
-#[test]
-#[ignore = "second tier"]
-fn ended_jobs_of_0_2_0_keep_their_outcomes_and_proofs() {
-    check_ended_jobs("0.2.0-prss");
-}
-
-#[test]
-#[ignore = "second tier"]
-fn ended_jobs_of_0_2_0_keep_their_outcomes_and_proofs_with_dealt_randomness() {
-    check_ended_jobs("0.2.0-dealt");
-}
-
-#[test]
-#[ignore = "second tier"]
-fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs() {
-    check_ended_jobs("0.3.0-prss");
-}
-
-#[test]
-#[ignore = "second tier"]
-fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs_with_dealt_randomness() {
-    check_ended_jobs("0.3.0-dealt");
-}
+define_archive_tests!(
+    ended_jobs_keep_their_outcomes_and_proofs: check_ended_jobs,
+    from_0_1_0_prss: "0.1.0-prss",
+    from_0_1_0_dealt: "0.1.0-dealt",
+    from_0_2_0_prss: "0.2.0-prss",
+    from_0_2_0_dealt: "0.2.0-dealt",
+    from_0_3_0_prss: "0.3.0-prss",
+    from_0_3_0_dealt: "0.3.0-dealt",
+    from_0_4_0_prss: "0.4.0-prss",
+    from_0_4_0_dealt: "0.4.0-dealt",
+    from_0_5_0_prss: "0.5.0-prss",
+    from_0_5_0_dealt: "0.5.0-dealt"
+);
 
 /// Such a snapshot has its masks in plaintext, so t+1 backups with it reveal all totals without a key.
 #[test]
@@ -168,18 +161,6 @@ fn ended_jobs_of_0_3_0_keep_their_outcomes_and_proofs_after_a_change_of_the_part
     check_cluster(&cluster, true);
 }
 
-#[test]
-#[ignore = "second tier"]
-fn ended_jobs_of_0_4_0_keep_their_outcomes_and_proofs() {
-    check_ended_jobs("0.4.0-prss");
-}
-
-#[test]
-#[ignore = "second tier"]
-fn ended_jobs_of_0_4_0_keep_their_outcomes_and_proofs_with_dealt_randomness() {
-    check_ended_jobs("0.4.0-dealt");
-}
-
 /// Checks that the change in each snapshot completes, and that every report then has its rows.
 fn check_party_change(name: &str) {
     for snapshot_name in ["decided", "sealed", "retired"] {
@@ -207,17 +188,13 @@ fn check_party_change(name: &str) {
     }
 }
 
-#[test]
-#[ignore = "second tier"]
-fn a_change_of_the_parties_of_0_4_0_keeps_all_inputs_and_results() {
-    check_party_change("0.4.0-prss-change");
-}
-
-#[test]
-#[ignore = "second tier"]
-fn a_change_of_the_parties_of_0_4_0_keeps_all_inputs_and_results_with_dealt_randomness() {
-    check_party_change("0.4.0-dealt-change");
-}
+define_archive_tests!(
+    a_change_of_the_parties_keeps_all_inputs_and_results: check_party_change,
+    from_0_4_0_prss: "0.4.0-prss-change",
+    from_0_4_0_dealt: "0.4.0-dealt-change",
+    from_0_5_0_prss: "0.5.0-prss-change",
+    from_0_5_0_dealt: "0.5.0-dealt-change"
+);
 
 /// An operator goes back by restoring `data/`, `party.state` and the configuration, which leaves the chain file.
 #[test]
