@@ -26,5 +26,6 @@ pub mod skip_flag;
 pub mod specification;
 pub mod statement;
 pub mod stored_list;
+pub mod trace;
 pub mod transfer;
 pub mod write_error;

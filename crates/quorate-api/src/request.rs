@@ -28,6 +28,7 @@ use crate::roster_change::{RosterRequest, RosterView};
 use crate::skip_flag::{FlagKey, SkipFlag};
 use crate::specification::{Definition, JobInstance};
 use crate::statement::{SlotProposed, sign_statement};
+use crate::trace::{PartyTrace, Usage};
 use crate::transfer::{TransferRange, TransferStatus};
 use crate::write_error::WriteError;
 
@@ -162,6 +163,10 @@ pub enum RequestBody {
     GetIncarnation(PartyId),
     /// Asks what the party holds of the retired epochs. It answers `Busy` until it knows.
     GetBackupStatus,
+    /// Answered with the `Trace` of these jobs together, also below quorum.
+    GetTrace(Vec<JobId>),
+    /// Answered with the party's `Usage` at each of these wall times.
+    GetUsage(Vec<Timestamp>),
 }
 
 impl RequestBody {
@@ -268,6 +273,10 @@ pub enum ResponseBody {
     },
     /// The answer to [`RequestBody::GetBackupStatus`].
     BackupStatus(BackupStatus),
+    /// The answer to [`RequestBody::GetTrace`].
+    Trace(Box<PartyTrace>),
+    /// The answer to [`RequestBody::GetUsage`].
+    Usage(Vec<Usage>),
 }
 
 /// What a party has of the data that its epoch took over from the retired ones.

@@ -67,3 +67,4 @@ pub use state::job::Job;
 pub use state::listing::ListOptions;
 pub use state::status::{ExpiringInput, JobStatus, format_time};
 pub use state::summary::{JobDescription, JobSummary, ReportSummary, SetReportSummary};
+pub use state::trace::{BankTimes, JobTrace, Load, PartyTimes, PhaseTrace};

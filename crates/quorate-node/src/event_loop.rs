@@ -19,6 +19,7 @@ use crate::epoch::TaskRunner;
 use crate::event::Event;
 use crate::layout::Layout;
 use crate::metrics::{ProcessState, Snapshot};
+use crate::usage::UsageMeter;
 
 /// The event loop yields to the connections on its thread after running for this long.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(2);
@@ -34,6 +35,7 @@ pub(crate) struct EventLoop {
     pub is_layout_current: bool,
     pub tasks: TaskRunner,
     pub receiver: UnboundedReceiver<Event>,
+    pub usage_meter: UsageMeter,
     pub busy_time: Duration,
     pub busy_time_at_yield: Duration,
 }
@@ -114,7 +116,11 @@ impl EventLoop {
     fn handle_tick(&mut self) {
         let started_at = Instant::now();
         let now = self.clock.read_time();
+        let usage = self.usage_meter.poll_sample(&self.layout, self.busy_time);
         for party in self.host.iter_parties_mut() {
+            if let Some(usage) = usage {
+                party.handle_event(now, PartyEvent::Usage(usage));
+            }
             let storage = &self.layout.epochs[&party.get_roster().get_epoch()].storage;
             let statistics = storage.get_statistics();
             party.set_disk_error(statistics.health.get_error());

@@ -25,6 +25,7 @@ mod space_probe;
 mod startup;
 pub mod storage;
 mod store_task;
+mod usage;
 
 pub use bootstrap::{bootstrap_party, create_first_store};
 pub use config::{NodeConfig, validate_committee_size};

@@ -95,6 +95,7 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
             compute_time_us: Arc::default(),
         },
         receiver,
+        usage_meter: crate::usage::UsageMeter::new(core_count),
         busy_time: Duration::ZERO,
         busy_time_at_yield: Duration::ZERO,
     };

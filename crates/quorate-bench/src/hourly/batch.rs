@@ -132,6 +132,11 @@ impl Batch {
         try_join_all(creations).await.map(drop)
     }
 
+    /// Returns the IDs of the jobs, with their occurrences.
+    pub fn iter_ids(&self) -> impl Iterator<Item = &str> {
+        self.jobs.iter().map(|job| job.full_id.as_str())
+    }
+
     /// Returns the time until the last deadline of the jobs.
     pub async fn get_time_to_deadline(&self, cluster: &CommandCluster) -> anyhow::Result<Duration> {
         let queries = (self.jobs.iter()).map(|job| cluster.get_deadline(&job.full_id));

@@ -133,6 +133,12 @@ impl CommandCluster {
         Ok(humantime::parse_rfc3339(&status.deadline_at)?)
     }
 
+    /// Returns the output of `job trace` for the jobs `ids`.
+    pub async fn read_trace(&self, ids: impl Iterator<Item = &str>) -> anyhow::Result<String> {
+        let mut command = self.build_command(self.get_risk_desk(), ["job", "trace"]);
+        Ok(String::from_utf8(read_output(command.args(ids)).await?)?)
+    }
+
     /// Runs `input submit` with default options.
     pub async fn submit_input(
         &self,

@@ -8,6 +8,9 @@ use std::time::Duration;
     next_help_heading = "Options of hourly, hourly-faults, hourly-cold, slow-bank and slow-disk"
 )]
 pub struct HourlyOptions {
+    /// Prints where the time of each round has gone, from `job trace`
+    #[arg(long)]
+    pub trace: bool,
     /// Makes each job a series, and measures its second occurrence
     #[arg(long)]
     pub series: bool,

@@ -133,6 +133,9 @@ impl Round<'_> {
         let first_sample = scheduled.before_creation.unwrap_or(before_submissions);
         let last_sample = CostSample::sample_idle_cluster(&cluster).await;
         last_sample.measure_cost(&first_sample, job_count, measurement);
+        if hourly.trace {
+            eprintln!("{}", cluster.read_trace(scheduled.batch.iter_ids()).await?);
+        }
         Ok(())
     }
 

@@ -7,3 +7,5 @@ pub(crate) mod job_views;
 pub(crate) mod listing;
 pub(crate) mod status;
 pub(crate) mod summary;
+pub(crate) mod trace;
+mod trace_tables;

@@ -35,6 +35,7 @@ mod stored;
 mod task;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod wire_form;
 mod withheld;
 

@@ -16,6 +16,7 @@ use super::dealt::MaskChunk;
 use super::faults::FaultLocator;
 use super::memory::MemoryBudget;
 use super::mode::ModeProperties;
+use super::trace::Traces;
 use super::wire_form::LinkLoad;
 use super::{EngineConfig, EngineEvent, EngineStatistics};
 use crate::engine::context::{Context, Sink};
@@ -39,6 +40,7 @@ pub struct Resources {
     pub offer_receivers: BTreeMap<PlanDigest, PartySet>,
     pub latencies: LatencyMatrix,
     pub link_load: LinkLoad,
+    pub traces: Traces,
     execution_count: u64,
 }
 
@@ -93,6 +95,7 @@ impl Resources {
             offer_receivers: BTreeMap::new(),
             latencies: LatencyMatrix::new(party_count),
             link_load: LinkLoad::default(),
+            traces: Traces::default(),
             execution_count: 0,
             config,
             roster,

@@ -28,6 +28,8 @@ pub struct DiskHealth {
     is_quota_full: AtomicBool,
     /// The start time of each operation in progress, oldest first.
     operation_start_times: Mutex<Vec<Instant>>,
+    /// The total time with an operation in progress, and when that was last updated.
+    busy_time: Mutex<(Duration, Option<Instant>)>,
 }
 
 /// An operation on the disk, which is in progress until this is dropped.
@@ -45,6 +47,7 @@ impl DiskOperation<'_> {
 impl Drop for DiskOperation<'_> {
     fn drop(&mut self) {
         let mut start_times = self.health.operation_start_times.lock();
+        self.health.update_busy_time(&start_times);
         if let Ok(index) = start_times.binary_search(&self.started_at) {
             start_times.remove(index);
         }
@@ -79,11 +82,27 @@ impl DiskHealth {
     pub(super) fn start_operation(&self) -> DiskOperation<'_> {
         let mut start_times = self.operation_start_times.lock();
         let started_at = Instant::now();
+        self.update_busy_time(&start_times);
         start_times.push(started_at);
         DiskOperation {
             health: self,
             started_at,
         }
+    }
+
+    /// Returns the total time in which an operation has been in progress.
+    pub(crate) fn get_busy_time(&self) -> Duration {
+        self.update_busy_time(&self.operation_start_times.lock())
+    }
+
+    /// It must precede each change of `start_times`.
+    fn update_busy_time(&self, start_times: &[Instant]) -> Duration {
+        let (total, updated_at) = &mut *self.busy_time.lock();
+        let now = Instant::now();
+        if let Some(previous) = updated_at.replace(now).filter(|_| !start_times.is_empty()) {
+            *total += now - previous;
+        }
+        *total
     }
 
     pub(super) fn has_commit_error(&self) -> bool {

@@ -1,6 +1,7 @@
 //! The events of a party as one type, for callers that queue them.
 
 use quorate_api::request::Request;
+use quorate_api::trace::Usage;
 use quorate_component::storage::{BlobName, ReadResult, WriteError, WriteId};
 use quorate_types::ids::{ClientId, PartyId};
 use quorate_types::time::Timestamp;
@@ -27,6 +28,8 @@ pub enum PartyEvent {
     Computed(TaskOutput),
     /// Whether the disk may still have snapshots that the party has deleted. A backup that copies them needs their keys.
     DeferredSnapshots(bool),
+    /// What the process has used so far. It is only reported to clients.
+    Usage(Usage),
 }
 
 impl Party {
@@ -42,6 +45,10 @@ impl Party {
             PartyEvent::Written(id, outcome) => self.handle_written(now, id, outcome),
             PartyEvent::Read(name, result) => self.handle_read(now, name, result),
             PartyEvent::Computed(output) => self.handle_computed(now, output),
+            PartyEvent::Usage(usage) => {
+                let time = self.clocks.get_wall_clock().offset.to_wall_time(now);
+                self.components.service.tracer.record_usage(time, usage)
+            }
             PartyEvent::DeferredSnapshots(has_snapshots) => {
                 self.components.runs.migration.has_deferred_snapshots = has_snapshots
             }

@@ -15,6 +15,7 @@ mod release;
 mod status;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod upload;
 mod upload_quota;
 
@@ -53,6 +54,7 @@ use self::release::Releases;
 pub(crate) use self::release::ViewShare;
 pub(crate) use self::status::{HostStatus, read_status};
 use self::status::{get_party_status, is_unfinished, may_be_outdated};
+use self::trace::Tracer;
 use self::upload::{Uploads, VerifiedUpload};
 use crate::context::Context;
 use crate::directory::Directory;
@@ -81,6 +83,7 @@ pub(crate) struct Service {
     /// The blobs that clients are downloading in several requests.
     downloaded_blobs: BlobCache,
     host: HostStatus,
+    pub tracer: Tracer,
 }
 
 impl Service {
@@ -103,6 +106,7 @@ impl Service {
             downloaded_blobs: BlobCache::default(),
             reservations: Reservations::default(),
             host: HostStatus::default(),
+            tracer: Tracer::default(),
             identity,
         }
     }
@@ -256,6 +260,14 @@ impl Service {
                 let body = decide_end_times(context, state, times);
                 return requester.send_response(context, body);
             }
+            RequestBody::GetTrace(ids) => {
+                let outcome = self.tracer.read_trace(context, (resources, runs), ids);
+                send_outcome(context, requester, outcome);
+                return;
+            }
+            RequestBody::GetUsage(times) => {
+                return requester.send_response(context, self.tracer.read_usage(times));
+            }
             RequestBody::GetTime => {
                 let time = (!context.wall_clock.is_unconfirmed).then(|| context.get_wall_time());
                 return requester.send_response(context, ResponseBody::Time(time));
@@ -289,6 +301,12 @@ impl Service {
             | RequestBody::GetResult(job)
             | RequestBody::GetStatus(job) => job.clone(),
         };
+        if matches!(
+            body,
+            RequestBody::GetSlot(_) | RequestBody::CommitInput { .. }
+        ) {
+            (self.tracer).record_request(context, &resources.directory, (&job, member));
+        }
         let is_read = matches!(
             body,
             RequestBody::GetResult(_) | RequestBody::GetContent(..) | RequestBody::GetStatus(_)
@@ -379,6 +397,7 @@ impl Service {
         runs: &mut Runs,
         (id, bank): (&JobId, BankId),
     ) -> Option<()> {
+        (self.tracer).record_slot(context, &resources.directory, (id, bank));
         let member = resources.directory.get_roster().get_bank_member(bank)?;
         for requester in self.requests.find_member_requesters(id, member) {
             if let Some(request) = self.requests.remove_request(requester) {

@@ -261,6 +261,13 @@ impl PartyEndpoint {
             .collect()
     }
 
+    /// Returns the share of the peers that are connected and have messages waiting for their link.
+    pub fn get_backlogged_peer_fraction(&self) -> f64 {
+        let statuses = self.shared.peers.iter().map(Peer::get_status);
+        let backlogged = statuses.filter(|status| status.is_connected && status.queued_bytes > 0);
+        backlogged.count() as f64 / (self.shared.peers.len() - 1).max(1) as f64
+    }
+
     /// Returns the traffic with all peers and clients.
     pub fn get_traffic(&self) -> Traffic {
         let peer_traffic = self.shared.peers.iter().map(Peer::get_traffic);

@@ -13,6 +13,7 @@ use super::connection::ConnectionOptions;
 use super::job_correction::{AmendCommand, RestateCommand};
 use super::job_creation::CreateCommand;
 use super::job_result::ResultCommand;
+use super::job_trace::TraceCommand;
 use super::output::{print_progress, print_result};
 use super::table::{format_record, format_table};
 
@@ -38,6 +39,8 @@ pub enum JobCommand {
     },
     /// Show the state and the progress of a job
     Status(JobQuery),
+    /// Show when the banks and parties ended each phase of jobs, and what the jobs waited for
+    Trace(TraceCommand),
     /// Fetch the result of a job, as its recipient
     Result(ResultCommand),
     /// List jobs by series and time, newest first
@@ -123,6 +126,7 @@ impl JobCommand {
                 report_missing_quorum(&status);
                 Ok(print_result(&format_record(&status, query.json)?)?)
             }),
+            Self::Trace(command) => command.run_command(),
             Self::Result(command) => command.run_command(),
             Self::List(command) => command.run_command(),
             Self::Cancel { id, connection } => {

@@ -16,6 +16,7 @@ mod job;
 mod job_correction;
 mod job_creation;
 mod job_result;
+mod job_trace;
 mod key;
 mod log_queue;
 mod output;

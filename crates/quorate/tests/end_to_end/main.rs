@@ -57,5 +57,6 @@ mod seal_conditions;
 mod series_results;
 mod submission_traffic;
 mod submissions;
+mod trace;
 mod upgrade;
 mod utilization;

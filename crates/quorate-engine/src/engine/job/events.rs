@@ -254,9 +254,14 @@ impl Job {
 
     /// Starts everything that the last event has made possible.
     pub(crate) fn advance_state(&mut self, context: &mut JobContext) {
-        if self.state.outcome.get_failure().is_some() {
-            return;
+        if self.state.outcome.get_failure().is_none() {
+            self.advance_components(context);
         }
+        let (now, plan) = (context.get_wall_time(), self.state.assignment.plan);
+        (context.engine.traces).record_state(now, plan, self.observe_state());
+    }
+
+    fn advance_components(&mut self, context: &mut JobContext) {
         if let Err(cause) = self.advance_attempt(context) {
             self.apply_transition(context, Transition::Retry(cause));
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quorate_api::input_shares::InputShares;
+use quorate_api::trace::Activity;
 use quorate_circuit::stage::{InputId, InputSource, Stage};
 use quorate_evaluation::dealing::SegmentId;
 use quorate_evaluation::evaluation::{JobRandomness, StageEvaluator, ValueCheck};
@@ -127,6 +128,29 @@ impl Executor {
     /// Returns whether the evaluator of the stage exists or is being created.
     pub(crate) fn is_evaluating(&self) -> bool {
         self.compiled.is_some() && matches!(self.phase, Phase::Computing | Phase::Waiting(_))
+    }
+
+    /// Returns what the stage does or waits for, unless it has yet to start.
+    pub(crate) fn get_activity(&self) -> Option<Activity> {
+        let is_bank = |id: &InputId| matches!(id.source, InputSource::Bank(_));
+        Some(match &self.phase {
+            _ if self.base.position.is_result => Activity::Votes,
+            Phase::Idle => return None,
+            Phase::Loading(inputs)
+                if inputs
+                    .iter()
+                    .any(|(id, shares)| is_bank(id) && shares.is_none()) =>
+            {
+                Activity::Inputs
+            }
+            Phase::Loading(_) => Activity::Randomness,
+            Phase::Computing => Activity::Computing,
+            Phase::Waiting(round) if round.unsent_shares.is_some() => match self.get_base_layer() {
+                0 => Activity::Agreement,
+                _ => Activity::Votes,
+            },
+            Phase::Waiting(_) | Phase::Suspended(_) => Activity::Pieces,
+        })
     }
 
     pub(crate) fn has_randomness(&self) -> bool {

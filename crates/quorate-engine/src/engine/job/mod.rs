@@ -3,6 +3,7 @@
 //! [`Job`] connects the components in its [`JobState`] with a [`RandomnessMode`]. `events` passes
 //! events to them, `transitions` changes the attempt and the phase, and this file has the queries.
 
+mod activity;
 mod catch_up;
 mod certifier;
 mod channel;
