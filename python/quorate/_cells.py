@@ -25,6 +25,8 @@ _SURROGATE = re.compile(r"[\ud800-\udfff]")
 _BATCH_SIZE = 10_000
 # The parser refuses longer numbers, so their digits need not be written out.
 _MAX_EXPONENT = 400
+# A float with more decimal places is less than a hundredth from its neighbors.
+_MAX_EXACT_PLACE_COUNT = 6
 # A part of the name of a data type in NumPy, pandas, Arrow or Polars.
 _NARROW_FLOAT_TYPES = {
     "float16": np.float16,
@@ -70,11 +72,10 @@ def convert_cell(value: object) -> Cell:
     if _is_integer(value):
         return repr(int(operator.index(value))), NUMBER  # type: ignore[arg-type]
     if isinstance(value, np.floating):
-        return (
-            _MISSING_CELL
-            if np.isnan(value)
-            else (np.format_float_positional(value, trim="0"), NUMBER)
-        )
+        text = np.format_float_positional(value, trim="0")
+        if value.itemsize < 8 and is_ambiguous_float(float(text), float(value)):
+            return describe_ambiguous_float(value), UNSUPPORTED
+        return _MISSING_CELL if np.isnan(value) else (text, NUMBER)
     if isinstance(value, Decimal):
         style = "f" if abs(value.adjusted()) <= _MAX_EXPONENT else "e"
         return _MISSING_CELL if value.is_nan() else (Decimal.__format__(value, style), NUMBER)
@@ -93,6 +94,20 @@ def convert_cell(value: object) -> Cell:
     if type(value) is np.ndarray and value.ndim == 0 and value.dtype != object:
         return convert_cell(value[()])
     return type(value).__name__, UNSUPPORTED
+
+
+def is_ambiguous_float(shortest: Any, exact: Any) -> Any:
+    """Returns whether a narrow float's `exact` value is another amount than its `shortest` decimal.
+
+    Both are 64-bit floats, or arrays of them.
+    """
+    return (shortest != exact) & (exact * 2**_MAX_EXACT_PLACE_COUNT % 1 == 0)
+
+
+def describe_ambiguous_float(value: np.floating[Any]) -> str:
+    """Returns the type of a `value` for which `is_ambiguous_float` holds, with both readings."""
+    shortest = np.format_float_positional(value, trim="-")
+    return f"{value.dtype} ({shortest} or {float(value)!r})"
 
 
 def convert_column_cell(value: object) -> Cell:

@@ -8,6 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 import numpy.typing as npt
 
+from quorate._cells import describe_ambiguous_float, is_ambiguous_float
 from quorate._deadline import iter_until_deadline
 from quorate._labels import has_columns, require_column_values, require_positional
 from quorate.errors import InvalidInputError
@@ -102,6 +103,11 @@ def _convert_array(name: str, values: Any) -> npt.NDArray[Any]:
         for start in iter_until_deadline(range(0, array.size, _BATCH_SIZE)):
             batch = slice(start, start + _BATCH_SIZE)
             wide[batch] = narrow[batch].astype(str).astype(np.float64)
+    with np.errstate(invalid="ignore"):
+        ambiguous = narrow[is_ambiguous_float(wide, narrow.astype(np.float64))]
+    if ambiguous.size:
+        type_name = describe_ambiguous_float(ambiguous[0])
+        raise InvalidInputError(f"an element of {name} has the type {type_name}, expected float64")
     return wide.reshape(array.shape)
 
 

@@ -15,8 +15,8 @@ import quorate
 from quorate import InvalidInputError
 from quorate._tables import convert_exposures
 
-FLOATS = np.array([3e10, 2500000.2], dtype=np.float32)
-DECIMALS = [Decimal("30000000000"), Decimal("2500000.2")]
+FLOATS = np.array([3e9, 2500.2], dtype=np.float32)
+DECIMALS = [Decimal("3000000000"), Decimal("2500.2")]
 
 
 def build_frame(amounts, **columns):
@@ -78,14 +78,23 @@ def test_a_narrow_float_stands_for_its_shortest_decimal(clients):
     "values",
     [
         FLOATS,
-        [FLOATS[0], 2500000.2],
+        [FLOATS[0], 2500.2],
         pd.DataFrame({"x": FLOATS}),
-        np.array(["3e10", "2500000.2"], dtype=np.longdouble),
+        np.array(["3e9", "2500.2"], dtype=np.longdouble),
     ],
 )
 def test_a_program_takes_the_shortest_decimal_of_any_float(values):
     assert evaluate_expression(lambda x: x, values, 2, decimal_places=2) == DECIMALS
     assert evaluate_expression(lambda x: x * np.float32(0.1), 10, ()) == 1
+
+
+@pytest.mark.parametrize("amount", [1234567936, 1234567.25, 200000.01])
+def test_a_narrow_float_with_two_readings_is_refused(clients, amount):
+    values = np.array([amount, 1], dtype=np.float32)
+    with pytest.raises(InvalidInputError, match=r"float32 \(.* or "):
+        clients[1].submit_exposures("types", build_frame(values))
+    with pytest.raises(InvalidInputError, match=r"float32 \(.* or "):
+        evaluate_expression(lambda x: x, values, 2, decimal_places=2)
 
 
 def test_a_list_may_mix_the_types_of_its_numbers():

@@ -87,6 +87,8 @@ pub(crate) struct DecimalParser {
     rounding: Rounding,
     /// The decimal mark of the file, and the first line that proves it.
     proven_mark: Option<(DecimalMark, usize)>,
+    /// Whether a number like `1.234567891E7` has shown that the file's mantissas omit only zeros, as Java's do.
+    has_full_mantissa: bool,
 }
 
 impl DecimalParser {
@@ -94,6 +96,7 @@ impl DecimalParser {
         Self {
             rounding,
             proven_mark: None,
+            has_full_mantissa: false,
         }
     }
 
@@ -127,7 +130,16 @@ impl DecimalParser {
         };
         let (number, evidence) = match scan_plain_decimal(cell.text, place_count) {
             Some(scanned) => scanned,
-            None => scan_decimal(cell, place_count, known_mark, self.rounding)?,
+            None => {
+                // Spreadsheets and `printf`, which round, give each exponent a sign.
+                let has_unsigned_exponent = (cell.text.split_once('E'))
+                    .is_some_and(|(_, exponent)| is_digits(exponent) && !cell.is_number);
+                let is_number = cell.is_number || has_unsigned_exponent && self.has_full_mantissa;
+                let cell = Cell { is_number, ..cell };
+                let scanned = scan_decimal(cell, place_count, known_mark, self.rounding)?;
+                self.has_full_mantissa |= has_unsigned_exponent;
+                scanned
+            }
         };
         match evidence {
             // A workbook's numbers say nothing about how its text cells were typed.

@@ -8,7 +8,6 @@ use crate::exposures::{ArrayRows, Exposures, has_scale};
 use crate::list_input::{InputTarget, ProgramInput, get_place_count, get_row_length};
 use crate::options::InputOptions;
 use crate::program_input::check_program_values;
-use crate::qualifiers::check_qualifier_columns;
 use crate::table::{Column, ColumnType, MemoryCell, MemoryColumn, TableSource};
 
 /// The headings of the table that stands for the arrays. No data frame has them.
@@ -49,8 +48,6 @@ impl InputTarget<'_> {
         let Some((_, cells)) = columns.first() else {
             return Ok(());
         };
-        let currency = self.currency.filter(|_| !options.is_dismissed("currency"));
-        check_qualifier_columns(file_name, columns, currency, self.as_of)?;
         let signs = (0..cells.len()).map(|row| {
             let mut values = (arrays.values()).flat_map(|values| {
                 &values[row * (values.len() / cells.len())..][..values.len() / cells.len()]
@@ -73,13 +70,15 @@ impl InputTarget<'_> {
             (HEADINGS[1].to_owned(), values),
         ];
         table.extend_from_slice(columns);
-        let headings = [HEADINGS[0], HEADINGS[1], "", ""].map(|heading| Some(heading.to_owned()));
+        let [key, value] = HEADINGS.map(|heading| Some(heading.to_owned()));
+        let [currency, as_of] = ["currency", "as_of"].map(|name| options.find_heading(name));
+        let headings = [key, value, currency, as_of];
         check_program_values(
             TableSource::Columns(&table),
             Column::new_required(HEADINGS[0], ColumnType::Text),
             headings,
             options,
-            (self.currency, None),
+            (self.currency, self.as_of),
         )
     }
 

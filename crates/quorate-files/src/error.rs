@@ -100,7 +100,7 @@ pub enum FileErrorKind {
         text: String,
     },
     /// A cell of a data frame is an arbitrary object.
-    #[error("{column} has the type {type_name}, expected a string, a number or a date")]
+    #[error("{column} has the type {type_name}, expected a string, an exact number or a date")]
     UnsupportedType {
         /// The name of the column.
         column: &'static str,
@@ -301,11 +301,13 @@ pub enum FileErrorKind {
     },
     /// Two rows state different currencies or as-of times.
     #[error(
-        "{column} {text:?} differs from {first_text:?} on line {first_line}; {}", describe_qualifier_options(.column)
+        "{column} {text:?} differs from {first_text:?} on line {first_line}; {}", describe_qualifier_options(*.is_currency)
     )]
     MixedValues {
         /// The name of the column.
-        column: &'static str,
+        column: Box<str>,
+        /// Whether it has currencies, and not times.
+        is_currency: bool,
         /// The value in this row.
         text: Box<str>,
         /// The first value in the column.
@@ -315,13 +317,17 @@ pub enum FileErrorKind {
     },
     /// The file states another currency or as-of time than its job.
     #[error(
-        "{column} {text:?}{} does not match the job, expected {expected}; {}", format_location(.location), describe_qualifier_options(.column)
+        "{column} {text:?}{} does not {}, expected {expected}; {}", format_location(.location), if *.is_readable { "match the job" } else { "have a known notation" }, describe_qualifier_options(*.is_currency)
     )]
     ContradictsJob {
         /// The name of the column.
-        column: &'static str,
+        column: Box<str>,
+        /// Whether it has a currency, and not a time.
+        is_currency: bool,
+        /// Whether the value has a known notation.
+        is_readable: bool,
         /// The value in the file.
-        text: String,
+        text: Box<str>,
         /// Where the text is, such as `a comment`, unless that is a cell of the table's sheet.
         location: Option<Box<str>>,
         /// The value of the job.

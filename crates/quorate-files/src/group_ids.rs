@@ -216,7 +216,22 @@ fn check_cells<'a>(
                 .filter_map(|id| Some(parse_integer(id)?.0)),
         )
     });
+    // The values that the list writes both with and without the apostrophe by which a spreadsheet marks text.
+    let marked_values = LazyCell::new(|| {
+        let values = texts.clone().chain(ids.clone());
+        let marked = values.clone().filter_map(|text| text.strip_prefix('\''));
+        let marked = HashSet::from_iter(marked.map(normalize_id));
+        let values = values.take_while(|_| !marked.is_empty()).map(normalize_id);
+        HashSet::from_iter(values.filter(|text| marked.contains(text)))
+    });
     for (index, text) in cells.filter(|(_, text)| !text.is_empty()) {
+        if !marked_values.is_empty()
+            && marked_values.contains(&normalize_id(text.strip_prefix('\'').unwrap_or(text)))
+            && !is_listed(text)
+        {
+            let cause = "a value that the list writes both with and without a leading apostrophe";
+            return Err((index, build_number_error(column, text, cause)));
+        }
         check_exported_id(column, text).map_err(|kind| (index, kind))?;
         let is_missing = is_missing_value(text)
             || is_spelling_of(AMBIGUOUS_VALUES, text) && !is_category(text)

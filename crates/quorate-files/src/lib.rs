@@ -33,8 +33,8 @@ mod report;
 mod report_set;
 mod scale;
 mod stated_currencies;
+mod stated_times;
 mod table;
-mod time_zones;
 
 pub use amount::{
     AMOUNT_LIMIT_HUNDREDTHS, AmountError, format_amount, format_decimal, parse_amount,

@@ -47,7 +47,7 @@ pub struct InputOptions {
 }
 
 /// The names that the option `column` can dismiss in every kind of table.
-const DISMISSIBLE_NAMES: [&str; 3] = ["currency", "scale", "sign"];
+const DISMISSIBLE_NAMES: [&str; 4] = ["currency", "as_of", "scale", "sign"];
 
 impl InputOptions {
     /// Returns the heading that the option `column` assigns to each of `columns`.

@@ -3,23 +3,18 @@
 use std::time::SystemTime;
 
 use jiff::Timestamp;
-use jiff::civil::{DateTime, Time};
-use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 
-use crate::dated_titles::{CELL_SEPARATOR, DatedTitle, split_title};
-use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
+use crate::dated_titles::{DateRank, list_title_dates};
+use crate::error::{FileErrorKind, LineError, truncate_cell};
+use crate::exposures::OtherColumn;
 use crate::format_currencies::FormatCurrencies;
-use crate::options::InputOptions;
 use crate::stated_currencies::{
-    StatedCurrency, check_unit_currencies, is_minor_unit, is_same_text,
+    StatedCurrency, check_unit_currencies, is_minor_unit, is_same_text, matches_currency,
 };
-use crate::table::cell::iter_words;
-use crate::table::{
-    Cell, Column, ColumnType, MemoryColumn, OutsideRow, RowLocation, TableSource, matches_column,
-    read_table_with_headings,
-};
-use crate::time_zones::parse_zone;
+use crate::stated_times::{StatedTime, parse_days, parse_times};
+use crate::table::cell::MAX_EXAMINED_BYTES;
+use crate::table::{Column, ColumnType, OutsideRow, RowLocation, matches_column};
 
 pub(crate) const CURRENCY_COLUMN: Column = Column {
     aliases: &[
@@ -50,64 +45,23 @@ pub(crate) const AS_OF_COLUMN: Column = Column {
     ..Column::new_optional("as_of", ColumnType::Text)
 };
 
-/// `01/02/2027` has two readings. It contradicts a job only if both do.
-const DATE_FORMATS: [&str; 21] = [
-    "%Y-%m-%d",
-    "%Y/%m/%d",
-    "%Y.%m.%d",
-    "%d.%m.%Y",
-    "%d.%m.%y",
-    "%d/%m/%Y",
-    "%m/%d/%Y",
-    "%d/%m/%y",
-    "%m/%d/%y",
-    "%d-%m-%Y",
-    "%m-%d-%Y",
-    "%d-%b-%Y",
-    "%d-%b-%y",
-    "%d %b %Y",
-    "%d%b%Y",
-    "%d%b%y",
-    "%d %B %Y",
-    "%B %d, %Y",
-    "%b %d, %Y",
-    "%B %d %Y",
-    "%b %d %Y",
-];
-const TIME_FORMATS: [&str; 7] = [
-    "",
-    " %H:%M",
-    " %H:%M:%S%.f",
-    " %I:%M %p",
-    " %I:%M:%S%.f %p",
-    ":%H:%M:%S%.f",
-    " %I.%M.%S%.f %p",
-];
-
-const QUALIFIER_COLUMNS: [Column; 2] = [CURRENCY_COLUMN, AS_OF_COLUMN];
-
-/// The ID, the amount and each alias of a qualifier.
-const ALIAS_COLUMN_COUNT: usize = 2 + CURRENCY_COLUMN.aliases.len() + AS_OF_COLUMN.aliases.len();
+/// The most cells of a row above the header that are searched for dates.
+const MAX_TITLE_CELL_COUNT: usize = 32;
 
 /// The most spellings of an as-of time that are cached.
 const MAX_SPELLING_COUNT: usize = 32;
 
-const SECONDS_PER_DAY: i64 = 86_400;
-
 /// The one value of a currency or as-of column.
 #[derive(Clone, Debug)]
 struct Qualifier {
-    /// The name or an alias of the column.
-    name: &'static str,
+    /// The heading of the column, for errors.
+    name: Box<str>,
     is_currency: bool,
     /// Whether the heading is like `report_date`. Databases write a date as its midnight.
     has_date_heading: bool,
-    /// Whether the heading of the amounts names this currency, as `exposure_eur` does.
-    is_in_amount_heading: bool,
-    /// The time zone, if the value is from a row above the header. Only its date counts.
-    title_zone: Option<TimeZone>,
-    /// See [`DatedTitle::is_partial`].
-    is_partial: bool,
+    /// The time zone, if the value is not from an as-of column. Only its date counts.
+    day_zone: Option<TimeZone>,
+    rank: DateRank,
     /// Where its title is, unless that is a row.
     location: Option<Box<str>>,
     /// The first line that has a value, and its text.
@@ -129,9 +83,10 @@ pub(crate) struct Qualifiers {
 impl Default for Qualifiers {
     fn default() -> Self {
         Self {
-            columns: QUALIFIER_COLUMNS
-                .map(|column| Qualifier::new(column.name))
-                .into(),
+            columns: vec![
+                Qualifier::new(CURRENCY_COLUMN.name, true),
+                Qualifier::new(AS_OF_COLUMN.name, false),
+            ],
             format_currencies: FormatCurrencies::default(),
             stated_currencies: Vec::new(),
             is_minor_unit_accepted: false,
@@ -185,50 +140,34 @@ impl Qualifiers {
         check_unit_currencies(&self.stated_currencies)
     }
 
-    /// Takes the date of a `row` like `As of: 2027-01-06` above the header. A `Report date` there may be that of the run.
+    /// Takes the dates of a `row` above the header.
     pub(crate) fn add_title(&mut self, row: &OutsideRow) {
         if !matches!(row.location, RowLocation::AboveHeader) {
             return;
         }
-        let texts = Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str()));
-        if !self.add_title_text(row.line, &texts.join(CELL_SEPARATOR), None)
-            && let Some(texts) = row.list_texts_with_date()
-        {
-            self.add_title_text(row.line, &texts.join(CELL_SEPARATOR), None);
+        let list_texts = || Vec::from_iter(row.cells.iter().map(|(_, text)| text.as_str()));
+        let mut texts = row.list_texts_with_date().unwrap_or_else(list_texts);
+        texts.truncate(MAX_TITLE_CELL_COUNT);
+        match texts.join(",") {
+            text if text.len() <= MAX_EXAMINED_BYTES => self.add_title_text(row.line, &text, None),
+            _ => (texts.iter()).for_each(|text| self.add_title_text(row.line, text, None)),
         }
     }
 
-    /// Takes the date of the title `text` at `line`, which is at `location` unless it is a row. Returns whether it has one.
-    pub(crate) fn add_title_text(
-        &mut self,
-        line: usize,
-        text: &str,
-        location: Option<Box<str>>,
-    ) -> bool {
-        let Some(title) = parse_dated_title(text) else {
-            return false;
-        };
-        self.columns.push(Qualifier {
-            first_value: Some((line, title.date)),
-            title_zone: Some(title.zone.unwrap_or(TimeZone::UTC)),
-            is_partial: title.is_partial,
-            location,
-            ..Qualifier::new(title.name)
-        });
-        true
+    /// Takes the dates of the title `text` at `line`, which is at `location` unless it is a row.
+    pub(crate) fn add_title_text(&mut self, line: usize, text: &str, location: Option<Box<str>>) {
+        (self.columns).extend(list_title_dates(text).into_iter().map(|date| Qualifier {
+            first_value: Some((line, date.text)),
+            day_zone: Some(date.zone),
+            rank: date.rank,
+            location: location.clone(),
+            ..Qualifier::new(AS_OF_COLUMN.name, false)
+        }));
     }
 
     /// Takes the heading of the column whose as-of times [`Self::add_row`] got.
     pub(crate) fn set_as_of_heading(&mut self, heading: &str) {
         self.columns[1].has_date_heading = is_date_heading(heading);
-    }
-
-    /// Takes the heading of the amounts. If it names their currency, further currencies describe other things.
-    pub(crate) fn set_amount_heading(&mut self, heading: &str) {
-        self.columns[0].is_in_amount_heading =
-            (self.columns[0].first_value.as_ref()).is_some_and(|(_, currency)| {
-                iter_words(heading).any(|word| word.eq_ignore_ascii_case(currency))
-            });
     }
 
     /// Takes the currencies in the formats of the amounts, and refuses a mix. A column overrides a symbol.
@@ -237,52 +176,93 @@ impl Qualifiers {
         currencies: FormatCurrencies,
     ) -> Result<(), LineError> {
         self.format_currencies = currencies;
-        if self.columns[0].first_value.is_some() {
+        if self.iter_currencies().next().is_some() {
             self.format_currencies.retain_codes();
         }
         self.format_currencies.check_uniformity()
     }
 
-    /// Reads the `ignored_columns` of `source` that have a further heading of a qualifier, and
-    /// removes them from there. A qualifier with an assigned heading has no further headings.
-    pub(crate) fn read_further_columns(
+    /// Takes those of `columns` that have currencies or one date, or a heading for either, and removes the
+    /// latter from `ignored_columns`. Refuses a mix of currencies or as-of times. The two flags say
+    /// whether currencies and dates are searched.
+    pub(crate) fn add_other_columns(
         &mut self,
-        source: TableSource<'_>,
-        columns: &[Column; 4],
-        [id_heading, amount_heading, assigned_headings @ ..]: [Option<String>; 4],
-        options: &InputOptions,
+        columns: &[&OtherColumn],
+        [has_currencies, has_dates]: [bool; 2],
         ignored_columns: &mut Vec<String>,
     ) -> Result<(), LineError> {
-        let aliases = (QUALIFIER_COLUMNS
-            .iter()
-            .zip(assigned_headings)
-            .zip(&self.columns))
-        .filter(|((_, heading), qualifier)| heading.is_none() && !qualifier.is_in_amount_heading)
-        .flat_map(|((column, _), _)| column.aliases)
-        .filter(|alias| {
-            ignored_columns
-                .iter()
-                .any(|heading| matches_column(heading, alias))
-        });
-        let mut qualifiers = Vec::from_iter(aliases.map(|alias| Qualifier::new(alias)));
-        if qualifiers.is_empty() {
-            return Ok(());
+        let mut dated_columns = Vec::new();
+        for column in columns {
+            let find_alias = |kind: Column| {
+                (kind.iter_headings()).find(|name| matches_column(&column.heading, name))
+            };
+            let aliases = (
+                find_alias(CURRENCY_COLUMN).filter(|_| has_currencies),
+                find_alias(AS_OF_COLUMN).filter(|_| has_dates),
+            );
+            if aliases != (None, None) {
+                ignored_columns.retain(|heading| *heading != column.heading);
+            }
+            let mut qualifier = match aliases {
+                (Some(name), _) => Qualifier::new(name, true),
+                (_, Some(name)) => Qualifier::new(name, false),
+                _ if has_currencies && column.has_currencies() => {
+                    Qualifier::new(column.get_name(CURRENCY_COLUMN.name), true)
+                }
+                _ => {
+                    let date = column.find_only_date().filter(|_| has_dates);
+                    dated_columns.extend(date.map(|date| (column, date)));
+                    continue;
+                }
+            };
+            for (line, text) in column.iter_values() {
+                (qualifier.merge_value(line, text)).map_err(|kind| kind.attach_line(line))?;
+            }
+            self.columns.push(qualifier);
         }
-        let mut headings = [const { Some(String::new()) }; ALIAS_COLUMN_COUNT];
-        let mut alias_columns =
-            [const { Column::new_optional("", ColumnType::Text) }; ALIAS_COLUMN_COUNT];
-        (headings[0], headings[1]) = (id_heading, amount_heading);
-        (alias_columns[0], alias_columns[1]) = (Column { ..columns[0] }, Column { ..columns[1] });
-        for (qualifier, position) in qualifiers.iter().zip(2..) {
-            (headings[position], alias_columns[position].name) = (None, qualifier.name);
-            ignored_columns.retain(|heading| !matches_column(heading, qualifier.name));
+        // The start and the end of a file's only loan are no dates of the file.
+        if dated_columns.len() > 1 {
+            dated_columns.retain(|(column, _)| column.table_row_count > 1);
         }
-        read_table_with_headings(source, &alias_columns, headings, options, |row| {
-            (qualifiers.iter_mut().zip(&row.cells[2..]))
-                .try_for_each(|(qualifier, cell)| qualifier.merge_value(row.line, cell.text))
-        })?;
-        self.columns.extend(qualifiers);
+        (self.columns).extend(
+            dated_columns
+                .into_iter()
+                .map(|(column, (line, text))| Qualifier {
+                    first_value: Some((line, text.to_owned())),
+                    day_zone: Some(TimeZone::UTC),
+                    rank: DateRank::Unlabelled,
+                    ..Qualifier::new(column.get_name(AS_OF_COLUMN.name), false)
+                }),
+        );
         Ok(())
+    }
+
+    /// Refuses a file whose clearest dates contradict `as_of`. Dates that may be about something else do so
+    /// only if one is earlier and none matches.
+    fn check_dates(&self, as_of: Timestamp) -> Result<(), LineError> {
+        let dates = (self.columns.iter())
+            .filter(|column| !column.is_currency && column.first_value.is_some());
+        let rank = dates.clone().map(|date| date.rank).max();
+        let dates = dates.filter(|date| Some(date.rank) == rank);
+        let is_match = |date: &&Qualifier| {
+            date.list_times()
+                .iter()
+                .any(|time| time.contains_time(as_of))
+        };
+        let is_earlier = |date: &&Qualifier| {
+            date.list_times()
+                .iter()
+                .any(|time| time.is_day_before(as_of))
+        };
+        let contradiction = match rank >= Some(DateRank::Partial) {
+            true => dates.clone().find(|date| !is_match(date)),
+            false if dates.clone().any(|date| is_match(&date)) => None,
+            false => dates.clone().find(is_earlier),
+        };
+        contradiction.map_or(Ok(()), |date| {
+            let expected = format!("{as_of:.0} or its date without a time");
+            Err(date.build_error(expected, !date.list_times().is_empty()))
+        })
     }
 
     /// Refuses a file that contradicts the `currency` or the `as_of` time of its job.
@@ -291,39 +271,18 @@ impl Qualifiers {
         currency: Option<&str>,
         as_of: Option<SystemTime>,
     ) -> Result<(), LineError> {
-        let as_of = as_of.map(|time| time.try_into().unwrap_or(Timestamp::MAX));
-        let has_general_date = (self.columns.iter()).any(|column| {
-            !column.is_currency && !column.is_partial && column.first_value.is_some()
-        });
-        for qualifier in
-            (self.columns.iter()).filter(|column| !(column.is_partial && has_general_date))
-        {
-            let Some((line, text)) = &qualifier.first_value else {
-                continue;
-            };
-            let expected = if qualifier.is_currency {
-                let is_other_unit = is_minor_unit(text) && !self.is_minor_unit_accepted;
-                (currency.filter(|currency| is_other_unit || !text.eq_ignore_ascii_case(currency)))
-                    .map(str::to_owned)
-            } else {
-                let times = match &qualifier.title_zone {
-                    Some(zone) => parse_days(text, zone),
-                    None => parse_times(text, qualifier.has_date_heading),
-                };
-                (as_of.filter(|&as_of| !times.iter().any(|time| time.contains_time(as_of))))
-                    .map(|as_of| format!("{as_of:.0} or its date without a time"))
-            };
-            if let Some(expected) = expected {
-                return Err(FileErrorKind::ContradictsJob {
-                    column: qualifier.name,
-                    text: truncate_cell(text),
-                    location: qualifier.location.clone(),
-                    expected: expected.into(),
-                }
-                .attach_line(*line));
-            }
+        if let Some(time) = as_of {
+            self.check_dates(time.try_into().unwrap_or(Timestamp::MAX))?;
         }
         currency.map_or(Ok(()), |currency| {
+            for column in self.columns.iter().filter(|column| column.is_currency) {
+                if let Some((_, text)) = &column.first_value
+                    && (is_minor_unit(text) && !self.is_minor_unit_accepted
+                        || !matches_currency(text, currency))
+                {
+                    return Err(column.build_error(currency.to_owned(), true));
+                }
+            }
             self.format_currencies.check_currency(currency)?;
             (self.stated_currencies.iter()).try_for_each(|stated| stated.check_currency(currency))
         })
@@ -331,18 +290,39 @@ impl Qualifiers {
 }
 
 impl Qualifier {
-    fn new(name: &'static str) -> Self {
+    fn new(name: &str, is_currency: bool) -> Self {
         Self {
-            name,
-            is_currency: is_currency_name(name),
+            name: name.into(),
+            is_currency,
             has_date_heading: is_date_heading(name),
-            is_in_amount_heading: false,
-            title_zone: None,
-            is_partial: false,
+            day_zone: None,
+            rank: DateRank::General,
             location: None,
             first_value: None,
             equal_texts: Vec::new(),
         }
+    }
+
+    /// Returns every reading of the value as a time.
+    fn list_times(&self) -> Vec<StatedTime> {
+        let text = self.first_value.as_ref().map_or("", |(_, text)| text);
+        match &self.day_zone {
+            Some(zone) => parse_days(text, zone),
+            None => parse_times(text, self.has_date_heading),
+        }
+    }
+
+    fn build_error(&self, expected: String, is_readable: bool) -> LineError {
+        let (line, text) = self.first_value.clone().unwrap_or_default();
+        FileErrorKind::ContradictsJob {
+            column: self.name.clone(),
+            is_currency: self.is_currency,
+            is_readable,
+            text: truncate_cell(&text).into(),
+            location: self.location.clone(),
+            expected: expected.into(),
+        }
+        .attach_line(line)
     }
 
     #[inline]
@@ -369,63 +349,13 @@ impl Qualifier {
             return Ok(());
         }
         Err(FileErrorKind::MixedValues {
-            column: self.name,
+            column: self.name.clone(),
+            is_currency: self.is_currency,
             text: truncate_cell(text).into(),
             first_text: truncate_cell(first_text).into(),
             first_line: *first_line,
         })
     }
-}
-
-/// Returns the date that the title `text` states for the amounts.
-pub(crate) fn parse_dated_title(text: &str) -> Option<DatedTitle> {
-    let find_name = |label: &str| {
-        find_qualifier_name(label).filter(|name| !is_currency_name(name) && *name != "report_date")
-    };
-    split_title(text, find_name, |date| {
-        !parse_dated_times(date, false).is_empty()
-    })
-}
-
-/// Returns the name or the alias of a currency or as-of column that `heading` spells.
-fn find_qualifier_name(heading: &str) -> Option<&'static str> {
-    (QUALIFIER_COLUMNS.iter())
-        .flat_map(|column| column.aliases.iter().copied().chain([column.name]))
-        .find(|name| matches_column(heading, name))
-}
-
-/// Refuses the further `columns` of a program's data frame if they contradict the `currency` or the
-/// `as_of` time of its job. Errors name the data frame `file_name`.
-pub(crate) fn check_qualifier_columns(
-    file_name: &str,
-    columns: &[MemoryColumn],
-    currency: Option<&str>,
-    as_of: Option<SystemTime>,
-) -> Result<(), FileError> {
-    let check_column = |(heading, cells): &MemoryColumn| {
-        let is_stated = |name: &&str| match is_currency_name(name) {
-            true => currency.is_some(),
-            false => as_of.is_some(),
-        };
-        let Some(name) = find_qualifier_name(heading).filter(is_stated) else {
-            return Ok(());
-        };
-        let mut qualifier = Qualifier::new(name);
-        for (cell, line) in cells.iter().zip(1..) {
-            (qualifier.merge_value(line, Cell::new(cell.get_text(), false).text))
-                .map_err(|kind| kind.attach_line(line))?;
-        }
-        let qualifiers = Qualifiers {
-            columns: vec![qualifier],
-            ..Qualifiers::default()
-        };
-        qualifiers.check_job(currency, as_of)
-    };
-    (columns.iter().try_for_each(check_column)).map_err(|error| error.attach_file(file_name))
-}
-
-fn is_currency_name(name: &str) -> bool {
-    name == CURRENCY_COLUMN.name || CURRENCY_COLUMN.aliases.contains(&name)
 }
 
 fn is_date_heading(heading: &str) -> bool {
@@ -436,126 +366,10 @@ fn is_date_heading(heading: &str) -> bool {
         && !heading.contains("time")
 }
 
-/// Returns the options with which a user excludes the column with this `name` or alias.
-pub(crate) fn describe_qualifier_options(name: &str) -> String {
-    let name = QUALIFIER_COLUMNS[usize::from(!is_currency_name(name))].name;
+/// Returns the options with which a user excludes a currency or a date.
+pub(crate) fn describe_qualifier_options(is_currency: bool) -> String {
+    let name = [AS_OF_COLUMN.name, CURRENCY_COLUMN.name][usize::from(is_currency)];
     format!(
-        "if the column does not describe the amounts, ignore it with --column {name}= or select another with --column {name}=HEADING"
+        "if it does not describe the amounts, ignore it with --column {name}= or select another with --column {name}=HEADING"
     )
-}
-
-/// A day, a second or a time of any day, in UTC.
-#[derive(PartialEq)]
-enum StatedTime {
-    /// The first second of the day.
-    Day(i64),
-    Second(i64),
-    SecondOfDay(i64),
-}
-
-impl StatedTime {
-    fn from_civil_time(time: DateTime, zone: &TimeZone, is_midnight_a_day: bool) -> Option<Self> {
-        Some(Self::new(
-            zone.to_timestamp(time).ok()?,
-            time.time(),
-            is_midnight_a_day,
-        ))
-    }
-
-    /// `local_time` is `time` as it is written.
-    fn new(time: Timestamp, local_time: Time, is_midnight_a_day: bool) -> Self {
-        if is_midnight_a_day && local_time == Time::midnight() {
-            return Self::Day(time.as_second());
-        }
-        Self::Second(time.as_second())
-    }
-
-    fn contains_time(&self, time: Timestamp) -> bool {
-        match *self {
-            Self::Day(start) => (start..start + SECONDS_PER_DAY).contains(&time.as_second()),
-            Self::Second(second) => second == time.as_second(),
-            Self::SecondOfDay(second) => second == time.as_second().rem_euclid(SECONDS_PER_DAY),
-        }
-    }
-}
-
-/// Returns whether `text` is a date with a time of day other than midnight.
-pub(crate) fn is_timestamp(text: &str) -> bool {
-    text.contains(':')
-        && matches!(
-            parse_dated_times(text, true)[..],
-            [StatedTime::Second(_), ..]
-        )
-}
-
-/// Returns each day that `text` may be in: in UTC, and as it is written, also in `zone`.
-fn parse_days(text: &str, zone: &TimeZone) -> Vec<StatedTime> {
-    let date = text.split([' ', 'T']).next().unwrap_or_default();
-    let times = [(text, false), (text, true), (date, false)]
-        .into_iter()
-        .flat_map(|(text, is_midnight_a_day)| parse_dated_times(text, is_midnight_a_day));
-    let starts = times.map(|time| match time {
-        StatedTime::Second(second) | StatedTime::SecondOfDay(second) => {
-            second - second.rem_euclid(SECONDS_PER_DAY)
-        }
-        StatedTime::Day(start) => start,
-    });
-    let starts = starts.flat_map(|start| {
-        let offset = zone.to_offset(Timestamp::from_second(start).unwrap_or_default());
-        [start, start - i64::from(offset.seconds())]
-    });
-    Vec::from_iter(starts.map(StatedTime::Day))
-}
-
-/// Returns every reading of `text`. A time without an offset is in UTC.
-fn parse_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
-    #[cfg(test)]
-    crate::parse_counts::count_parse();
-    let times = parse_dated_times(text, is_midnight_a_day);
-    if !times.is_empty() {
-        return times;
-    }
-    // The date can be in a column of its own. Without it, the offset of `ET` is unknown.
-    let zone = text.rsplit(' ').next().and_then(parse_zone);
-    if zone.is_some_and(|zone| zone.to_fixed_offset().is_err()) {
-        return Vec::new();
-    }
-    let times = parse_dated_times(&format!("1970-01-01 {text}"), false).into_iter();
-    Vec::from_iter(times.filter_map(|time| match time {
-        StatedTime::Second(second) => {
-            Some(StatedTime::SecondOfDay(second.rem_euclid(SECONDS_PER_DAY)))
-        }
-        _ => None,
-    }))
-}
-
-fn parse_dated_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime> {
-    // SQL Server writes a space before the offset.
-    let joined_text = text.replace(" +", "+").replace(" -", "-");
-    if let Ok(time) = joined_text.parse::<Timestamp>()
-        && let Ok(pieces) = Pieces::parse(&joined_text)
-    {
-        let local_time = pieces.time().unwrap_or_default();
-        return vec![StatedTime::new(time, local_time, is_midnight_a_day)];
-    }
-    let (text, zone) = (text.rsplit_once(' '))
-        .and_then(|(text, word)| Some((text, parse_zone(word)?)))
-        .unwrap_or((text, TimeZone::UTC));
-    if let Ok(time) = text.parse::<DateTime>() {
-        let has_time = text.contains([' ', 'T', 't']);
-        return Vec::from_iter(StatedTime::from_civil_time(
-            time,
-            &zone,
-            is_midnight_a_day || !has_time,
-        ));
-    }
-    let formats = (DATE_FORMATS.iter()).flat_map(|date| TIME_FORMATS.map(|time| (date, time)));
-    let mut times = Vec::from_iter(formats.filter_map(|(date_format, time_format)| {
-        let time = DateTime::strptime([date_format, time_format].concat(), text).ok();
-        // `%Y` also matches a year of two digits.
-        let time = time.filter(|time| time.year() >= 1000)?;
-        StatedTime::from_civil_time(time, &zone, is_midnight_a_day || time_format.is_empty())
-    }));
-    times.dedup();
-    times
 }

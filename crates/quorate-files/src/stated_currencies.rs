@@ -1,8 +1,8 @@
 //! The currency that a heading, a title or a note states for the amounts.
 
+use crate::dated_titles::ends_with_own_date;
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::format_currencies::{find_currency_code, matches_label};
-use crate::qualifiers::parse_dated_title;
 use crate::scale::{
     AMOUNT_WORDS, LINKING_VERBS, Scale, Token, is_negated, split_compound, split_tokens,
 };
@@ -111,7 +111,8 @@ pub(crate) fn check_unit_currencies(currencies: &[StatedCurrency]) -> Result<(),
         Err(LineError {
             line: other.line,
             kind: FileErrorKind::MixedValues {
-                column: "currency",
+                column: "currency".into(),
+                is_currency: true,
                 text: truncate_cell(&other.text).into(),
                 first_text: truncate_cell(&first.text).into(),
                 first_line: first.line.unwrap_or_default(),
@@ -138,6 +139,22 @@ pub(crate) fn list_heading_currencies(heading: &str) -> Vec<String> {
 /// Returns the one of [`OTHER_CODES`] that `word` is.
 pub(crate) fn find_other_code(word: &str) -> Option<&'static str> {
     OTHER_CODES.split(' ').find(|code| *code == word)
+}
+
+/// Returns whether the cell `text` is nothing but the code, the symbol or the name of a currency.
+pub(crate) fn is_currency_cell(text: &str) -> bool {
+    let word = text.to_lowercase();
+    find_other_code(text).is_some()
+        || is_minor_unit(text)
+        || find_label(&word).is_some() && split_compound(&word).is_none()
+}
+
+/// Returns whether the cell `text` can stand for the currency `code`.
+pub(crate) fn matches_currency(text: &str, code: &str) -> bool {
+    text.eq_ignore_ascii_case(code)
+        || is_currency_cell(text)
+            && find_label(&text.to_lowercase())
+                .is_some_and(|label| matches_label(&code.to_ascii_uppercase(), &label))
 }
 
 /// Returns whether `heading` is like `limit_currency` for the `amount_heading` `limit`.
@@ -196,10 +213,7 @@ pub(crate) fn list_stated_currencies(text: &str) -> (Vec<String>, bool) {
                 })
                 .count();
             let (label, term) = tokens.split_at(index - term_count);
-            let follows_date = || {
-                parse_dated_title(&lower_case[..term[0].offset])
-                    .is_some_and(|title| title.ends_with_date)
-            };
+            let follows_date = || ends_with_own_date(&lower_case[..term[0].offset]);
             if is_last && (is_amount_label(label, term[0].text == "in") || follows_date()) {
                 return Some(true);
             }

@@ -195,13 +195,14 @@ fn iter_column_marks(
 fn has_other_row_key(column: &OtherColumn, columns: &[OtherColumn]) -> bool {
     columns.iter().any(|other| {
         other.heading != column.heading
+            && other.identifies_rows()
             && is_key_column(other)
             && iter_words(&other.heading.to_lowercase())
                 .any(|word| contains_word(ROW_KEY_WORDS, word))
     })
 }
 
-pub(super) fn is_key_column(column: &OtherColumn) -> bool {
+fn is_key_column(column: &OtherColumn) -> bool {
     (iter_words(&column.heading.to_lowercase()).last())
         .is_some_and(|word| contains_word(KEY_HEADINGS, word))
 }

@@ -24,6 +24,7 @@ use foldhash::HashMap;
 use zeroize::Zeroize;
 
 pub(crate) use self::arrays::ArrayRows;
+pub(crate) use self::other_columns::OtherColumn;
 pub(crate) use self::reader::COLUMNS as EXPOSURE_COLUMNS;
 pub(crate) use self::signs::{is_negative_label, is_positive_label};
 pub(crate) use self::subjects::InputSubjects;

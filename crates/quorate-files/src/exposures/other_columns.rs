@@ -1,7 +1,8 @@
-//! The distinct values of the columns that are not read, which may state a scale or a sign.
+//! The distinct values of the columns that are not read, which may state a scale, a sign, a currency or a date.
 
 use crate::group_ids::is_placeholder;
-use crate::stated_currencies::is_same_text;
+use crate::stated_currencies::{is_currency_cell, is_same_text};
+use crate::stated_times::is_date;
 use crate::table::TableSummary;
 use crate::table::cell::MAX_EXAMINED_BYTES;
 
@@ -25,20 +26,71 @@ impl ColumnValue {
 }
 
 #[derive(Default)]
-pub(super) struct OtherColumn {
+pub(crate) struct OtherColumn {
     /// Empty if the column has none.
-    pub(super) heading: String,
+    pub(crate) heading: String,
     /// The first distinct values, apart from the empty one.
     pub(super) values: Vec<ColumnValue>,
     /// The number of rows with a nonzero amount and a further value.
     pub(super) further_row_count: usize,
     /// The number of all rows with a nonzero amount.
-    pub(super) table_row_count: usize,
+    pub(crate) table_row_count: usize,
+    /// Whether it has no heading and follows the columns that are read, as a table of rates may.
+    is_beside_table: bool,
     /// Whether most rows have further values, so that the remaining rows are not examined.
     is_free_text: bool,
 }
 
 impl OtherColumn {
+    /// Returns the heading, or `default` if it has none.
+    pub(crate) fn get_name<'a>(&'a self, default: &'a str) -> &'a str {
+        if self.heading.is_empty() {
+            default
+        } else {
+            &self.heading
+        }
+    }
+
+    /// Returns the first line and the text of the significant values. If there are further values, those of
+    /// the rows without an amount stand for them.
+    pub(crate) fn iter_values(&self) -> impl Iterator<Item = (usize, &str)> {
+        (self.values.iter())
+            .filter(|value| value.is_significant() || self.further_row_count > 0)
+            .map(|value| (value.first_line, &*value.text))
+    }
+
+    /// Returns whether most rows with a value have a currency, or most values are one.
+    pub(crate) fn has_currencies(&self) -> bool {
+        let currency_count = self
+            .iter_values()
+            .filter(|(_, text)| is_currency_cell(text))
+            .count();
+        !self.is_beside_table
+            && (2 * currency_count > self.iter_values().count()
+                || self.has_majority(|value| is_currency_cell(&value.text)))
+    }
+
+    /// Returns the line and the text of the column's only value, if that is a date and most rows have it.
+    pub(crate) fn find_only_date(&self) -> Option<(usize, &str)> {
+        let mut values = self.values.iter().filter(|value| value.is_significant());
+        let (value, None) = (values.next()?, values.next()) else {
+            return None;
+        };
+        (2 * value.row_count > self.table_row_count
+            && !self.is_beside_table
+            && is_date(&value.text))
+        .then_some((value.first_line, &value.text))
+    }
+
+    /// Returns whether each row is known to have a value of its own.
+    pub(super) fn identifies_rows(&self) -> bool {
+        self.values
+            .iter()
+            .filter(|value| value.is_significant())
+            .count()
+            == self.table_row_count
+    }
+
     /// Returns whether `is_known` holds for the values of most rows that have a significant one.
     pub(super) fn has_majority(&self, is_known: impl Fn(&ColumnValue) -> bool) -> bool {
         let (mut known_count, mut other_count) = (0, self.further_row_count);
@@ -106,8 +158,10 @@ impl OtherColumns {
         {
             self.get_column(index).heading.clone_from(heading);
         }
-        for column in &mut self.columns {
+        let last_index = summary.column_indices.iter().flatten().max();
+        for (index, column) in self.columns.iter_mut().enumerate() {
             column.table_row_count = self.row_count;
+            column.is_beside_table = column.heading.is_empty() && Some(&index) > last_index;
         }
         self.columns
     }

@@ -7,7 +7,7 @@ use super::renumbered_copies::disregard_bookkeeping_columns;
 use super::row_checks::RowChecks;
 use super::rows::{RowRecord, hash_cell, hash_id};
 use super::signs::SignReader;
-use super::terms::TermChecks;
+use super::terms::{TermChecks, read_other_qualifiers};
 use super::{AMOUNT_COLUMN, Exposures};
 use crate::amount::{AMOUNT_LIMIT_HUNDREDTHS, AmountError, DecimalParser, Rounding, get_text_sign};
 use crate::counterparties::{ID_COLUMN, MAX_COUNTERPARTY_COUNT, check_id};
@@ -17,7 +17,7 @@ use crate::options::InputOptions;
 use crate::qualifiers::{AS_OF_COLUMN, CURRENCY_COLUMN, Qualifiers};
 use crate::scale::Scale;
 use crate::table::{
-    Cell, Column, ColumnType, MAX_ROW_COUNT, Row, TableSource, TableSummary, matches_column,
+    Cell, Column, ColumnType, MAX_ROW_COUNT, Row, TableSource, matches_column,
     read_table_with_headings,
 };
 
@@ -46,7 +46,7 @@ struct AmountTerms {
     is_negated: bool,
 }
 
-/// A row that depends on later rows: its amount or its scale is like `1,234`.
+/// A row that depends on later rows: its amount or its scale is like `1,234`, or its amount like `2.5E7`.
 struct DeferredRow {
     index: usize,
     id: String,
@@ -96,7 +96,13 @@ pub(super) fn read_exposures(
     let columns = std::mem::take(&mut reader.term_checks.other_columns).attach_headings(&summary);
     // A unit that no option applies is the likelier cause of a refused amount.
     let deferred_outcome = reader.add_deferred_rows();
-    reader.read_qualifiers(source, options, &mut summary)?;
+    let mix_outcome = read_other_qualifiers(
+        &mut reader.qualifiers,
+        &mut summary,
+        &headings,
+        &columns,
+        options,
+    );
     let ExposureReader {
         mut net_exposures,
         mut qualifiers,
@@ -107,6 +113,7 @@ pub(super) fn read_exposures(
     } = reader;
     let unit = 10i64.pow(term_checks.units.get_file_scale().get_place_count().into());
     let unit_source = term_checks.check_terms(&mut summary, &columns, &parser, &mut qualifiers)?;
+    mix_outcome?;
     qualifiers.check_unit_currencies()?;
     deferred_outcome?;
     disregard_bookkeeping_columns(&mut row_checks.rows, &columns, |visit_cell| {
@@ -220,7 +227,7 @@ impl<'a> ExposureReader<'a> {
         let is_deferred = scale_text.is_some()
             || match self.add_amount(index, id.text, amount, terms) {
                 Err(FileErrorKind::Amount {
-                    cause: AmountError::Ambiguous,
+                    cause: AmountError::Ambiguous | AmountError::RoundedExponent,
                     ..
                 }) => true,
                 outcome => outcome.map(|()| false)?,
@@ -324,26 +331,6 @@ impl<'a> ExposureReader<'a> {
                 .map_err(|kind| kind.attach_line(line))?;
         }
         self.net_exposures.merge_rows();
-        Ok(())
-    }
-
-    fn read_qualifiers(
-        &mut self,
-        source: TableSource<'_>,
-        options: &InputOptions,
-        summary: &mut TableSummary<COLUMN_COUNT>,
-    ) -> Result<(), LineError> {
-        let [id, amount, currency, as_of, ..] = self.headings.clone();
-        (self.qualifiers)
-            .set_amount_heading(options.amount_name.as_ref().unwrap_or(&summary.headings[1]));
-        self.qualifiers.read_further_columns(
-            source,
-            &[ID_COLUMN, AMOUNT_COLUMN, CURRENCY_COLUMN, AS_OF_COLUMN],
-            [id, amount, currency, as_of],
-            options,
-            &mut summary.layout.ignored_columns,
-        )?;
-        self.qualifiers.set_as_of_heading(&summary.headings[3]);
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use super::other_columns::OtherColumn;
 use super::rows::{RowRecord, count_copies, count_pair_copies, hash_cell};
 use crate::error::LineError;
-use crate::qualifiers::is_timestamp;
+use crate::stated_times::is_timestamp;
 use crate::table::cell::{contains_word, iter_words, normalize_heading};
 
 /// The words of the headings under which another value makes a row another exposure.

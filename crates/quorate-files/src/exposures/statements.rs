@@ -7,12 +7,14 @@ use super::general_notes::list_general_notes;
 use super::other_columns::OtherColumn;
 use super::subjects::Subject;
 use super::units::is_scale_heading;
-use crate::qualifiers::parse_dated_title;
+use crate::amount::is_numeric;
+use crate::dated_titles::{DateRank, list_title_dates};
 use crate::scale::{AMOUNT_WORDS, Scale, split_tokens};
 use crate::stated_currencies::{
     StatedCurrency, is_currency_heading, is_statement_word, list_heading_currencies,
     list_stated_currencies,
 };
+use crate::stated_times::is_date;
 use crate::table::cell::{contains_word, iter_words};
 use crate::table::{AnnotationKind, OutsideRow, RowLocation, TableSummary, matches_column};
 
@@ -416,6 +418,20 @@ fn list_row_statements(
         (_, [text]) if !has_only_units => {
             return vec![Statement::from_table_title(line, text, subject)];
         }
+        // The unit in `Tier 1 capital (EUR m), 4200` is that of its figure.
+        (RowLocation::AboveHeader, [label, figure])
+            if is_numeric(figure)
+                && !figure.starts_with("000")
+                && Scale::parse_text(figure).is_none()
+                && !label.ends_with(char::is_numeric)
+                && !is_date(figure)
+                && !matches!(figure.parse(), Ok(2000..2100u32))
+                && Scope::classify_text(label) == Scope::AnySubject
+                && !iter_words(&label.to_lowercase()).all(is_statement_word)
+                && subject.remove_from(label).is_none() =>
+        {
+            return Vec::new();
+        }
         // A longer row of another sheet belongs to another table, apart from its general notes.
         (RowLocation::OtherSheet { .. }, _) => return Vec::new(),
         _ => {}
@@ -445,8 +461,11 @@ fn list_row_statements(
         }
         statement
     }));
-    let dated_text = (row.list_texts_with_date().map(|texts| texts.join(",")))
-        .filter(|text| parse_dated_title(text).is_some());
+    let dated_text = (row.list_texts_with_date().map(|texts| texts.join(","))).filter(|text| {
+        list_title_dates(text)
+            .iter()
+            .any(|date| date.rank >= DateRank::Partial)
+    });
     let text = dated_text.unwrap_or_else(|| texts.join(","));
     // Without a currency in each, the cells may be one title such as `EUR,m`.
     let has_currencies = texts

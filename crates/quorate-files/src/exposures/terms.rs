@@ -4,10 +4,7 @@
 use super::other_columns::{OtherColumn, OtherColumns};
 use super::signs::{check_sign_column, refuse_format_sign};
 use super::statements::{Notes, Scope, Statement, list_statements};
-use super::units::{
-    UnitReader, UnitSource, check_scale_column, has_instrument_currencies, list_index_currencies,
-    list_own_currencies, list_unit_currencies,
-};
+use super::units::{UnitReader, UnitSource, check_scale_column, list_unit_currencies};
 use crate::amount::{DecimalParser, Rounding, get_text_sign};
 use crate::error::{FileErrorKind, LineError};
 use crate::options::InputOptions;
@@ -49,11 +46,7 @@ impl<'a> TermChecks<'a> {
         let heading = (self.options.amount_name.as_ref()).unwrap_or(&summary.headings[1]);
         let subjects = &self.options.input_subjects;
         let subject = &subjects.get_subject(heading);
-        // A column that is named after another input is examined with that one.
-        let own_columns = Vec::from_iter(columns.iter().filter(|column| {
-            subject.remove_from(&column.heading).is_some()
-                || subjects.find_owner(&column.heading).is_none()
-        }));
+        let own_columns = select_own_columns(columns, heading, self.options);
         let checks_unit_columns = !self.options.is_dismissed("scale");
         if checks_unit_columns {
             let scale = self.units.get_common_scale();
@@ -96,6 +89,9 @@ impl<'a> TermChecks<'a> {
         }
         if self.options.find_heading("as_of").is_none() {
             (summary.outside_rows.iter()).for_each(|row| qualifiers.add_title(row));
+            if let Some(name) = &summary.layout.sheet {
+                qualifiers.add_title_text(1, name, Some("the name of the sheet".into()));
+            }
             for annotation in summary
                 .annotations
                 .iter()
@@ -114,27 +110,51 @@ impl<'a> TermChecks<'a> {
                 .filter(|statement| !has_heading || statement.scope.is_specific())
                 .filter_map(Statement::into_currency);
             qualifiers.add_stated_currencies(currencies.chain(self.units.currencies));
-            if !has_heading && self.options.find_heading("currency").is_none() {
-                let has_currency = qualifiers.has_general_currency();
-                let currencies = columns
-                    .iter()
-                    .flat_map(|column| list_own_currencies(column, columns, subject, has_currency));
-                qualifiers.add_stated_currencies(currencies);
-            }
-            let has_currency = qualifiers.has_general_currency();
             let unit_currencies = (own_columns.iter())
                 .filter(|_| checks_unit_columns && !has_heading)
-                .filter(|column| !(has_currency && has_instrument_currencies(column)))
                 .flat_map(|column| list_unit_currencies(column, subject));
             qualifiers.add_stated_currencies(unit_currencies);
-            // An index precedes the table. Cells after it may belong to a table of rates.
-            let first_index = summary.column_indices.iter().flatten().min();
-            let index_columns = (columns.iter().take(first_index.copied().unwrap_or(0)))
-                .filter(|_| !has_currency && !has_heading);
-            qualifiers.add_stated_currencies(index_columns.flat_map(list_index_currencies));
         }
         Ok(unit_source)
     }
+}
+
+/// Returns `columns` without those that are named after another input than the one under `heading`.
+fn select_own_columns<'a>(
+    columns: &'a [OtherColumn],
+    heading: &str,
+    options: &InputOptions,
+) -> Vec<&'a OtherColumn> {
+    let (subjects, subject) = (
+        &options.input_subjects,
+        options.input_subjects.get_subject(heading),
+    );
+    Vec::from_iter(columns.iter().filter(|column| {
+        subject.remove_from(&column.heading).is_some()
+            || subjects.find_owner(&column.heading).is_none()
+    }))
+}
+
+/// Adds those of `columns` to `qualifiers` that state a currency or a date, unless `headings` assign a column
+/// to it or the heading of the amounts names their currency. Both `headings` and `summary` start with the key,
+/// the amounts, the currency and the as-of time.
+pub(super) fn read_other_qualifiers<const N: usize>(
+    qualifiers: &mut Qualifiers,
+    summary: &mut TableSummary<N>,
+    headings: &[Option<String>; N],
+    columns: &[OtherColumn],
+    options: &InputOptions,
+) -> Result<(), LineError> {
+    let heading = options.amount_name.as_ref().unwrap_or(&summary.headings[1]);
+    qualifiers.set_as_of_heading(&summary.headings[3]);
+    qualifiers.add_other_columns(
+        &select_own_columns(columns, heading, options),
+        [
+            headings[2].is_none() && list_heading_currencies(heading).is_empty(),
+            headings[3].is_none(),
+        ],
+        &mut summary.layout.ignored_columns,
+    )
 }
 
 /// Checks numbers to which no option applies a unit or a sign: those of a list, a scalar or a positional
@@ -194,10 +214,14 @@ pub(crate) fn check_value_column(
         return check_value_column(source, columns, headings, options, is_list, is_selected);
     }
     let other_columns = std::mem::take(&mut checks.other_columns).attach_headings(&summary);
-    qualifiers.set_as_of_heading(&summary.headings[3]);
-    let ignored_columns = &mut summary.layout.ignored_columns;
     mix = mix.and_then(|()| {
-        qualifiers.read_further_columns(source, columns, headings, options, ignored_columns)
+        read_other_qualifiers(
+            &mut qualifiers,
+            &mut summary,
+            &headings,
+            &other_columns,
+            options,
+        )
     });
     let outcome = checks.check_terms(&mut summary, &other_columns, &parser, &mut qualifiers);
     if let Err(mut error) = outcome {

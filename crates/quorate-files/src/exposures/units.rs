@@ -4,14 +4,11 @@
 
 use foldhash::HashMap;
 
-use super::marks::is_key_column;
 use super::other_columns::{ColumnValue, OtherColumn};
 use super::statements::{PlainUnit, Scope, Statement};
 use super::subjects::{InputSubjects, Subject};
-use crate::amount::is_numeric;
 use crate::amount::{DecimalParser, Rounding};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
-use crate::format_currencies::find_currency_code;
 use crate::group_ids::is_placeholder;
 use crate::options::InputOptions;
 use crate::scale::{AMOUNT_WORDS, Scale, ScaleCell};
@@ -458,8 +455,12 @@ pub(super) fn check_scale_column(
             Some(_) if is_minor_unit(&value.text) => {
                 has_scale_heading || is_subject_currency_heading(&column.heading, subject)
             }
+            // Beside other text, `BN` is the code of a province or a country.
             Some(_) => {
-                has_scale_heading || has_mostly_scales && !has_other_subject(&column.heading)
+                let is_code = matches!(value.text.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z']);
+                has_scale_heading
+                    || (has_only_scales || has_mostly_scales && !is_code)
+                        && !has_other_subject(&column.heading)
             }
             None if is_word || has_quantity_heading => {
                 has_scale_heading && has_only_scales && !has_quantities
@@ -497,6 +498,7 @@ pub(super) fn list_unit_currencies(
     };
     let has_units = (is_subject_scale_heading(&column.heading, subject)
         || !has_other_subject(&column.heading) && values.clone().any(has_scale))
+        && !column.has_currencies()
         && values.clone().any(is_unit)
         && values
             .clone()
@@ -504,56 +506,6 @@ pub(super) fn list_unit_currencies(
     (values.filter(|_| has_units))
         .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
         .collect()
-}
-
-/// Returns the currencies in `column`, if it is named after `subject`.
-pub(super) fn list_own_currencies(
-    column: &OtherColumn,
-    columns: &[OtherColumn],
-    subject: &Subject<'_>,
-    has_currency: bool,
-) -> Vec<StatedCurrency> {
-    let is_general = |column: &OtherColumn| {
-        (["amount", "amt"].iter()).any(|name| is_own_currency_heading(&column.heading, name))
-    };
-    let has_other_amounts = |column: &OtherColumn| {
-        !is_general(column)
-            && iter_words(&normalize_heading(&column.heading))
-                .any(|word| contains_word("amount amt", word))
-    };
-    let has_numbers = |column: &OtherColumn| {
-        !is_key_column(column)
-            && (column.values.iter())
-                .any(|value| is_numeric(value.text.trim_matches(['$', '€', '£', '¥', ' '])))
-    };
-    // `amount_currency` describes the amounts, whatever their heading, unless it may be that of other numbers.
-    let is_own = is_subject_currency_heading(&column.heading, subject)
-        || is_general(column)
-            && !columns.iter().any(has_other_amounts)
-            && !(has_currency && columns.iter().any(has_numbers));
-    (column.values.iter())
-        .filter(|value| is_own && value.is_significant())
-        .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
-        .collect()
-}
-
-/// Returns the currencies in `column`, if it has no heading and a currency for each amount, as an
-/// unnamed index of a data frame may.
-pub(super) fn list_index_currencies(column: &OtherColumn) -> Vec<StatedCurrency> {
-    let values = column.values.iter().filter(|value| value.row_count > 0);
-    let row_count: usize = values.clone().map(|value| value.row_count).sum();
-    let has_only_codes = column.heading.is_empty()
-        && row_count + column.further_row_count == column.table_row_count
-        && (values.clone()).all(|value| find_currency_code(&value.text.to_lowercase()).is_some());
-    (values.filter(|_| has_only_codes))
-        .filter_map(|value| StatedCurrency::from_unit(value.first_line, &value.text))
-        .collect()
-}
-
-/// Returns whether `column` is a `denomination` without scales, which may be that of each instrument.
-pub(super) fn has_instrument_currencies(column: &OtherColumn) -> bool {
-    matches_column(&column.heading, "denomination")
-        && (column.values.iter()).all(|value| Scale::find_statement(&value.text).is_none())
 }
 
 /// Returns whether `heading` names the unit of something else, as `limit_unit` does.

@@ -45,7 +45,7 @@ pub(super) fn read_text<const N: usize>(
     let mut truncation = TruncationCheck::new(schema, &header);
     let amount_position =
         (schema.columns.iter()).position(|column| column.column_type == ColumnType::Summand);
-    let mut max_cell_count = 0;
+    let (mut max_cell_count, mut row_count) = (0, 0);
     while let Some(record) = records.read_record()? {
         let mut row = Row {
             line: record.line,
@@ -67,6 +67,13 @@ pub(super) fn read_text<const N: usize>(
         {
             continue;
         }
+        if row_count == 0 && is_rule(record.iter_texts(0))
+            || is_row_count(record.get_text(0), row_count)
+                && record.iter_texts(1).all(str::is_empty)
+        {
+            continue;
+        }
+        row_count += 1;
         if !schema.has_control_total
             && amount_position
                 .is_none_or(|position| row.find_scale_note(row.cells[position]).is_none())
@@ -88,6 +95,21 @@ pub(super) fn read_text<const N: usize>(
     outside_rows.push(check_unused_headings(&header, max_cell_count)?);
     alignment.finish_records()?;
     Ok(header.into_summary(outside_rows))
+}
+
+/// Returns whether `cells` are the rule that a database shell writes below its header.
+fn is_rule<'a>(mut cells: impl Iterator<Item = &'a str> + Clone) -> bool {
+    cells.clone().any(|text| text.len() >= 3)
+        && cells.all(|text| text.bytes().all(|byte| b"-=+: ".contains(&byte)))
+}
+
+/// Returns whether `text` is a database shell's statement of `row_count`, such as `(3 rows)`.
+#[inline]
+fn is_row_count(text: &str, row_count: usize) -> bool {
+    let words = text
+        .strip_prefix('(')
+        .and_then(|text| text.strip_suffix(')')?.split_once(' '));
+    words.is_some_and(|(count, _)| count.parse() == Ok(row_count))
 }
 
 fn is_one_line(text: &str) -> bool {

@@ -49,6 +49,11 @@ impl Column {
         }
     }
 
+    /// Returns the name and the aliases.
+    pub(crate) fn iter_headings(&self) -> impl Iterator<Item = &'static str> + use<> {
+        self.aliases.iter().copied().chain([self.name])
+    }
+
     pub(crate) const fn new_optional(name: &'static str, column_type: ColumnType) -> Self {
         Self {
             is_required: false,

@@ -56,7 +56,7 @@ fn the_currency_in_a_column_of_units_must_be_that_of_the_job() {
             "exposure=exposure",
             [
                 ("A,5,EUR\nB,9,JPY", "differs from"),
-                ("A,5,JPY", "another currency"),
+                ("A,5,JPY", "does not match the job"),
                 ("A,5,USD\nB,9,Retail", "[A 5.00, B 9.00]"),
             ],
         ),
@@ -107,7 +107,8 @@ fn the_as_of_date_above_the_header_must_be_that_of_the_job() {
         ("As at 05.01.2027", refusal),
         ("As of,2027-01-06", amounts),
         ("As of,Q4 2026", amounts),
-        ("Rates as of 2027-01-05", amounts),
+        ("Rates as of 2027-01-05", refusal),
+        ("Rates as of 2027-01-05\nAs of 2027-01-06", amounts),
         ("Report date,2027-01-07", amounts),
     ];
     assert_dismissible_titles("as_of", &cases);
@@ -251,11 +252,11 @@ fn a_currency_column_that_is_named_after_the_amounts_describes_them() {
         ("EAD,amount_currency\nA,1,JPY", "JPY"),
         (
             "EAD,original_amount,amount_currency\nA,1,160,JPY",
-            "[A 1.00]",
+            "amount_currency",
         ),
         (
             "EAD,currency,notional,amount_currency\nA,1,EUR,160,JPY",
-            "[A 1.00]",
+            "amount_currency",
         ),
         ("EAD,reporting_currency,amount_currency\nA,1,EUR,JPY", "JPY"),
         (
@@ -264,16 +265,16 @@ fn a_currency_column_that_is_named_after_the_amounts_describes_them() {
         ),
         (
             "EAD,currency,notional,amount_currency\nA,1,EUR,$2700,USD",
-            "[A 1.00]",
+            "amount_currency",
         ),
-        ("EAD,limit_ccy_code\nA,1,JPY", "[A 1.00]"),
+        ("EAD,limit_ccy_code\nA,1,JPY", "JPY"),
         ("EAD,EAD_CCY\nA,1,GBp", "states the unit"),
         ("EAD,EAD_CCY\nA,1,eur\nB,2,", "[A 1.00, B 2.00]"),
         // Some ledgers have the amount in its original currency under that heading.
         ("EAD,EAD_CCY\nA,1,160\nB,2,2", "[A 1.00, B 2.00]"),
-        ("EAD,limit_ccy\nA,1,JPY", "[A 1.00]"),
+        ("EAD,limit_ccy\nA,1,JPY", "JPY"),
         ("EAD,unit\nA,1,EUR\nB,2,KZT", "KZT"),
-        ("EAD,unit\nA,1,AMD\nB,2,PEN", "[A 1.00, B 2.00]"),
+        ("EAD,unit\nA,1,AMD\nB,2,PEN", "PEN"),
     ];
     assert_option_cases(json!({"column": "exposure=EAD"}), &cases);
     let text = "counterparty_id,EAD,EAD_CCY\nA,1,JPY";

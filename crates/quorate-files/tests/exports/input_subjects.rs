@@ -282,9 +282,9 @@ fn a_column_of_signs_may_be_named_after_the_amounts_of_a_report() {
         ),
         (
             "market_value,currency,market_currency\nA,5,EUR,USD\nB,7,EUR,GBP",
-            "[A 5.00, B 7.00]",
+            "USD",
         ),
-        ("book_value,book_ccy\nA,5,USD\nB,7,USD", "[A 5.00, B 7.00]"),
+        ("book_value,book_ccy\nA,5,USD\nB,7,USD", "USD"),
         ("loan_amount,loan_ccy\nA,5,USD\nB,7,JPY", "USD"),
         ("Balance Amt,Balance Currency\nA,5,USD\nB,7,USD", "USD"),
         ("loan_amount,loan_ccy\nA,5,EUR\nB,7,EUR", "[A 5.00, B 7.00]"),

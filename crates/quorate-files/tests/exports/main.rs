@@ -6,6 +6,7 @@
 
 mod amounts;
 mod arrays;
+mod database_exports;
 mod filters;
 mod formulas;
 mod further_columns;
@@ -31,6 +32,7 @@ mod title_phrases;
 mod titles_and_notes;
 mod totals;
 mod units;
+mod unknown_words;
 mod workbook_cells;
 mod workbook_notes;
 mod workbooks;

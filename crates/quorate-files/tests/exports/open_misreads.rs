@@ -29,6 +29,15 @@ fn an_outdated_value_of_any_function_is_refused() {
     assert_ne!(amounts, "[A 5.00]", "the outdated value counts");
 }
 
+/// The title is French for 31 December 2026.
+#[test]
+#[should_panic(expected = "the date is not checked")]
+fn a_date_with_an_unknown_month_name_is_checked() {
+    let text = "31 décembre 2026\ncounterparty_id,exposure\nA,5\n";
+    let outcome = read_amounts(text, json!({}));
+    assert_ne!(outcome, "[A 5.00]", "the date is not checked");
+}
+
 #[test]
 #[should_panic(expected = "a text about other numbers refuses the file")]
 fn a_text_about_other_numbers_refuses_no_file() {
@@ -44,12 +53,4 @@ fn a_text_about_other_numbers_refuses_no_file() {
         (texts.iter()).any(|text| read_amounts(text, json!({})) == "[A 5.00]"),
         "a text about other numbers refuses the file"
     );
-}
-
-#[test]
-#[should_panic(expected = "the date is not checked")]
-fn a_date_after_unknown_words_is_checked() {
-    let text = "Acme Bank, as of 2027-01-05\ncounterparty_id,exposure\nA,5\n";
-    let outcome = read_amounts(text, json!({}));
-    assert_ne!(outcome, "[A 5.00]", "the date is not checked");
 }

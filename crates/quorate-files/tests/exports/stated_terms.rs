@@ -41,7 +41,7 @@ fn a_minor_unit_is_not_its_currency() {
         ("exposure,currency,ccy\nA,5,GBP,GBp\n", "pass --scale 0.01 "),
         ("exposure,unit\nA,5,GBP\nB,700,GBp\n", "scale=unit"),
         ("exposure,currency\nA,5,gbp\nB,7,Gbp\nC,1,GBP\n", "[13.00]"),
-        ("exposure,quote_ccy\nA,5,GBp\nB,7,USD\n", "[12.00]"),
+        ("exposure,quote_ccy\nA,5,GBp\nB,7,USD\n", "differs from"),
     ];
     assert_cases(&cases, |text| read_total(text, json!({})));
     assert_eq!(read_total(pence, json!({"scale": "0.01"})), "[5.00]");

@@ -94,12 +94,17 @@ fn the_date_of_a_title_is_found_beside_other_statements() {
         Exposures in EUR, FX rates as of DATE|Ratings (as of DATE)|Ratings of exposures as of DATE|\
         Tier 1 capital per large exposure as of DATE|\
         Previous exposures as of DATE|Includes exposures as of DATE|Compared with exposures as of DATE|\
-        Exposure limits as of DATE|Collateral values as of DATE|As of DATE amounts are in EUR|\
-        As of DATE, guarantees are included|Exposures as of DATE (previous day)|As of,DATE,2027-01-06|\
-        Exposures as of DATE and 2027-01-06|Exposures as of DATE were restated|USD,1.08,As of,DATE|\
-        As of,DATE,EUR/USD,1.08|Exposures by rating as of DATE|Counterparty data in EUR as of DATE|\
+        Exposure limits as of DATE|Collateral values as of DATE|USD,1.08,As of,DATE|\
+        Exposures by rating as of DATE|Counterparty data in EUR as of DATE|\
         Exposure report date DATE|Change in exposures as of DATE|Exposures net of collateral as of DATE";
-    assert_titles(&titles.replace("DATE", "2027-01-05"), AMOUNTS);
+    assert_titles(
+        &titles.replace("DATE", "2027-01-05"),
+        "does not match the job",
+    );
+    assert_titles(
+        &titles.replace("DATE", "2027-01-05 - As of 2027-01-06"),
+        AMOUNTS,
+    );
     assert_title_cases(
         json!({}),
         &[
@@ -122,7 +127,7 @@ fn the_date_of_a_title_is_found_beside_other_statements() {
         ("As of|46393~yyyy-mm-dd|Currency|EUR", AMOUNTS),
         ("As of|46393~yyyy-mm-dd|Currency|JPY", "another currency"),
         ("As of 2027-01-06|Printed|46394~yyyy-mm-dd", AMOUNTS),
-        ("FX rates|as of|46392~yyyy-mm-dd", AMOUNTS),
+        ("As of 2027-01-06\nFX rates|as of|46392~yyyy-mm-dd", AMOUNTS),
     ];
     assert_cases(&cases, |title| {
         let text = format!("{title}\ncounterparty_id|exposure\nA|5");
@@ -191,15 +196,4 @@ fn a_term_or_a_product_is_no_sign() {
         ("exposure,position_type\nA,2,Cr\nA,3,Cr\n", sign),
         ("exposure,posting_type\nA,2,Credit\nA,3,Credit\n", sign),
     ]);
-}
-
-#[test]
-fn the_date_of_something_related_to_the_exposures_is_ignored() {
-    let add_dates = |titles: &str| titles.replace('|', " as of 2027-01-05|") + " as of 2027-01-05";
-    let titles = "Tier 1 capital for large exposures|Reconciled to exposures|Delta to exposures|\
-        Supersedes the exposures report|Next exposures report";
-    assert_titles(&add_dates(titles), AMOUNTS);
-    let titles = "Report for large exposures|Acme report for the exposures|Return on large exposures|\
-        Next Bank exposures|Bank for Trade exposures|Exposures to banks";
-    assert_titles(&add_dates(titles), "does not match the job");
 }

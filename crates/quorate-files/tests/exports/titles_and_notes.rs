@@ -55,21 +55,6 @@ fn a_note_about_the_amounts_in_one_currency_is_no_statement_about_all() {
 }
 
 #[test]
-fn a_denomination_beside_the_currency_of_the_amounts_is_that_of_the_instrument() {
-    assert_csv_cases(&[
-        (
-            "exposure,reporting_currency,denomination\nA,2,EUR,USD\nA,3,EUR,EUR\n",
-            AMOUNTS,
-        ),
-        ("exposure,denomination\nA,2,USD\nA,3,EUR\n", "differs from"),
-        (
-            "exposure,reporting_currency,unit\nA,5,EUR,USD\n",
-            CURRENCY_REFUSAL,
-        ),
-    ]);
-}
-
-#[test]
 fn a_list_that_states_the_currency_of_its_limits_may_have_other_currencies() {
     let cases = [
         (
@@ -139,7 +124,7 @@ fn an_as_of_title_with_a_time_or_a_date_cell_must_have_the_date_of_the_job() {
         ("As of: 2027-01-07T02:00:00+09:00", AMOUNTS),
         ("As of: 2027-01-06T20:00:00-05:00", AMOUNTS),
         ("As of: 18:00", AMOUNTS),
-        ("As of 2026-01-01 guarantees are included", AMOUNTS),
+        ("As of 2026-01-01 guarantees are included", refusal),
     ];
     assert_cases(&cases, read_titled_amounts);
     // The serial number 46393 is 2027-01-06.
@@ -162,16 +147,16 @@ fn a_title_states_its_day_currency_or_unit_among_other_words() {
     let cases = [
         ("Exposures as of 2027-01-05", "2027-01-05"),
         ("Exposures as of 2027-01-06", accepted),
-        ("FX rates as of 2027-01-05", accepted),
+        ("FX rates as of 2027-01-05\nAs of 2027-01-06", accepted),
         ("As of: 5 January 2027", "5 January 2027"),
         ("As of January 5, 2027", "January 5"),
         ("As of January 6, 2027", accepted),
         ("As of: 2027-01-05 17:00 CET", "2027-01-05"),
         // The job's time is 02:00 of that day in Tokyo.
         ("As of: 2027-01-07 02:00 JST", accepted),
-        ("As of: 2027-01-07 02:00 XYZT", accepted),
+        ("As of: 2027-01-07 02:00 XYZT", "2027-01-07"),
         ("As of:,2027-01-05,Currency:,EUR", "2027-01-05"),
-        ("As of 2027-01-05 vs 2027-01-06", accepted),
+        ("As of 2027-01-05 vs 2027-01-06", "2027-01-05"),
         ("COB date: 2027-01-05", "2027-01-05"),
         ("Report date: 2027-01-07", accepted),
         ("As of 2027-01-05 EOD", "2027-01-05"),
@@ -215,8 +200,10 @@ fn a_precision_is_no_unit() {
 #[test]
 fn a_title_about_reference_data_states_nothing_about_the_amounts() {
     let cases = [
-        ("Counterparty data as of 2026-12-31", AMOUNTS),
-        ("Currency values as of 2027-01-05", AMOUNTS),
+        (
+            "Counterparty data as of 2026-12-31\nAs of 2027-01-06",
+            AMOUNTS,
+        ),
         ("Counterparty currency: USD", AMOUNTS),
         (
             "Counterparty credit exposures as of 2027-01-05",
@@ -231,11 +218,11 @@ fn a_title_about_reference_data_states_nothing_about_the_amounts() {
 fn an_index_without_a_heading_may_have_the_currencies() {
     let cases = [
         ("\nUSD,A,5\nJPY,B,7", "differs from"),
-        ("\nUSD,A,5", CURRENCY_REFUSAL),
+        ("\nUSD,A,5", "does not match the job"),
         ("\nEUR,A,5", AMOUNTS),
         ("\nlong,A,5\nshort,B,7", "states a sign"),
         ("\nUSD,A,2\nRetail,A,3", AMOUNTS),
-        (",currency\nUSD,A,5,EUR", AMOUNTS),
+        (",currency\nUSD,A,5,EUR", "does not match the job"),
     ];
     assert_cases(&cases, |text| {
         read_amounts(format!(",counterparty_id,exposure{text}\n"), json!({}))

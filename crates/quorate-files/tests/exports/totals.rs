@@ -119,8 +119,9 @@ fn the_footer_of_a_list_is_refused() {
         (",limit\nA,500\nB,700\nTotal,1200\n", refusal),
         (",name\nA,\nB,Beta\nCount,2\n", refusal),
         (",name\nA,Acme\nCounterparty ID,name\nB,Beta\n", refusal),
-        (",name\n------,----\nA,Acme\n", refusal),
-        ("\nA\nB\n(2 rows affected)\n", refusal),
+        (",name\n------,----\nA,Acme\n", "[A]"),
+        (",name\nA,Acme\n------,----\n", refusal),
+        ("\nA\nB\n(2 rows affected)\n", "[A, B]"),
         ("\nC1\nC2\nTotal: 2\n", refusal),
     ];
     assert_cases(&cases, |text| read_groups(format!("counterparty_id{text}")));

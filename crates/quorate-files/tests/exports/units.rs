@@ -9,7 +9,7 @@ const STATEMENTS: [(&str, &str); 4] = [
     (
         "1000",
         "Amounts in EUR thousands|EUR '000|€’000|kEUR|TEUR|T€|in Tsd.|en milliers d'euros|$000s|(000)|USD000|EUR k|\
-         in 1.000 EUR|x 1,000|in EUR 1,000|Stand 31.12.2026 TEUR|Q4 2026 (000)|EUR thousand|Unit: 1000|en miles de euros|\
+         in 1.000 EUR|x 1,000|in EUR 1,000|Stand 06.01.2027 TEUR|Q4 2026 (000)|EUR thousand|Unit: 1000|en miles de euros|\
          Amounts in thousand Swiss francs|Figures In Thousand Unless Stated|Werte in T EUR|x € 1.000|divided by 1000|Scaling: 1000|\
          in 10^3 EUR|Scale: 1e3|in Tausenden|EUR thsd|R$ mil|tkr|w tys. PLN|単位：千円",
     ),

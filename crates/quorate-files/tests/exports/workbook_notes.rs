@@ -268,7 +268,10 @@ fn a_comment_on_another_number_describes_that_number() {
             "Amounts in EUR\nTier 1 capital|4200=in EUR millions",
             AMOUNTS,
         ),
-        ("Acme\nTier 1 capital|4200=as of 2026-12-31", AMOUNTS),
+        (
+            "As of 2027-01-06\nTier 1 capital|4200=as of 2026-12-31",
+            AMOUNTS,
+        ),
         (
             "Amounts in EUR\nTier 1 capital|4200=All amounts in EUR millions",
             unit,

@@ -268,7 +268,10 @@ impl<const N: usize> SheetTable<'_, N> {
                 visit_ignored_cells: &|visit_cell| {
                     (cells.iter())
                         .filter(|cell| !self.header.indices.contains(&Some(cell.column_index)))
-                        .for_each(|cell| visit_cell(cell.column_index, &cell.text));
+                        .for_each(|cell| {
+                            let date = cell.get_date(self.workbook);
+                            visit_cell(cell.column_index, date.as_deref().unwrap_or(&cell.text));
+                        });
                 },
             })?;
             previous_id = std::mem::take(&mut values[0].0);

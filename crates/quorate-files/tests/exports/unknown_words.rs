@@ -1,0 +1,115 @@
+//! Currencies and dates are recognized by their values, whatever the words around them are.
+
+use super::*;
+
+const AMOUNTS: &str = "[A 5.00, B 7.00]";
+const MISMATCH: &str = "does not match the job";
+
+/// Each input is the headings of further columns and their cells in two rows, separated by `|`. Rows
+/// before a `#` are titles. The option `column` with the value `dismissal` must accept each.
+#[track_caller]
+fn assert_column_cases(dismissal: &str, cases: &[(&str, &str)]) {
+    assert_cases(cases, |case| {
+        let (title, columns) = case.split_once('#').unwrap_or(("", case));
+        let [heading, first, second] = Vec::from_iter(columns.split('|'))[..] else {
+            unreachable!("{case} does not have three parts");
+        };
+        let text =
+            format!("{title}\ncounterparty_id,exposure,{heading}\nA,5,{first}\nB,7,{second}\n");
+        assert_eq!(read_amounts(&text, json!({"column": dismissal})), AMOUNTS);
+        read_amounts(text, json!({}))
+    });
+}
+
+#[test]
+fn a_column_of_currencies_is_checked_under_any_heading() {
+    let cases = [
+        ("Curr|EUR|JPY", "line 4: Curr \"JPY\" differs from \"EUR\""),
+        (
+            "BaseCurrency|USD|USD",
+            "BaseCurrency \"USD\" does not match",
+        ),
+        ("通貨|jpy|jpy", MISMATCH),
+        ("Moneda|PEN|PEN", MISMATCH),
+        ("Whg|€|$", "differs from"),
+        ("Curr||USD", MISMATCH),
+        ("Curr|NULL|USD", MISMATCH),
+        (
+            "n,amount_currency,reporting_currency|0,JPY,EUR|1,EUR,EUR",
+            "differs from",
+        ),
+        ("Amounts in EUR#Curr|USD|USD", MISMATCH),
+        ("Curr|EUR|eur", AMOUNTS),
+        ("Whg|€|€", AMOUNTS),
+        ("Curr|EUR|NULL", AMOUNTS),
+        ("country,rating|CHE,AAA|USA,BBB", AMOUNTS),
+        ("desk|USD swaps|JPY swaps", AMOUNTS),
+    ];
+    assert_column_cases("currency=", &cases);
+}
+
+#[test]
+fn a_column_with_many_currencies_is_refused() {
+    let codes = "AED ARS AUD BGN BRL CAD CHF CLP CNY COP CZK DKK EGP EUR GBP HKD HUF IDR ILS INR ISK JPY KRW \
+        KWD MXN MYR NGN NOK";
+    let rows = codes
+        .split(' ')
+        .zip(1..)
+        .map(|(code, amount)| format!("A,{amount},{code}\n"));
+    let text = format!("counterparty_id,exposure,Curr\n{}", String::from_iter(rows));
+    assert!(read_amounts(text, json!({})).contains("differs from"));
+}
+
+#[test]
+fn a_file_whose_only_date_is_earlier_is_refused() {
+    let cases = [
+        (
+            "AS_OF_DT|2026-12-31|2026-12-31",
+            "AS_OF_DT \"2026-12-31\" does not",
+        ),
+        ("Stichtag|05.01.2027|05.01.2027", MISMATCH),
+        ("DT|20261231|20261231", MISMATCH),
+        (
+            "DT,end|2026-12-31,2031-06-30|2026-12-31,2031-06-30",
+            MISMATCH,
+        ),
+        ("Stichtag: 31.12.2026#x||", MISMATCH),
+        ("Stand:31.12.2026#x||", MISMATCH),
+        ("Arrêté au 31/12/2026#x||", MISMATCH),
+        ("基準日：2026年12月31日#x||", MISMATCH),
+        ("EAD_20261231#x||", MISMATCH),
+        ("Acme Bank, as of 2027-01-05#x||", MISMATCH),
+        (
+            "Acme Bank, as of 2027-01-05\nPrinted 2027-01-06#x||",
+            MISMATCH,
+        ),
+        ("AS_OF_DT|2027-01-06|2027-01-06", AMOUNTS),
+        ("maturity|2031-06-30|2031-06-30", AMOUNTS),
+        ("start|2025-03-01|2026-04-01", AMOUNTS),
+        ("default_date|2025-03-01|", AMOUNTS),
+        ("default_date|1900-01-01|1900-01-01", AMOUNTS),
+        (
+            "as_of,rated|2027-01-06,2026-12-31|2027-01-06,2026-12-31",
+            AMOUNTS,
+        ),
+        ("Stichtag 06.01.2027#rated|2026-12-31|2026-12-31", AMOUNTS),
+        ("Stichtag 06.01.2027, Vormonat 31.12.2026#x||", AMOUNTS),
+        ("Version 1.10.12, Regulation 575/2013, Q4 2026#x||", AMOUNTS),
+    ];
+    assert_column_cases("as_of=", &cases);
+    assert_csv_cases(&[
+        ("exposure,DT\nA,5,2026-12-31", MISMATCH),
+        ("exposure,start,end\nA,5,2026-12-31,2031-06-30", "[A 5.00]"),
+    ]);
+    // The serial number 46393 is 2027-01-06.
+    assert_sheet_cases(&[
+        (
+            "exposure|Stichtag\nA|5|46392~dd.mm.yyyy\nB|7|46392~dd.mm.yyyy",
+            MISMATCH,
+        ),
+        (
+            "exposure|Stichtag\nA|5|46393~dd.mm.yyyy\nB|7|46393~dd.mm.yyyy",
+            AMOUNTS,
+        ),
+    ]);
+}
