@@ -363,6 +363,12 @@ class Client:
         rows = self._get_client().get_counterparties(job_id, self._format_timeout(timeout))
         return [_native.untrack_row(Counterparty(*row)) for row in rows]
 
+    def get_list_cells(
+        self, job_id: str, *, timeout: Duration | None = None
+    ) -> dict[str, list[str]]:
+        """Downloads the list with every cell that the job uses, such as limits, by heading."""
+        return dict(self._get_client().get_list_cells(job_id, self._format_timeout(timeout)))
+
     def get_status(self, job_id: str, *, timeout: Duration | None = None) -> JobStatus:
         """Returns the state and the progress of a job."""
         status = self._get_client().get_status(job_id, self._format_timeout(timeout))

@@ -251,6 +251,8 @@ class Report(Result):
     skipping_banks: list[str] = field(default_factory=list)
     # The banks whose inputs, of release 0.3.0 or earlier, do not record whether they did.
     possibly_skipping_banks: list[str] = field(default_factory=list)
+    # The fewest banks with a nonzero amount in a row, if the job omits the rows with fewer.
+    min_holders: int | None = None
 
 
 @dataclass(frozen=True)

@@ -157,6 +157,20 @@ impl Client {
         })
     }
 
+    /// Returns each heading of the list with the cells that the job uses.
+    fn get_list_cells(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        timeout: &str,
+    ) -> PyResult<Vec<(String, Vec<String>)>> {
+        let id = parse_job_id(id)?;
+        self.run_operation(python, timeout, async move |client, deadline| {
+            let tables = client.get_job_tables(&id, deadline).await?;
+            run_blocking(move || Ok(tables.list_cells()?.into_columns())).await
+        })
+    }
+
     /// Returns the ID, the name and the group ID of each row.
     fn get_counterparties(&self, python: Python<'_>, id: &str, timeout: &str) -> PyResult<Rows> {
         let (id, list_orders) = (parse_job_id(id)?, self.list_orders.clone());
@@ -635,6 +649,8 @@ impl Client {
         if result.job.get_custom_program().is_none() {
             fields["skipping_banks"] = json!(result.skipping_banks);
             fields["possibly_skipping_banks"] = json!(result.possibly_skipping_banks);
+            let rule = result.job.program.get_holder_rule();
+            fields["min_holders"] = json!(rule.map(|rule| rule.min_count));
             fields["group_floor_banks"] = json!(result.group_floor_banks);
         }
         fields.to_string()

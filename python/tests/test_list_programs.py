@@ -76,6 +76,8 @@ def test_an_amendment_keeps_the_approved_program(cluster, clients):
         desk.amend_series("amended-program", ["C1"])
     desk.amend_series("amended-program", LIST[:3])
     assert len(bank.get_counterparties("amended-program")) == 3
+    cells = bank.get_list_cells("amended-program")
+    assert (cells["sector"], cells["limit"]) == (["energy", "retail", "energy"], ["10"] * 3)
     assert bank.get_program("amended-program").digest == program.digest
     desk.cancel_job("amended-program")
 

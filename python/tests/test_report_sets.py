@@ -26,6 +26,18 @@ def test_a_set_takes_its_columns_from_a_data_frame(clients):
     with pytest.raises(InvalidInputError, match="sector"):
         desk.create_report("frame-set", ["A", "B", "C"], reports=reports)
     desk.create_report("frame-set", counterparties, reports=reports)
+    assert banks[0].get_list_cells("frame-set") == {
+        "counterparty_id": ["A", "B", "C"],
+        "name": ["", "", ""],
+        "sector": ["énergie", "", "énergie"],
+        "parent": ["7", "7", "8"],
+        "limit": ["3.50", "8.00", "100.00"],
+        "reports": [
+            "energy | parents | breaches",
+            "parents | breaches",
+            "energy | parents | breaches",
+        ],
+    }
     for bank in banks:
         bank.submit_exposures("frame-set", {"A": 1, "B": 2, "C": 3})
     expected = {"energy": [("C", 12)], "parents": [("7", 12), ("8", 12)], "breaches": [("A", 4)]}
@@ -46,6 +58,7 @@ def test_min_holders_applies_to_every_report_of_a_set(clients):
         bank.submit_exposures("held-set", amounts)
     for name, rows in {"top": [("C", 4), ("B", 3)], "breaches": [("B", 3)]}.items():
         report = desk.get_report("held-set", report=name)
+        assert report.min_holders == 2
         assert [(row.counterparty_id, row.total_exposure) for row in report.rows] == rows
 
 

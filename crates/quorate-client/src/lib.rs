@@ -54,6 +54,7 @@ pub use output::series_results::{FailedJob, ResultCursor};
 pub use output::verdict::{AuditVerdict, verify_documents, verify_files};
 pub use programs::program_summary::{ArraySummary, ListSummary, ProgramSummary};
 pub use programs::report::ReportOptions;
+pub use programs::report_set::JobTables;
 pub use quorate_api::job_id::JobId;
 pub use quorate_api::policy::{FloorRule, Policy, PolicyViolation};
 pub use quorate_api::request::JobState;

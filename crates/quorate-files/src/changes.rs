@@ -78,6 +78,9 @@ pub struct ReportChanges {
     pub currency: Option<String>,
     /// The time that the totals refer to, in RFC 3339.
     pub as_of: Option<String>,
+    /// The fewest banks with a nonzero amount in a row, if the job omits the rows with fewer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_holders: Option<usize>,
     /// The banks without an input.
     pub absent_banks: Vec<String>,
     /// The banks whose inputs were carried forward.
@@ -145,6 +148,7 @@ impl ReportComparison {
             report: current.report.clone(),
             currency: current.currency.clone(),
             as_of: current.as_of.clone(),
+            min_holders: current.min_holders,
             absent_banks: current.absent_banks.clone(),
             stale_banks: current.stale_banks.clone(),
             previous_job_id: previous.map(|report| report.job_id.clone()),

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::group_ids::{check_exported_id, check_group_ids};
+use crate::list_cells::ListCells;
 use crate::list_footer::{find_footer, has_sum_footer};
 use crate::options::InputOptions;
-use crate::output::{escape_formula, write_csv};
 use crate::table::cell::trim_padding;
 use crate::table::{
     Column, ColumnType, MAX_FILE_BYTES, TableSource, TableSummary, parse_file, read_table,
@@ -227,14 +227,7 @@ impl CounterpartyList {
 
     /// Writes the list as CSV, with text that a spreadsheet would evaluate escaped.
     pub fn to_csv(&self) -> String {
-        let column_count = if self.has_groups() { 3 } else { 2 };
-        let rows = self
-            .iter_counterparties()
-            .map(|Counterparty { id, name, group_id }| {
-                let cells = [id, name, group_id.unwrap_or_default()];
-                cells.into_iter().take(column_count).map(escape_formula)
-            });
-        write_csv(&COLUMNS.map(|column| column.name)[..column_count], rows)
+        ListCells::new(self).to_csv()
     }
 
     fn push_row(&mut self, row: &Counterparty<&str>) -> Result<(), FileErrorKind> {

@@ -95,6 +95,9 @@ pub struct Report {
     pub currency: Option<String>,
     /// The time that the totals refer to, in RFC 3339.
     pub as_of: Option<String>,
+    /// The fewest banks with a nonzero amount in a row, if the job omits the rows with fewer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_holders: Option<usize>,
     /// The rows in rank order.
     pub rows: Vec<ReportRow>,
     /// The banks whose inputs are in the totals.
@@ -142,6 +145,9 @@ impl Report {
                 .iter()
                 .map(|name| format!("report: {}", escape_terminal_text(name))),
         );
+        notes.extend(self.min_holders.map(|count| {
+            format!("min holders: {count}, so the rows that fewer banks hold are omitted")
+        }));
         notes.extend((!self.group_floor_banks.is_empty()).then(|| {
             let banks = summarize_banks(&self.group_floor_banks);
             format!("floored per group, not per counterparty, by an earlier release: {banks}")

@@ -34,6 +34,24 @@ impl Specification {
         suppliers
     }
 
+    /// Returns the banks of `roster` that a series of a user's program omits only because they have joined since
+    /// it was built for all banks.
+    pub fn find_omitted_banks(&self, roster: &Roster) -> BankSet {
+        let get_version = |bank| roster.get_joining_version(roster.get_bank_member(bank)?);
+        let last_version = self.suppliers.iter().filter_map(get_version).max();
+        let banks = roster.get_banks();
+        let others =
+            BankSet::from_iter(banks.iter().filter(|&bank| !self.suppliers.contains(bank)));
+        let is_omitted = self.series.is_some()
+            && !self.is_report()
+            && others.iter().all(|bank| get_version(bank) > last_version);
+        if is_omitted {
+            others
+        } else {
+            BankSet::default()
+        }
+    }
+
     /// Returns those of the job's `suppliers` that submit to it.
     pub fn select_submitters(&self, suppliers: BankSet) -> BankSet {
         (self.get_restatement()).map_or(suppliers, |restatement| {

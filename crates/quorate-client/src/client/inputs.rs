@@ -48,6 +48,11 @@ impl<E: Environment> Client<E> {
             .to_index();
         let program = job.require_custom_program()?;
         let specification = job.instance.get_specification();
+        if program.iter_inputs(bank).next().is_none() {
+            let cause = "the program has no input for this bank; if the bank has joined since, the job's \
+                creator must build the program for the current banks and create a new job or series";
+            return Err(quorate_circuit::ProgramError::InvalidInput(cause.to_owned()).into());
+        }
         let input = read_input(InputTarget {
             currency: specification.currency.as_deref(),
             as_of: job.get_input_as_of_time(),

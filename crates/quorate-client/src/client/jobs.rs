@@ -24,6 +24,7 @@ use crate::definition::restatement::RestatementOptions;
 use crate::definition::{amendment, restatement};
 use crate::error::ClientError;
 use crate::host::environment::Environment;
+use crate::programs::report_set::{JobTables, download_tables};
 use crate::state::cluster;
 use crate::state::cluster::ClusterStatus;
 use crate::state::job::{
@@ -213,6 +214,22 @@ impl<E: Environment> Client<E> {
             let (party, instance) =
                 read_amendments(&client, scheduled, ReadPurpose::Display, deadline).await?;
             download_job(&client, party, instance, deadline).await
+        })
+        .await
+    }
+
+    /// Like [`Self::get_job_for_display`], with the tables of a set.
+    pub async fn get_job_tables(
+        &self,
+        id: &JobId,
+        deadline: Timestamp,
+    ) -> Result<JobTables, ClientError> {
+        self.follow_epochs(|client| async move {
+            let scheduled = read_schedule(&client, id, true, deadline).await?;
+            let (party, instance) =
+                read_amendments(&client, scheduled, ReadPurpose::Display, deadline).await?;
+            let job = download_job(&client, party, instance, deadline).await?;
+            download_tables(&client, job, party, deadline).await
         })
         .await
     }

@@ -115,6 +115,10 @@ pub(crate) fn build_result<E: Environment>(
     if let Some(program) = job.get_custom_program() {
         let banks = plan.excluded_banks.iter().map(BankId::to_index);
         absent_banks.extend(banks.filter(|&bank| program.iter_inputs(bank).next().is_some()));
+        let roster = plan.closing.find_roster(&client.roster);
+        let omitted = (plan.job.get_specification())
+            .find_omitted_banks(roster.as_ref().unwrap_or(&client.roster));
+        absent_banks.extend(omitted.iter().map(BankId::to_index));
         absent_banks.sort_unstable();
     }
     let has_groups = (job.counterparties.as_ref()).is_some_and(|list| list.has_groups());

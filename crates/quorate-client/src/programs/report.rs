@@ -357,6 +357,7 @@ impl JobResult {
             report: self.set_report.as_ref().map(|report| report.name.clone()),
             currency: self.job.instance.get_specification().currency.clone(),
             as_of: self.job.instance.get_as_of_time().map(format_time),
+            min_holders: parameters.holder_rule.map(|rule| rule.min_count),
             rows: rows.collect(),
             included_banks: self.included_banks.clone(),
             absent_banks: self.absent_banks.clone(),

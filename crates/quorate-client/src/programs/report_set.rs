@@ -9,8 +9,8 @@ use quorate_api::refusal::Refusal;
 use quorate_api::specification::{SpecificationError, decode_table, get_table_id};
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportMapping, ReportParameters, ReportSet, SetReport};
-use quorate_files::ResolvedReport;
-use quorate_types::ids::{MemberId, encode_value};
+use quorate_files::{ListCells, ReportDefinition, ResolvedReport};
+use quorate_types::ids::{MemberId, PartyId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -178,8 +178,23 @@ pub(crate) async fn get_named_result<E: Environment>(
         download_content(client, &id, get_table_id(&report), party, deadline)
     )?;
     let result = build_result(client, job, view);
-    let (roster, bank_count) = (client.roster.clone(), result.certificate.plan.inputs.len());
-    let decode_report = move || match decode_table(&roster, bank_count, &report, &table) {
+    let bank_count = result.certificate.plan.inputs.len();
+    let report = decode_report(client, &result.job, report, table, bank_count).await?;
+    Ok(JobResult {
+        set_report: Some(Arc::new(report)),
+        ..add_list_changes(client, result, deadline).await?
+    })
+}
+
+async fn decode_report<E: Environment>(
+    client: &Client<E>,
+    job: &Job,
+    report: Arc<SetReport>,
+    table: Bytes,
+    bank_count: usize,
+) -> Result<LoadedReport, ClientError> {
+    let roster = client.roster.clone();
+    let decode_bytes = move || match decode_table(&roster, bank_count, &report, &table) {
         Ok((Program::Report(parameters), labels)) => Some(LoadedReport {
             name: report.name.clone(),
             parameters,
@@ -187,10 +202,63 @@ pub(crate) async fn get_named_result<E: Environment>(
         }),
         _ => None,
     };
-    let report = (client.environment.run_blocking(decode_report).await)
-        .ok_or_else(|| ClientError::InvalidCounterparties(result.job.get_id()))?;
-    Ok(JobResult {
-        set_report: Some(Arc::new(report)),
-        ..add_list_changes(client, result, deadline).await?
-    })
+    (client.environment.run_blocking(decode_bytes).await)
+        .ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))
+}
+
+/// A job with the tables of its reports, if it is a set.
+pub struct JobTables {
+    /// The job.
+    pub job: Job,
+    reports: Vec<ResolvedReport>,
+}
+
+impl JobTables {
+    /// Returns the job's list with every cell that the job uses.
+    pub fn list_cells(&self) -> Result<ListCells<'_>, ClientError> {
+        let mut cells = ListCells::new(self.job.require_counterparties()?);
+        cells.add_reports(&self.reports);
+        if let Some(list) = self
+            .job
+            .get_custom_program()
+            .and_then(|program| program.get_list())
+        {
+            cells.add_program(list);
+        }
+        Ok(cells)
+    }
+}
+
+/// Downloads the tables of `job`, first from `party`. Any member may.
+pub(crate) async fn download_tables<E: Environment>(
+    client: &Client<E>,
+    job: Job,
+    party: PartyId,
+    deadline: Timestamp,
+) -> Result<JobTables, ClientError> {
+    let mut reports = Vec::new();
+    if let Program::ReportSet(set) = &*job.program {
+        for (index, report) in (0..).zip(&set.reports) {
+            let id = job.get_id().with_report(Some(index));
+            let table =
+                download_content(client, &id, get_table_id(report), party, deadline).await?;
+            let loaded = decode_report(client, &job, report.clone(), table, job.bank_count).await?;
+            let mapping = (loaded.parameters.mapping)
+                .ok_or_else(|| ClientError::InvalidCounterparties(job.get_id()))?;
+            let mapping = Arc::unwrap_or_clone(mapping);
+            reports.push(ResolvedReport {
+                definition: ReportDefinition {
+                    name: loaded.name,
+                    filter: report.filter.iter().cloned().collect(),
+                    group_by: report.group_column.clone(),
+                    above: report.limit_column.clone(),
+                    ..ReportDefinition::default()
+                },
+                rows: mapping.rows,
+                group_labels: loaded.group_labels,
+                limits_hundredths: mapping.limits_hundredths,
+            });
+        }
+    }
+    Ok(JobTables { job, reports })
 }

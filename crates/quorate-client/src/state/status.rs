@@ -70,7 +70,8 @@ pub struct JobStatus {
     /// The inputs that the series carries now, also those saved since this job closed. Only its latest
     /// occurrences have them.
     pub expiring_inputs: Vec<ExpiringInput>,
-    /// The banks that can submit to the job, and have neither a saved nor a carried input.
+    /// The banks that can submit to the job, and have neither a saved nor a carried input. In a series of a
+    /// program, they include the banks that have joined since it was built.
     pub absent_banks: Vec<String>,
     /// The banks whose saved inputs are lost. The job fails unless they replace them in time.
     pub lost_banks: Vec<String>,

@@ -197,7 +197,7 @@ async fn get_specification(
     Ok(Json(job.build_description(state.client.get_roster())))
 }
 
-/// Download the counterparty list of a report
+/// Download the counterparty list, with every cell that the job uses
 #[utoipa::path(get, path = "/v1/jobs/{id}/counterparties", tag = "jobs",
     params(JobPath, TimeoutQuery), responses(
     (status = 200, description = "The list.", body = String, content_type = "text/csv"),
@@ -207,19 +207,14 @@ async fn get_counterparties(
     JobPath(id): JobPath,
     Parameters { deadline, .. }: Parameters,
 ) -> Result<impl IntoResponse, ApiError> {
-    let list = state
-        .client
-        .get_job_for_display(&id, deadline)
-        .await?
-        .counterparties;
-    let list = list.ok_or_else(|| {
-        ApiError::new(
-            ErrorCode::NotFound,
-            format!("job {id} has no counterparty list"),
-        )
-    })?;
+    let tables = state.client.get_job_tables(&id, deadline).await?;
+    if tables.job.counterparties.is_none() {
+        let message = format!("job {id} has no counterparty list");
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    }
+    let write_csv = move || Ok(tables.list_cells()?.to_csv());
     let text = state
-        .run_blocking(&state.client, deadline, move || Ok(list.to_csv()))
+        .run_blocking(&state.client, deadline, write_csv)
         .await?;
     Ok(build_csv_response(text))
 }

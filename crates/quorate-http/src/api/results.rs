@@ -111,6 +111,9 @@ struct ReportResult {
     /// The time that the totals refer to.
     #[schema(format = DateTime)]
     as_of: Option<String>,
+    /// The fewest banks with a nonzero amount in a row, if the job omits the rows with fewer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min_holders: Option<usize>,
     /// The rows by descending total.
     rows: Vec<ResultRow>,
     /// The banks whose inputs are in the totals.
@@ -168,6 +171,7 @@ impl ReportResult {
             report: report.report,
             currency: report.currency,
             as_of: report.as_of,
+            min_holders: report.min_holders,
             rows: rows.collect(),
             included_banks: report.included_banks,
             absent_banks: report.absent_banks,

@@ -8,7 +8,7 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{
     JobState, JobView, LinkStatus, PartyStatus, ResponseBody, StoredProgress,
 };
-use quorate_api::specification::JobInstance;
+use quorate_api::specification::{JobInstance, Specification};
 use quorate_component::storage::WriteError;
 use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{RunState, RunStatus};
@@ -291,7 +291,11 @@ pub(super) fn build_archived_view(
         },
         amendment_number: None,
         is_due_by_clock: false,
-        submitters: summary.absent_banks.clone(),
+        submitters: &summary.absent_banks
+            | &(resources.directory.get_definition(id)).map_or_else(BankSet::default, |series| {
+                let specification = &series.value.specification;
+                find_omitted_banks(&resources.directory, specification, Some(entry.closing))
+            }),
         committee: run.as_ref().map(|run| run.committee).unwrap_or_default(),
         committee_version: find_committee_version(&resources.directory, Some(entry.closing)),
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
@@ -318,6 +322,16 @@ fn find_committee_version(directory: &Directory, closing: Option<Closing>) -> u3
         .map_or(roster.get_epoch_version(), |roster| {
             roster.get_epoch_version()
         })
+}
+
+/// Returns [`Specification::find_omitted_banks`] for the roster of a job with this `closing`.
+fn find_omitted_banks(
+    directory: &Directory,
+    specification: &Specification,
+    closing: Option<Closing>,
+) -> BankSet {
+    let roster = closing.and_then(|closing| closing.find_roster(directory.get_roster()));
+    specification.find_omitted_banks(roster.as_ref().unwrap_or(directory.get_roster()))
 }
 
 /// Returns `due_at`, unless it only stands for a deadline that has not passed.
@@ -426,7 +440,12 @@ pub(super) fn build_view(
         stored_progress,
         amendment_number: Some(job.instance.get_specification().get_amendment_number()),
         is_due_by_clock: state != JobState::Collecting && is_open_at(Timestamp::default()),
-        submitters: job.get_submitters(),
+        submitters: &job.get_submitters()
+            | &find_omitted_banks(
+                directory,
+                job.instance.get_specification(),
+                job.get_decided_closing(),
+            ),
         committee: run
             .as_ref()
             .map_or(PartySet::default(), |run| run.committee),

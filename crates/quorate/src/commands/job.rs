@@ -33,7 +33,7 @@ pub enum JobCommand {
         /// Print the job's program file instead, to review it
         #[arg(long, conflicts_with = "json")]
         program: bool,
-        /// Print the job's counterparty list instead, as CSV
+        /// Print the job's counterparty list instead, as CSV, with every cell that the job uses
         #[arg(long, conflicts_with_all = ["json", "program"])]
         counterparties: bool,
     },
@@ -110,10 +110,11 @@ impl JobCommand {
                 program,
                 counterparties,
             } => query.connection.run_with_client(async |client, deadline| {
-                let job = client.get_job_for_display(&query.id, deadline).await?;
                 if counterparties {
-                    return Ok(print_result(&job.require_counterparties()?.to_csv())?);
+                    let tables = client.get_job_tables(&query.id, deadline).await?;
+                    return Ok(print_result(&tables.list_cells()?.to_csv())?);
                 }
+                let job = client.get_job_for_display(&query.id, deadline).await?;
                 if program {
                     return Ok(print_result(&job.require_custom_program()?.to_json())?);
                 }

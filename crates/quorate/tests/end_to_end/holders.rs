@@ -43,10 +43,13 @@ fn verify_job(cluster: &TestCluster, dataset: &Dataset, id: &str, min_holder_cou
         .zip(rows)
         .map(|(rank, (id, total))| format!("{rank},{id},{}", format_amount(total)));
     let outcome = cluster.run_as(RISK_DESK, &format!("job result {id} --wait --format csv"));
+    let outcome = outcome.expect_success();
     assert_eq!(
-        Vec::from_iter(outcome.expect_success().stdout.lines().skip(1)),
+        Vec::from_iter(outcome.stdout.lines().skip(1)),
         Vec::from_iter(expected)
     );
+    let note = format!("min holders: {min_holder_count},");
+    assert!(outcome.stderr.contains(&note), "{}", outcome.stderr);
 }
 
 #[test]

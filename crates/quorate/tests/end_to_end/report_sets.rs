@@ -277,3 +277,16 @@ fn a_report_of_all_rows_finishes_with_every_length_of_the_list() {
         assert_eq!(text.lines().count(), 1 + row_count);
     }
 }
+
+#[test]
+fn a_bank_that_is_no_recipient_reviews_the_cells_that_a_set_uses() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    create_set(&cluster, "");
+    let outcome = cluster.run_as(to_party(2), "job show set --counterparties");
+    let expected = "counterparty_id,name,sector,parent_id,limit,reports\n\
+        A,Alpha,energy,C,4.00,top | energy | parents | breaches\n\
+        B,Beta,,B,7.50,top | parents | breaches\n\
+        C,Gamma,energy,C,2.00,top | energy | parents | breaches\n\
+        D,Delta,,B,100.00,top | parents | breaches\n";
+    assert_eq!(outcome.expect_success().stdout, expected);
+}

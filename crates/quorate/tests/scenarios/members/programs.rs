@@ -265,3 +265,59 @@ async fn a_series_of_a_program_continues_after_the_removal_of_a_bank_and_of_a_re
     assert_eq!(amended.get_specification().get_required_count(4), 4);
     check_occurrence(amended.occurrence.unwrap()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_series_of_a_program_names_the_bank_that_has_joined_since() {
+    let mut cluster = start_cluster(false, DirectoryConfig::default()).await;
+    let mut builder = ProgramBuilder::new(cluster.desk.get_bank_names());
+    let input = builder.declare_input(Input::new("x", [1], 0..=100));
+    (builder.declare_output("y", input.unwrap(), ["risk-desk"])).unwrap();
+    let options = JobOptions {
+        every: Some(PERIOD),
+        ..JobOptions::default()
+    };
+    let parameters =
+        options.build_program("hourly".parse().unwrap(), builder.build_program().unwrap());
+    let series = cluster.create_job(&parameters.unwrap()).await.unwrap();
+    let digest = series.instance.get_specification().get_program_digest();
+    for bank in 0..5 {
+        let policy = Policy {
+            programs: vec![digest.to_string()],
+            ..Policy::default()
+        };
+        cluster.set_policy(bank, policy);
+    }
+    let run_occurrence = async |number| {
+        let job = wait_for_occurrence(&cluster, &series, number).await;
+        for bank in &cluster.banks {
+            let submission = bank.submit_input(&job, vec![1], false, cluster.get_deadline());
+            submission.await.unwrap();
+        }
+        cluster.wait_for_result(&job).await.unwrap()
+    };
+    let earlier_job = run_occurrence(1).await.job;
+    let change = RosterChange {
+        added_banks: build_keys("bank-06", 1),
+        ..RosterChange::default()
+    };
+    let roster = change_roster(&cluster, change).await;
+    let job = run_occurrence(2).await.job;
+
+    let added_bank = connect_client(&cluster, &roster, derive_identity(1), &[]);
+    let outcome = added_bank.compute_program_values(&job, |_| unreachable!("the file is read"));
+    let error = outcome.map(drop).unwrap_err().to_string();
+    assert!(error.contains("the bank has joined since"), "{error}");
+    // The second pass reads the archive.
+    for _ in 0..2 {
+        for (job, expected) in [(&earlier_job, &[][..]), (&job, &["bank-06"])] {
+            let result = cluster.wait_for_result(job).await.unwrap();
+            assert_eq!(result.absent_banks, expected);
+            let status = (cluster
+                .desk
+                .get_status(&job.get_id(), cluster.get_deadline()))
+            .await;
+            assert_eq!(status.unwrap().absent_banks, expected);
+        }
+        tokio::time::sleep(2 * DirectoryConfig::default().archive_delay).await;
+    }
+}
