@@ -211,7 +211,8 @@ fn is_key_column(column: &OtherColumn) -> bool {
 #[inline]
 fn classify_cell<'a>(text: &str, mut subjects: impl Iterator<Item = &'a str>) -> Option<MarkKind> {
     if !has_total_word(text) {
-        return is_any_of(ALL_LABELS, text).then_some(MarkKind::Label);
+        let is_label = text.len() <= "overall".len() && is_any_of(ALL_LABELS, text);
+        return is_label.then_some(MarkKind::Label);
     }
     let lower_case = text.to_lowercase();
     let words = Vec::from_iter(iter_words(&lower_case));

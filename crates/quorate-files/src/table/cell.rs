@@ -63,6 +63,17 @@ const SUBTOTAL_LABELS: &[&str] = &[
     "소계",
 ];
 
+/// By the five low bits of a first byte, which ignore letter case, a bit for the length of each label.
+const LABEL_LENGTHS: [u32; 32] = add_lengths(add_lengths([0; 32], TOTAL_LABELS), SUBTOTAL_LABELS);
+
+const fn add_lengths(mut lengths: [u32; 32], mut labels: &[&str]) -> [u32; 32] {
+    while let [label, rest @ ..] = labels {
+        lengths[(label.as_bytes()[0] % 32) as usize] |= 1 << label.len();
+        labels = rest;
+    }
+    lengths
+}
+
 /// The words for units and signs that a file in a Western European code page has with an invalid byte.
 const ACCENTED_WORDS: [&str; 5] = ["débit", "crédit", "unité", "échelle", "milhões"];
 
@@ -123,12 +134,15 @@ pub(crate) fn is_total_word(word: &str) -> bool {
 
 /// Returns whether any word of `text` is like `Total`. A total return swap and a lump sum are products.
 pub(crate) fn has_total_word(text: &str) -> bool {
-    let is_code = || {
-        text.bytes().any(|byte| byte.is_ascii_digit())
-            && text.bytes().all(|byte| byte.is_ascii_alphanumeric())
+    // This runs for each cell. Tests without branches suit the random letters and digits of an ID.
+    let is_boundary =
+        |byte: &u8| ((byte | 0x20).wrapping_sub(b'a') >= 26) & (byte.wrapping_sub(b'0') >= 10);
+    let may_be_label = |word: &[u8]| {
+        (1..32).contains(&word.len())
+            && LABEL_LENGTHS[usize::from(word[0] % 32)] & (1 << word.len()) != 0
     };
     text.len() <= MAX_EXAMINED_BYTES
-        && !is_code()
+        && (!text.is_ascii() || text.as_bytes().split(is_boundary).any(may_be_label))
         && iter_words(text).any(is_total_word)
         && iter_words(text).filter(|word| is_total_word(word)).count()
             > iter_words(text)
