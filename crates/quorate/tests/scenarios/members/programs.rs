@@ -280,12 +280,17 @@ async fn a_series_of_a_program_names_the_bank_that_has_joined_since() {
         options.build_program("hourly".parse().unwrap(), builder.build_program().unwrap());
     let series = cluster.create_job(&parameters.unwrap()).await.unwrap();
     let digest = series.instance.get_specification().get_program_digest();
-    for bank in 0..5 {
+    for (bank, member) in [0, 1, 2, 3, 5].into_iter().enumerate() {
         let policy = Policy {
             programs: vec![digest.to_string()],
             ..Policy::default()
         };
-        cluster.set_policy(bank, policy);
+        let (environment, identity) = (
+            cluster.build_environment(member),
+            cluster.identities[member].clone(),
+        );
+        cluster.banks[bank] =
+            Client::new(environment, cluster.roster.clone(), identity, policy).unwrap();
     }
     let run_occurrence = async |number| {
         let job = wait_for_occurrence(&cluster, &series, number).await;
