@@ -130,6 +130,7 @@ One file per design decision: the problem, the options, their measurements and w
 
 - [Reading banks' files](files.md)
 - [Totals, units, signs and copies in a bank's file](ordinary-exports.md)
+- [Currencies and dates without lists of words](evidence-without-words.md)
 - [The workbook reader stays, and its evaluator goes](workbook-reader.md)
 - [The HTTP API and the dashboard](http.md)
 - [The Python package](python.md)

@@ -10,13 +10,12 @@ use quorate_circuit::custom::{BankInput, CustomProgram, Input, Notation};
 
 use crate::counterparties::{Counterparty, CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
-use crate::exposures::{
-    AMOUNT_COLUMN, Exposures, InputSubjects, UnitSource, is_subject_currency_heading,
-};
+use crate::exposures::{AMOUNT_COLUMN, Exposures, InputSubjects, UnitSource};
 use crate::file_source::FileSource;
 use crate::options::{InputOptions, split_assignments};
 use crate::program_input::parse_scalar_column;
 use crate::program_list::convert_hundredths;
+use crate::stated_currencies::find_currency_subject;
 use crate::table::{TableLayout, TableSource, matches_column, read_table_with_headings};
 
 /// Each column takes one pass over the file.
@@ -357,7 +356,7 @@ fn assign_own_columns(
         let own_heading = (summary.layout.ignored_columns.iter()).find(|other| {
             // The word `currency` is no part of `rest`.
             subject.remove_from(other).as_ref() == Some(&rest)
-                && (name != "currency" || is_subject_currency_heading(other, &subject))
+                && (name != "currency" || find_currency_subject(other).is_some())
         });
         match own_heading {
             Some(own_heading) => options.replace_heading(name, own_heading),

@@ -8,9 +8,9 @@ use jiff::tz::TimeZone;
 use crate::dated_titles::{DateRank, list_title_dates};
 use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::exposures::OtherColumn;
-use crate::format_currencies::FormatCurrencies;
+use crate::format_currencies::{FormatCurrencies, find_currency_code};
 use crate::stated_currencies::{
-    StatedCurrency, check_unit_currencies, is_minor_unit, is_same_text, matches_currency,
+    StatedCurrency, find_other_code, is_minor_unit, is_same_text, matches_currency,
 };
 use crate::stated_times::{StatedTime, parse_days, parse_times};
 use crate::table::cell::MAX_EXAMINED_BYTES;
@@ -137,7 +137,19 @@ impl Qualifiers {
 
     /// Refuses a column of units with several currencies.
     pub(crate) fn check_unit_currencies(&self) -> Result<(), LineError> {
-        check_unit_currencies(&self.stated_currencies)
+        let mut column = Qualifier::new(CURRENCY_COLUMN.name, true);
+        // A symbol can stand for several codes.
+        let is_code = |label: &str| {
+            find_currency_code(label)
+                .or(find_other_code(label))
+                .is_some()
+        };
+        (self.stated_currencies.iter())
+            .filter(|cell| cell.is_unit && is_code(&cell.labels[0]))
+            .try_for_each(|cell| {
+                let line = cell.line.unwrap_or_default();
+                (column.merge_value(line, &cell.labels[0])).map_err(|kind| kind.attach_line(line))
+            })
     }
 
     /// Takes the dates of a `row` above the header.

@@ -7,7 +7,6 @@ use crate::scale::{
     AMOUNT_WORDS, LINKING_VERBS, Scale, Token, is_negated, split_compound, split_tokens,
 };
 use crate::table::cell::{MAX_EXAMINED_BYTES, contains_word, iter_words, normalize_heading};
-use crate::table::matches_column;
 
 /// The names and symbols of currencies, each with its label for [`matches_label`].
 const NAMES: [(&str, &str); 8] = [
@@ -99,28 +98,6 @@ impl StatedCurrency {
     }
 }
 
-/// Refuses the cells of a column of units if they have different currency codes.
-pub(crate) fn check_unit_currencies(currencies: &[StatedCurrency]) -> Result<(), LineError> {
-    let mut cells = (currencies.iter()).filter(|cell| {
-        cell.is_unit
-            && (find_currency_code(&cell.labels[0]).or(find_other_code(&cell.labels[0]))).is_some()
-    });
-    let first = cells.next();
-    let other = first.and_then(|first| cells.find(|cell| cell.labels[0] != first.labels[0]));
-    first.zip(other).map_or(Ok(()), |(first, other)| {
-        Err(LineError {
-            line: other.line,
-            kind: FileErrorKind::MixedValues {
-                column: "currency".into(),
-                is_currency: true,
-                text: truncate_cell(&other.text).into(),
-                first_text: truncate_cell(&first.text).into(),
-                first_line: first.line.unwrap_or_default(),
-            },
-        })
-    })
-}
-
 /// Returns the labels of the currencies that the `heading` of the amounts names.
 pub(crate) fn list_heading_currencies(heading: &str) -> Vec<String> {
     // Only the first form keeps `kUSD` whole, and only the second splits `ExposureUSD`.
@@ -157,18 +134,15 @@ pub(crate) fn matches_currency(text: &str, code: &str) -> bool {
                 .is_some_and(|label| matches_label(&code.to_ascii_uppercase(), &label))
 }
 
-/// Returns whether `heading` is like `limit_currency` for the `amount_heading` `limit`.
-pub(crate) fn is_own_currency_heading(heading: &str, amount_heading: &str) -> bool {
-    ([
-        "currency",
-        "ccy",
-        "currency code",
-        "ccy code",
-        "currency cd",
-        "ccy cd",
-    ]
-    .iter())
-    .any(|name| matches_column(heading, &format!("{amount_heading} {name}")))
+/// Returns the part of a `heading` like `limit_currency` or `LimitCcyCode` that names some amounts.
+pub(crate) fn find_currency_subject(heading: &str) -> Option<String> {
+    let name = String::from_iter(iter_words(&heading.to_lowercase()));
+    let name = name.trim_end_matches("code").trim_end_matches("cd");
+    Some(
+        name.strip_suffix("currency")
+            .or(name.strip_suffix("ccy"))?
+            .to_owned(),
+    )
 }
 
 /// Returns the labels of the currencies in a title, if it states one of them for the amounts, as

@@ -30,7 +30,7 @@ pub(crate) use self::signs::{is_negative_label, is_positive_label};
 pub(crate) use self::subjects::InputSubjects;
 pub(crate) use self::terms::{check_value_column, has_scale};
 use self::totals::GroupTotals;
-pub(crate) use self::units::{UnitSource, is_subject_currency_heading};
+pub(crate) use self::units::UnitSource;
 use crate::counterparties::{CounterpartyList, ID_COLUMN, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError};
 use crate::file_source::FileSource;

@@ -10,7 +10,8 @@ use crate::error::{FileErrorKind, LineError};
 use crate::options::InputOptions;
 use crate::qualifiers::Qualifiers;
 use crate::scale::Scale;
-use crate::stated_currencies::{is_own_currency_heading, list_heading_currencies};
+use crate::stated_currencies::{find_currency_subject, list_heading_currencies};
+use crate::table::cell::iter_words;
 use crate::table::{Column, TableSource, TableSummary, read_table_with_headings};
 
 /// What the rows of a table say about its amounts.
@@ -203,8 +204,10 @@ pub(crate) fn check_value_column(
             Ok(())
         })?;
     // A column such as `limit_currency` describes these numbers, and `currency` then describes the row.
-    let is_own_currency =
-        |heading: &&String| is_own_currency_heading(heading, &summary.headings[1]);
+    let is_own_currency = |heading: &&String| {
+        let amounts = String::from_iter(iter_words(&summary.headings[1].to_lowercase()));
+        find_currency_subject(heading) == Some(amounts)
+    };
     let currency_heading = summary.layout.ignored_columns.iter().find(is_own_currency);
     if currency_heading.is_some()
         && options.find_heading("currency").is_none()

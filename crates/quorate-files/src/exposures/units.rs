@@ -12,9 +12,7 @@ use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::group_ids::is_placeholder;
 use crate::options::InputOptions;
 use crate::scale::{AMOUNT_WORDS, Scale, ScaleCell};
-use crate::stated_currencies::{
-    StatedCurrency, find_other_code, is_minor_unit, is_own_currency_heading,
-};
+use crate::stated_currencies::{StatedCurrency, find_other_code, is_minor_unit};
 use crate::table::cell::{contains_word, iter_words, normalize_heading, trim_decimal_zeros};
 use crate::table::{AmountFormats, Cell, matches_column};
 
@@ -392,21 +390,6 @@ fn is_subject_scale_heading(heading: &str, subject: &Subject<'_>) -> bool {
         || is_scale_heading(heading, subject.get_input_name())
 }
 
-/// Returns whether `heading` is like `loan_ccy` for the `subject` `loan` or `loan_amount`, or among several inputs for `loan_value`.
-pub(crate) fn is_subject_currency_heading(heading: &str, subject: &Subject<'_>) -> bool {
-    is_own_currency_heading(heading, subject.get_heading())
-        || is_own_currency_heading(heading, subject.get_input_name())
-        || (subject.has_other_inputs() || ends_with_word(subject.get_heading(), "amount amt"))
-            && subject
-                .remove_from(heading)
-                .is_some_and(|rest| rest.is_empty())
-            && ends_with_word(heading, "currency ccy")
-}
-
-fn ends_with_word(heading: &str, words: &str) -> bool {
-    (iter_words(&normalize_heading(heading)).last()).is_some_and(|word| contains_word(words, word))
-}
-
 /// Refuses a `column` that gives a row another scale than the `applied_scale`. `parser` has read the
 /// amounts of `subject`.
 pub(super) fn check_scale_column(
@@ -450,11 +433,9 @@ pub(super) fn check_scale_column(
     let value = values.iter().find(|value| {
         let is_word = value.text.contains(char::is_alphabetic);
         // `M` or `10` may name a desk, `millions` under `limit_unit` describes another column, and
-        // `GBp` may be the currency of a price.
+        // `GBp` is checked as a currency.
         let is_stated = match Scale::find_statement(&value.text).filter(|_| is_word) {
-            Some(_) if is_minor_unit(&value.text) => {
-                has_scale_heading || is_subject_currency_heading(&column.heading, subject)
-            }
+            Some(_) if is_minor_unit(&value.text) => has_scale_heading,
             // Beside other text, `BN` is the code of a province or a country.
             Some(_) => {
                 let is_code = matches!(value.text.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z']);

@@ -268,7 +268,7 @@ fn a_currency_column_that_is_named_after_the_amounts_describes_them() {
             "amount_currency",
         ),
         ("EAD,limit_ccy_code\nA,1,JPY", "JPY"),
-        ("EAD,EAD_CCY\nA,1,GBp", "states the unit"),
+        ("EAD,EAD_CCY\nA,1,GBp", "--scale 0.01"),
         ("EAD,EAD_CCY\nA,1,eur\nB,2,", "[A 1.00, B 2.00]"),
         // Some ledgers have the amount in its original currency under that heading.
         ("EAD,EAD_CCY\nA,1,160\nB,2,2", "[A 1.00, B 2.00]"),
